@@ -1,0 +1,3 @@
+//! Command line of the Vatrena payment ledger.
+
+fn main() {}

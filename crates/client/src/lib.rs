@@ -1,0 +1,1 @@
+//! Verifying client library and gRPC definitions of the Vatrena ledger.

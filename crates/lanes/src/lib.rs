@@ -1,0 +1,1 @@
+//! Batch dissemination and retrieval of the Vatrena ledger as an IO-free state machine.

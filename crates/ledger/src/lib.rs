@@ -1,0 +1,1 @@
+//! Accounts and deterministic execution of the Vatrena ledger.

@@ -1,0 +1,1 @@
+//! Authenticated control and bulk transports of the Vatrena ledger.

@@ -1,0 +1,1 @@
+//! Validator and follower of the Vatrena ledger.

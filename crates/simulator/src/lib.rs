@@ -1,0 +1,1 @@
+//! Deterministic simulator and model checker for the Vatrena protocol.

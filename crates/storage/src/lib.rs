@@ -1,0 +1,1 @@
+//! Write-ahead log, segments and indexes of the Vatrena ledger.

@@ -1,0 +1,1 @@
+//! Encodings, signatures, certificates and proofs of the Vatrena ledger.
