@@ -1,1 +1,50 @@
 //! Encodings, signatures, certificates and proofs of the Vatrena ledger.
+//!
+//! Everything that is hashed or signed is canonical Borsh; `docs/formats.md` specifies the bytes.
+//! This crate performs no IO.
+
+mod account;
+mod amount;
+mod batch;
+mod block;
+mod certificate;
+mod committee;
+mod crypto;
+mod encoding;
+mod execution;
+mod genesis;
+pub mod merkle;
+mod receipt;
+pub mod testing;
+mod transaction;
+mod validator_set;
+
+pub use account::{Account, AccountId, CurrencyCode, NameError, Role};
+pub use amount::{AmountError, format_amount, parse_amount};
+pub use batch::{Batch, BatchError, BatchHeader, BatchId, MAX_BATCH_BYTES, SignedBatchHeader};
+pub use block::{
+    BlockFields, BlockHeader, BlockRef, BlockSummary, CommitCertificate, CommitVote,
+    FinalizedBlock, LaneEntry, Proposal, QuorumCertificate, Vote, VoteSetting,
+};
+pub use certificate::{Certificate, CertificateError, SignatureCollector};
+pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, ValidatorIndex};
+pub use crypto::{
+    Digest, PublicKey, SecretKey, Signature, SignatureCheck, find_invalid_signatures,
+    verify_signatures,
+};
+pub use encoding::{DecodeError, decode, encode};
+pub use execution::{
+    Outcome, ResultCertificate, ResultHeader, StateCertificate, StateHeader, hash_batch_results,
+    hash_result,
+};
+pub use genesis::{
+    CommitRule, Currency, GENESIS_VERSION, Genesis, GenesisError, Parameters, Validator,
+};
+pub use receipt::{
+    AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
+    SettlementReceipt,
+};
+pub use transaction::{
+    MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError,
+};
+pub use validator_set::ValidatorSet;

@@ -1,0 +1,173 @@
+//! Account names, currency codes and the provable state of an account.
+
+use std::{fmt, io, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Digest, PublicKey, ValidatorIndex, crypto::implement_serde_as_text, encode,
+    encoding::to_io_error, merkle,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    #[error(
+        "invalid account name {0:?}: expected 1 to 34 ASCII letters, digits, '-', '_' or '.', starting with a letter or digit"
+    )]
+    Account(String),
+    #[error("invalid currency code {0:?}: expected 3 uppercase ASCII letters")]
+    Currency(String),
+}
+
+/// The case-sensitive name of an account. It is long enough for an IBAN.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AccountId {
+    /// Padded with zeros.
+    bytes: [u8; Self::MAX_LENGTH],
+    length: u8,
+}
+
+impl AccountId {
+    pub const MAX_LENGTH: usize = 34;
+
+    pub fn from_bytes(name: &[u8]) -> Result<Self, NameError> {
+        let is_valid = name.len() <= Self::MAX_LENGTH
+            && name.first().is_some_and(u8::is_ascii_alphanumeric)
+            && name
+                .iter()
+                .all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_' | b'.'));
+        if !is_valid {
+            return Err(NameError::Account(
+                String::from_utf8_lossy(name).into_owned(),
+            ));
+        }
+        let mut bytes = [0; Self::MAX_LENGTH];
+        bytes[..name.len()].copy_from_slice(name);
+        Ok(Self {
+            bytes,
+            length: name.len() as u8,
+        })
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.length)]
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(self.as_bytes()).expect("an account name is ASCII")
+    }
+}
+
+impl std::hash::Hash for AccountId {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.as_bytes().hash(state);
+    }
+}
+
+impl BorshSerialize for AccountId {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&[self.length])?;
+        writer.write_all(self.as_bytes())
+    }
+}
+
+impl BorshDeserialize for AccountId {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let length = usize::from(u8::deserialize_reader(reader)?);
+        let mut buffer = [0; Self::MAX_LENGTH];
+        let name = buffer.get_mut(..length).ok_or_else(|| {
+            to_io_error(format!(
+                "account name length {length} exceeds {}",
+                Self::MAX_LENGTH
+            ))
+        })?;
+        reader.read_exact(name)?;
+        Self::from_bytes(name).map_err(to_io_error)
+    }
+}
+
+/// An ISO 4217 alphabetic code.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct CurrencyCode([u8; 3]);
+
+impl CurrencyCode {
+    pub fn from_bytes(code: &[u8]) -> Result<Self, NameError> {
+        match <[u8; 3]>::try_from(code) {
+            Ok(bytes) if bytes.iter().all(u8::is_ascii_uppercase) => Ok(Self(bytes)),
+            _ => Err(NameError::Currency(
+                String::from_utf8_lossy(code).into_owned(),
+            )),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a currency code is ASCII")
+    }
+}
+
+impl BorshDeserialize for CurrencyCode {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::from_bytes(&<[u8; 3]>::deserialize_reader(reader)?).map_err(to_io_error)
+    }
+}
+
+macro_rules! implement_text_traits {
+    ($($name:ident),*) => {$(
+        impl FromStr for $name {
+            type Err = NameError;
+
+            fn from_str(text: &str) -> Result<Self, NameError> {
+                Self::from_bytes(text.as_bytes())
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(self.as_str())
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(self.as_str())
+            }
+        }
+
+        implement_serde_as_text!($name);
+    )*};
+}
+implement_text_traits!(AccountId, CurrencyCode);
+
+/// What an account may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// Holds funds at a member bank, and pays.
+    Customer {
+        member: ValidatorIndex,
+        currency: CurrencyCode,
+    },
+    /// Administers the customer accounts of one member bank. Holds no funds.
+    Member { member: ValidatorIndex },
+    /// Issues and redeems a currency, and grants credit. Its balance is the negated money supply.
+    Issuer { currency: CurrencyCode },
+}
+
+/// The state of one account: a leaf of the state tree.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    pub id: AccountId,
+    pub role: Role,
+    pub key: PublicKey,
+    /// In minor units; at least `-credit_limit` after any payment.
+    pub balance: i64,
+    pub credit_limit: u64,
+    pub is_frozen: bool,
+    /// Commits to the consumed sequences.
+    pub sequences_digest: Digest,
+}
+
+impl Account {
+    pub fn hash_leaf(&self) -> Digest {
+        merkle::hash_leaf(&encode(self), &[])
+    }
+}

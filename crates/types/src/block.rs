@@ -1,0 +1,285 @@
+//! Block headers and the statements that consensus signs about them.
+//!
+//! A block hash covers the lane entries through a Merkle root, so a receipt carries one entry, not n.
+
+use std::{io, ops::RangeInclusive, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BatchId, Certificate, Committee, Digest, MAX_VALIDATORS, Statement, ValidatorIndex, encode,
+    encoding::to_io_error,
+    merkle::{self, MerkleTree},
+};
+
+/// The echo threshold and wait with which the *child* of a block is voted for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum VoteSetting {
+    /// (n + f) / 2 + 1 echoes, or 2Δ.
+    Wide,
+    /// n + f - q + 1 echoes, or Δ.
+    Narrow,
+}
+
+/// The state of one lane after a block.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LaneEntry {
+    /// The height of the lane's last ordered batch; 0 if there is none.
+    pub height: u64,
+    /// The number of batches that this block orders: `tip` and its nearest ancestors.
+    pub batch_count: u32,
+    /// The digest of the lane's last ordered batch; zero if there is none.
+    pub tip: Digest,
+}
+
+impl LaneEntry {
+    /// Returns the lane heights that the block orders.
+    pub fn get_heights(&self) -> RangeInclusive<u64> {
+        self.height
+            .saturating_sub(self.batch_count.into())
+            .saturating_add(1)..=self.height
+    }
+
+    pub fn get_tip_id(&self, lane: ValidatorIndex) -> BatchId {
+        BatchId {
+            lane,
+            height: self.height,
+            digest: self.tip,
+        }
+    }
+
+    /// Returns the entry of a child block that does not advance the lane.
+    #[must_use]
+    pub fn repeat_tip(&self) -> Self {
+        Self {
+            batch_count: 0,
+            ..*self
+        }
+    }
+
+    /// Returns the entry of a child block that advances the lane to `tip`, if that is higher.
+    pub fn advance_tip(&self, tip: &BatchId) -> Option<Self> {
+        let batch_count = u32::try_from(tip.height.checked_sub(self.height)?).ok()?;
+        (batch_count > 0).then_some(Self {
+            height: tip.height,
+            batch_count,
+            tip: tip.digest,
+        })
+    }
+
+    /// Returns whether the entry is a valid successor of the parent block's entry.
+    pub fn continues_entry(&self, parent: &Self) -> bool {
+        parent.height.checked_add(self.batch_count.into()) == Some(self.height)
+            && (self.batch_count > 0 || self.tip == parent.tip)
+    }
+
+    pub fn hash_leaf(&self) -> Digest {
+        merkle::hash_leaf(&encode(self), &[])
+    }
+}
+
+/// The content of a block header.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockFields {
+    pub view: u64,
+    pub round: u64,
+    pub height: u64,
+    pub parent: Digest,
+    /// Unix time; strictly increasing along the chain.
+    pub timestamp_ms: u64,
+    pub child_setting: VoteSetting,
+    /// One entry per validator.
+    pub lanes: Vec<LaneEntry>,
+}
+
+impl BlockFields {
+    /// Builds the tree from which commit proofs take their lane paths.
+    pub fn build_lane_tree(&self) -> MerkleTree {
+        MerkleTree::new(self.lanes.iter().map(LaneEntry::hash_leaf))
+    }
+
+    /// Iterates over the lanes that the block advances, in execution order: the first lane rotates
+    /// with the block height, so that no lane is favored.
+    pub fn iter_advanced_lanes(&self) -> impl Iterator<Item = (ValidatorIndex, &LaneEntry)> {
+        let first_lane = self
+            .height
+            .checked_rem(self.lanes.len() as u64)
+            .unwrap_or(0) as usize;
+        (first_lane..self.lanes.len())
+            .chain(0..first_lane)
+            .map(|lane| (lane as ValidatorIndex, &self.lanes[lane]))
+            .filter(|(_, entry)| entry.batch_count > 0)
+    }
+
+    /// Iterates over the (lane, lane height) of the block's batches, in execution order.
+    pub fn iter_batches(&self) -> impl Iterator<Item = (ValidatorIndex, u64)> {
+        self.iter_advanced_lanes()
+            .flat_map(|(lane, entry)| entry.get_heights().map(move |height| (lane, height)))
+    }
+}
+
+/// A header with its lane entries replaced by their Merkle root: the preimage of the block hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockSummary {
+    pub view: u64,
+    pub round: u64,
+    pub height: u64,
+    pub parent: Digest,
+    pub timestamp_ms: u64,
+    pub child_setting: VoteSetting,
+    pub lanes_root: Digest,
+}
+
+impl BlockSummary {
+    pub fn compute_ref(&self) -> BlockRef {
+        let hash = Digest::hash_value("vatrena/1/block", self);
+        BlockRef {
+            view: self.view,
+            round: self.round,
+            height: self.height,
+            hash,
+        }
+    }
+}
+
+/// Identifies a block. References order by rank, (view, round), first.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct BlockRef {
+    pub view: u64,
+    pub round: u64,
+    pub height: u64,
+    pub hash: Digest,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct HashedHeader {
+    reference: BlockRef,
+    summary: BlockSummary,
+    fields: BlockFields,
+}
+
+/// An immutable, hashed header that is cheap to clone. It is encoded as its [`BlockFields`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct BlockHeader(Arc<HashedHeader>);
+
+impl BlockHeader {
+    pub fn new(fields: BlockFields) -> Self {
+        let summary = BlockSummary {
+            view: fields.view,
+            round: fields.round,
+            height: fields.height,
+            parent: fields.parent,
+            timestamp_ms: fields.timestamp_ms,
+            child_setting: fields.child_setting,
+            lanes_root: fields.build_lane_tree().get_root(),
+        };
+        Self(Arc::new(HashedHeader {
+            reference: summary.compute_ref(),
+            summary,
+            fields,
+        }))
+    }
+
+    /// Returns the block at height 0, which is final without a certificate.
+    pub fn create_genesis(committee: &Committee) -> Self {
+        Self::new(BlockFields {
+            view: 0,
+            round: 0,
+            height: 0,
+            parent: committee.get_chain_id(),
+            timestamp_ms: 0,
+            child_setting: VoteSetting::Wide,
+            lanes: vec![LaneEntry::default(); committee.get_size()],
+        })
+    }
+
+    pub fn get_hash(&self) -> Digest {
+        self.0.reference.hash
+    }
+
+    pub fn get_ref(&self) -> BlockRef {
+        self.0.reference
+    }
+
+    pub fn get_summary(&self) -> BlockSummary {
+        self.0.summary
+    }
+
+    /// Returns whether the hash link, height, timestamp and lane ranges continue `parent`.
+    pub fn extends_header(&self, parent: &Self) -> bool {
+        self.parent == parent.get_hash()
+            && parent.height.checked_add(1) == Some(self.height)
+            && self.timestamp_ms > parent.timestamp_ms
+            && self.lanes.len() == parent.lanes.len()
+            && self
+                .lanes
+                .iter()
+                .zip(&parent.lanes)
+                .all(|(entry, previous)| entry.continues_entry(previous))
+    }
+}
+
+impl std::ops::Deref for BlockHeader {
+    type Target = BlockFields;
+
+    fn deref(&self) -> &BlockFields {
+        &self.0.fields
+    }
+}
+
+impl BorshSerialize for BlockHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.fields.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for BlockHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let fields = BlockFields::deserialize_reader(reader)?;
+        if !(1..=MAX_VALIDATORS).contains(&fields.lanes.len()) {
+            return Err(to_io_error(format!(
+                "block has {} lanes",
+                fields.lanes.len()
+            )));
+        }
+        Ok(Self::new(fields))
+    }
+}
+
+macro_rules! define_block_statement {
+    ($(#[$attribute:meta])* $name:ident, $domain:literal) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        pub struct $name(pub BlockRef);
+
+        impl Statement for $name {
+            const DOMAIN: &'static str = $domain;
+        }
+    };
+}
+
+define_block_statement!(
+    /// The leader proposes the block.
+    Proposal, "vatrena/1/proposal"
+);
+define_block_statement!(
+    /// The signer accepted the block and saw no rival.
+    Vote, "vatrena/1/vote"
+);
+define_block_statement!(
+    /// The signer durably locked the block while its view was active.
+    CommitVote, "vatrena/1/commit-vote"
+);
+
+pub type QuorumCertificate = Certificate<Vote>;
+/// Finalizes a block and its ancestors.
+pub type CommitCertificate = Certificate<CommitVote>;
+
+/// A finalized header. Without a certificate of its own, a descendant's certificate proves it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalizedBlock {
+    pub header: BlockHeader,
+    pub certificate: Option<Arc<CommitCertificate>>,
+}

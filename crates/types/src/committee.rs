@@ -1,0 +1,227 @@
+//! The validators' keys, thresholds and leader schedule, and the statements that they sign.
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+
+use crate::{
+    Digest, PublicKey, SecretKey, Signature, SignatureCheck, encode, find_invalid_signatures,
+};
+
+/// The position of a validator in the genesis file. It also numbers the validator's lane.
+pub type ValidatorIndex = u16;
+
+pub const MAX_VALIDATORS: usize = 256;
+
+/// The committee is fixed by the genesis file, so every signature is made in epoch 0.
+const COMMITTEE_EPOCH: u64 = 0;
+
+/// A value that validators sign. The signature covers `DOMAIN`, the chain id and the committee epoch.
+pub trait Statement: BorshSerialize {
+    /// Unique per type, of the form `vatrena/1/NAME`.
+    const DOMAIN: &'static str;
+}
+
+/// The validators of one network.
+#[derive(Debug, Clone)]
+pub struct Committee {
+    chain_id: Digest,
+    keys: Vec<PublicKey>,
+    leader_schedule: Vec<ValidatorIndex>,
+    #[cfg(feature = "simulation")]
+    simulates_signatures: bool,
+}
+
+impl Committee {
+    /// Creates a committee of 1 to [`MAX_VALIDATORS`] keys.
+    pub fn new(chain_id: Digest, keys: Vec<PublicKey>) -> Self {
+        assert!(
+            (1..=MAX_VALIDATORS).contains(&keys.len()),
+            "invalid committee size {}",
+            keys.len()
+        );
+        let mut leader_schedule: Vec<_> = (0..keys.len() as ValidatorIndex).collect();
+        leader_schedule
+            .sort_by_cached_key(|index| Digest::hash_value("vatrena/1/leader", &(chain_id, index)));
+        Self {
+            chain_id,
+            keys,
+            leader_schedule,
+            #[cfg(feature = "simulation")]
+            simulates_signatures: false,
+        }
+    }
+
+    /// Replaces Ed25519 with a hash of the public key and the message, which anyone can forge.
+    #[cfg(feature = "simulation")]
+    #[must_use]
+    pub fn with_simulated_signatures(self) -> Self {
+        Self {
+            simulates_signatures: true,
+            ..self
+        }
+    }
+
+    pub fn get_chain_id(&self) -> Digest {
+        self.chain_id
+    }
+
+    /// Returns n.
+    pub fn get_size(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Returns f, the largest tolerated number of faulty validators.
+    pub fn get_fault_limit(&self) -> usize {
+        (self.get_size() - 1) / 2
+    }
+
+    /// Returns q, the number of signatures in a certificate.
+    pub fn get_quorum(&self) -> usize {
+        self.get_size() / 2 + 1
+    }
+
+    pub fn get_leader(&self, view: u64) -> ValidatorIndex {
+        self.leader_schedule[(view % self.get_size() as u64) as usize]
+    }
+
+    pub fn get_key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
+        self.keys.get(usize::from(validator))
+    }
+
+    pub fn find_validator(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        self.iter_validators()
+            .find(|&validator| self.get_key(validator) == Some(key))
+    }
+
+    pub fn iter_validators(&self) -> std::ops::Range<ValidatorIndex> {
+        0..self.get_size() as ValidatorIndex
+    }
+
+    /// Returns the message that is signed, under `T::DOMAIN`, for `statement`.
+    pub fn encode_statement<T: Statement>(&self, statement: &T) -> Vec<u8> {
+        encode(&(self.chain_id, COMMITTEE_EPOCH, statement))
+    }
+
+    /// Returns whether `validator` exists and signed `statement`.
+    #[must_use]
+    pub fn verify_signature<T: Statement>(
+        &self,
+        validator: ValidatorIndex,
+        statement: &T,
+        signature: &Signature,
+    ) -> bool {
+        self.find_invalid_signers(statement, &[(validator, *signature)])
+            .is_empty()
+    }
+
+    /// Batch-verifies signatures on one statement and returns the signers of the invalid ones.
+    pub fn find_invalid_signers<T: Statement>(
+        &self,
+        statement: &T,
+        signatures: &[(ValidatorIndex, Signature)],
+    ) -> Vec<ValidatorIndex> {
+        let message = self.encode_statement(statement);
+        let entries = signatures
+            .iter()
+            .map(|(signer, signature)| (*signer, &message[..], signature));
+        self.find_invalid_entries(T::DOMAIN, entries)
+    }
+
+    /// Batch-verifies signatures on different statements and returns the signers of the invalid ones.
+    pub fn find_invalid_statements<T: Statement>(
+        &self,
+        signed_statements: &[(ValidatorIndex, T, Signature)],
+    ) -> Vec<ValidatorIndex> {
+        let messages: Vec<_> = signed_statements
+            .iter()
+            .map(|(_, statement, _)| self.encode_statement(statement))
+            .collect();
+        let entries = signed_statements
+            .iter()
+            .zip(&messages)
+            .map(|((signer, _, signature), message)| (*signer, &message[..], signature));
+        self.find_invalid_entries(T::DOMAIN, entries)
+    }
+
+    fn find_invalid_entries<'a>(
+        &self,
+        domain: &'static str,
+        entries: impl Iterator<Item = (ValidatorIndex, &'a [u8], &'a Signature)>,
+    ) -> Vec<ValidatorIndex> {
+        let (mut invalid_signers, mut signers, mut checks) = (Vec::new(), Vec::new(), Vec::new());
+        for (signer, message, signature) in entries {
+            match self.get_key(signer) {
+                None => invalid_signers.push(signer),
+                #[cfg(feature = "simulation")]
+                Some(key) if self.simulates_signatures => {
+                    if *signature != simulate_signature(key, domain, message) {
+                        invalid_signers.push(signer);
+                    }
+                }
+                Some(key) => {
+                    signers.push(signer);
+                    checks.push(SignatureCheck {
+                        key,
+                        domain,
+                        message,
+                        signature,
+                    });
+                }
+            }
+        }
+        invalid_signers.extend(
+            find_invalid_signatures(&checks)
+                .into_iter()
+                .map(|index| signers[index]),
+        );
+        invalid_signers
+    }
+}
+
+#[cfg(feature = "simulation")]
+fn simulate_signature(key: &PublicKey, domain: &str, message: &[u8]) -> Signature {
+    use std::hash::{DefaultHasher, Hash, Hasher};
+    let mut hasher = DefaultHasher::new();
+    (key, domain, message).hash(&mut hasher);
+    let mut bytes = [0; 64];
+    bytes[..8].copy_from_slice(&hasher.finish().to_le_bytes());
+    Signature(bytes)
+}
+
+/// A committee member's secret key.
+#[derive(Debug, Clone)]
+pub struct Signer {
+    committee: Arc<Committee>,
+    index: ValidatorIndex,
+    secret_key: SecretKey,
+}
+
+impl Signer {
+    /// Returns `None` if the key is not in the committee.
+    pub fn new(committee: Arc<Committee>, secret_key: SecretKey) -> Option<Self> {
+        let index = committee.find_validator(&secret_key.get_public_key())?;
+        Some(Self {
+            committee,
+            index,
+            secret_key,
+        })
+    }
+
+    pub fn get_index(&self) -> ValidatorIndex {
+        self.index
+    }
+
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    pub fn sign_statement<T: Statement>(&self, statement: &T) -> Signature {
+        let message = self.committee.encode_statement(statement);
+        #[cfg(feature = "simulation")]
+        if self.committee.simulates_signatures {
+            return simulate_signature(&self.secret_key.get_public_key(), T::DOMAIN, &message);
+        }
+        self.secret_key.sign_message(T::DOMAIN, &message)
+    }
+}

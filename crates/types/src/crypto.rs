@@ -1,0 +1,246 @@
+//! SHA-256 and Ed25519. Single and batch verification both follow ZIP-215.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+use sha2::{Digest as _, Sha256};
+
+use crate::encoding::{DecodeError, encode};
+
+/// Defines a fixed-size byte string whose text form is hexadecimal.
+macro_rules! define_byte_string {
+    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(&hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = DecodeError;
+
+            fn from_str(text: &str) -> Result<Self, DecodeError> {
+                let mut bytes = [0; $length];
+                hex::decode_to_slice(text, &mut bytes).map_err(|error| {
+                    DecodeError::new::<Self>(format!("expected {} hexadecimal digits ({error})", 2 * $length))
+                })?;
+                Ok(Self(bytes))
+            }
+        }
+
+        crate::crypto::implement_serde_as_text!($name);
+    };
+}
+
+/// Implements Serde through `Display` and `FromStr`.
+macro_rules! implement_serde_as_text {
+    ($name:ident) => {
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let text = <String as serde::Deserialize>::deserialize(deserializer)?;
+                text.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+pub(crate) use implement_serde_as_text;
+
+define_byte_string!(
+    /// A SHA-256 digest.
+    #[derive(Default)]
+    Digest, 32
+);
+define_byte_string!(
+    /// A compressed Ed25519 point. It is validated when a signature is verified.
+    PublicKey, 32
+);
+define_byte_string!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+
+impl Digest {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Hashes the concatenation of `parts`.
+    pub fn hash_parts(parts: &[&[u8]]) -> Self {
+        let mut hasher = Sha256::new();
+        parts.iter().for_each(|part| hasher.update(part));
+        Self(hasher.finalize().into())
+    }
+
+    /// Hashes `domain`, prefixed with its length in one byte, and then `bytes`.
+    pub fn hash_bytes(domain: &str, bytes: &[u8]) -> Self {
+        let domain_length = u8::try_from(domain.len()).expect("a domain is a short constant");
+        Self::hash_parts(&[&[domain_length], domain.as_bytes(), bytes])
+    }
+
+    /// Hashes the canonical encoding of `value` under `domain`.
+    pub fn hash_value(domain: &str, value: &impl BorshSerialize) -> Self {
+        Self::hash_bytes(domain, &encode(value))
+    }
+}
+
+/// An Ed25519 signing key. `Debug` shows only the public key.
+#[derive(Clone)]
+pub struct SecretKey {
+    signing_key: signing::SigningKey,
+    public_key: PublicKey,
+}
+
+impl SecretKey {
+    /// Draws a key from the operating system's entropy.
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    /// Expands the 32-byte private key of RFC 8032.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let signing_key: signing::SigningKey = convert_bytes(&seed);
+        let public_key = signing_key.verifying_key().as_ref().try_into();
+        Self {
+            public_key: PublicKey(public_key.expect("a public key has 32 bytes")),
+            signing_key,
+        }
+    }
+
+    /// Returns the 32-byte private key of RFC 8032.
+    pub fn get_seed(&self) -> [u8; 32] {
+        let bytes = commonware_codec::Encode::encode(&self.signing_key);
+        bytes[..].try_into().expect("a seed has 32 bytes")
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    /// Signs `domain`, prefixed with its length in one byte, and then `message`.
+    pub fn sign_message(&self, domain: &str, message: &[u8]) -> Signature {
+        let signature = self.signing_key.sign(domain.as_bytes(), message);
+        Signature(
+            signature
+                .as_ref()
+                .try_into()
+                .expect("a signature has 64 bytes"),
+        )
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey(public key {:?})", self.public_key)
+    }
+}
+
+impl PublicKey {
+    /// Verifies a signature made by [`SecretKey::sign_message`].
+    #[must_use]
+    pub fn verify_message(&self, domain: &str, message: &[u8], signature: &Signature) -> bool {
+        let key: signing::VerifyingKey = convert_bytes(&self.0);
+        key.verify(domain.as_bytes(), message, &convert_bytes(&signature.0))
+    }
+
+    /// Returns whether the key is a point of small order, for which anyone can sign.
+    pub fn has_small_order(&self) -> bool {
+        // With R = identity and s = 0, the cofactored equation reduces to [8][h]A = identity.
+        let mut forgery = [0; 64];
+        forgery[0] = 1;
+        self.verify_message("vatrena/1/small-order", &[], &Signature(forgery))
+    }
+}
+
+/// One signature to verify as part of a batch.
+#[derive(Clone, Copy)]
+pub struct SignatureCheck<'a> {
+    pub key: &'a PublicKey,
+    pub domain: &'static str,
+    pub message: &'a [u8],
+    pub signature: &'a Signature,
+}
+
+/// Below this count, verifying signatures one by one is faster than verifying them as a batch.
+const MIN_BATCH_SIGNATURES: usize = 5;
+/// A failed batch is split into this many parts, which bounds the total cost of isolating any
+/// number of invalid signatures at a small multiple of verifying all of them one by one.
+const SPLIT_PART_COUNT: usize = 4;
+
+/// Returns whether every signature is valid.
+#[must_use]
+pub fn verify_signatures(checks: &[SignatureCheck<'_>]) -> bool {
+    if checks.len() < MIN_BATCH_SIGNATURES {
+        return checks.iter().all(|check| {
+            check
+                .key
+                .verify_message(check.domain, check.message, check.signature)
+        });
+    }
+    let entries: Vec<(signing::VerifyingKey, signing::Signature)> = checks
+        .iter()
+        .map(|check| {
+            (
+                convert_bytes(&check.key.0),
+                convert_bytes(&check.signature.0),
+            )
+        })
+        .collect();
+    signing::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &entries,
+        |index, (public_key, signature)| BatchEntry {
+            namespace: checks[index].domain.as_bytes(),
+            message: checks[index].message,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+/// Returns the indexes of the invalid signatures in ascending order.
+pub fn find_invalid_signatures(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
+    if verify_signatures(checks) {
+        return Vec::new();
+    }
+    if checks.len() == 1 {
+        return vec![0];
+    }
+    let part_length = match checks.len().div_ceil(SPLIT_PART_COUNT) {
+        length if length < MIN_BATCH_SIGNATURES => 1,
+        length => length,
+    };
+    let mut invalid_indexes = Vec::new();
+    for (part_index, part) in checks.chunks(part_length).enumerate() {
+        let offset = part_index * part_length;
+        invalid_indexes.extend(
+            find_invalid_signatures(part)
+                .iter()
+                .map(|index| offset + index),
+        );
+    }
+    invalid_indexes
+}
+
+/// Converts bytes to a library type that accepts every byte string of that length.
+fn convert_bytes<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
+    T::decode(Copying(bytes)).expect("the length is fixed and no validation happens here")
+}

@@ -1,0 +1,260 @@
+//! The genesis file: the only thing that a validator or a client trusts.
+
+use std::collections::BTreeSet;
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Committee, CurrencyCode, Digest, MAX_VALIDATORS, PublicKey};
+
+pub const GENESIS_VERSION: u32 = 1;
+
+const MAX_DECIMALS: u8 = 9;
+const MAX_DURATION_MS: u64 = 3_600_000;
+const MAX_WINDOW_ROUNDS: u64 = 1_024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    #[error("malformed genesis file: {0}")]
+    Syntax(#[from] toml::de::Error),
+    #[error("genesis version {0} is not supported, expected {GENESIS_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("genesis {name} is {value}, expected {minimum} to {maximum}")]
+    OutOfRange {
+        name: &'static str,
+        value: u64,
+        minimum: u64,
+        maximum: u64,
+    },
+    #[error("genesis lists {kind} {value} twice")]
+    Duplicate { kind: &'static str, value: String },
+    #[error("genesis key {0} has small order, so anyone can sign for it")]
+    SmallOrderKey(PublicKey),
+}
+
+/// When a validator votes and commit-votes; see `docs/protocol.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitRule {
+    /// The leader selects `Wide` or `Narrow` for each round.
+    Adaptive,
+    /// Vote after (n + f) / 2 + 1 echoes, or 2Δ.
+    Wide,
+    /// Vote after n + f - q + 1 echoes, or Δ.
+    Narrow,
+    /// Vote with the echo; commit-vote 2Δ after the quorum certificate, or at once on n votes.
+    AlterBft,
+}
+
+/// Protocol parameters. The file states all of them, so no release can change a network's values.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Δ: the bound on the delay of a control message, from decision to handling.
+    pub delta_ms: u64,
+    /// The minimum time between two polls of the leader.
+    pub block_interval_ms: u64,
+    /// W: how many rounds a proposal may be ahead of the lock.
+    pub window_rounds: u64,
+    /// How long a starting validator waits for peers that do not answer.
+    pub startup_timeout_ms: u64,
+    /// How long after its poll an availability certificate is valid.
+    pub availability_ttl_ms: u64,
+    /// The bound on the difference between two wall clocks. Agreement does not depend on it.
+    pub max_clock_skew_ms: u64,
+    pub commit_rule: CommitRule,
+}
+
+impl Parameters {
+    pub const DEFAULT_BLOCK_INTERVAL_MS: u64 = 25;
+
+    /// Returns the recommended parameters for a given Δ.
+    pub fn recommend_for_delta(delta_ms: u64) -> Self {
+        Self {
+            delta_ms,
+            block_interval_ms: Self::DEFAULT_BLOCK_INTERVAL_MS,
+            window_rounds: delta_ms
+                .saturating_mul(8)
+                .div_ceil(Self::DEFAULT_BLOCK_INTERVAL_MS)
+                .clamp(32, MAX_WINDOW_ROUNDS),
+            startup_timeout_ms: delta_ms.saturating_mul(20).max(5_000),
+            availability_ttl_ms: delta_ms.saturating_mul(60).max(10_000),
+            max_clock_skew_ms: 1_000,
+            commit_rule: CommitRule::AlterBft,
+        }
+    }
+}
+
+/// A member bank and its validator. Addresses are `host:port`; they may change without changing
+/// the chain id, because every connection is authenticated by `key`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validator {
+    /// Also the name of the member's administrative account.
+    pub name: AccountId,
+    /// Signs consensus messages and authenticates connections.
+    pub key: PublicKey,
+    /// The initial key of the member's administrative account.
+    pub admin_key: PublicKey,
+    #[borsh(skip)]
+    pub control_address: String,
+    #[borsh(skip)]
+    pub bulk_address: String,
+    #[borsh(skip)]
+    pub api_address: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Currency {
+    pub code: CurrencyCode,
+    /// One unit is 10^`decimals` minor units.
+    pub decimals: u8,
+    /// The name of the issuer's account.
+    pub issuer: AccountId,
+    /// The initial key of the issuer's account.
+    pub issuer_key: PublicKey,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub version: u32,
+    pub name: String,
+    /// The SHA-256 of `accounts.csv`, if the ledger opens with customer accounts.
+    pub accounts_sha256: Option<Digest>,
+    pub parameters: Parameters,
+    #[serde(rename = "currency")]
+    pub currencies: Vec<Currency>,
+    #[serde(rename = "validator")]
+    pub validators: Vec<Validator>,
+}
+
+impl Genesis {
+    /// Parses and validates a genesis file.
+    pub fn parse_toml(text: &str) -> Result<Self, GenesisError> {
+        let genesis: Self = toml::from_str(text)?;
+        genesis.validate_fields()?;
+        Ok(genesis)
+    }
+
+    pub fn format_toml(&self) -> String {
+        toml::to_string(self).expect("validated fields are representable in TOML")
+    }
+
+    pub fn validate_fields(&self) -> Result<(), GenesisError> {
+        if self.version != GENESIS_VERSION {
+            return Err(GenesisError::UnsupportedVersion(self.version));
+        }
+        let parameters = &self.parameters;
+        check_range(
+            "validator count",
+            self.validators.len() as u64,
+            1,
+            MAX_VALIDATORS as u64,
+        )?;
+        check_range(
+            "window_rounds",
+            parameters.window_rounds,
+            2,
+            MAX_WINDOW_ROUNDS,
+        )?;
+        check_range("delta_ms", parameters.delta_ms, 1, MAX_DURATION_MS)?;
+        for (name, value, minimum) in [
+            ("block_interval_ms", parameters.block_interval_ms, 1),
+            ("max_clock_skew_ms", parameters.max_clock_skew_ms, 1),
+            (
+                "startup_timeout_ms",
+                parameters.startup_timeout_ms,
+                2 * parameters.delta_ms,
+            ),
+            (
+                "availability_ttl_ms",
+                parameters.availability_ttl_ms,
+                32 * parameters.delta_ms,
+            ),
+        ] {
+            check_range(name, value, minimum, MAX_DURATION_MS)?;
+        }
+        for currency in &self.currencies {
+            check_range(
+                "currency decimals",
+                currency.decimals.into(),
+                0,
+                MAX_DECIMALS.into(),
+            )?;
+        }
+
+        let (validators, currencies) = (self.validators.iter(), self.currencies.iter());
+        check_distinct("currency", currencies.clone().map(|currency| currency.code))?;
+        check_distinct(
+            "validator key",
+            validators.clone().map(|validator| validator.key),
+        )?;
+        let issuers = currencies.clone().map(|currency| currency.issuer);
+        check_distinct(
+            "account",
+            validators
+                .clone()
+                .map(|validator| validator.name)
+                .chain(issuers),
+        )?;
+        let small_order_key = validators
+            .flat_map(|validator| [validator.key, validator.admin_key])
+            .chain(currencies.map(|currency| currency.issuer_key))
+            .find(PublicKey::has_small_order);
+        small_order_key.map_or(Ok(()), |key| Err(GenesisError::SmallOrderKey(key)))
+    }
+
+    /// Hashes everything but the addresses. Members compare this value before they launch.
+    pub fn compute_chain_id(&self) -> Digest {
+        Digest::hash_value("vatrena/1/genesis", self)
+    }
+
+    pub fn build_committee(&self) -> Committee {
+        Committee::new(
+            self.compute_chain_id(),
+            self.validators
+                .iter()
+                .map(|validator| validator.key)
+                .collect(),
+        )
+    }
+
+    pub fn find_currency(&self, code: CurrencyCode) -> Option<&Currency> {
+        self.currencies
+            .iter()
+            .find(|currency| currency.code == code)
+    }
+}
+
+fn check_range(
+    name: &'static str,
+    value: u64,
+    minimum: u64,
+    maximum: u64,
+) -> Result<(), GenesisError> {
+    (minimum..=maximum)
+        .contains(&value)
+        .then_some(())
+        .ok_or(GenesisError::OutOfRange {
+            name,
+            value,
+            minimum,
+            maximum,
+        })
+}
+
+fn check_distinct<T: Ord + Copy + ToString>(
+    kind: &'static str,
+    mut values: impl Iterator<Item = T>,
+) -> Result<(), GenesisError> {
+    let mut seen = BTreeSet::new();
+    match values.find(|&value| !seen.insert(value)) {
+        Some(value) => Err(GenesisError::Duplicate {
+            kind,
+            value: value.to_string(),
+        }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,137 @@
+//! Deterministic fixtures for the tests of all crates. Their keys are public knowledge.
+
+use std::sync::Arc;
+
+use crate::{
+    AccountId, BatchId, BlockFields, BlockHeader, Certificate, Committee, Currency, CurrencyCode,
+    Digest, GENESIS_VERSION, Genesis, Operation, Parameters, SecretKey, Signer, Statement,
+    Transaction, TransactionBody, Validator, VoteSetting,
+};
+
+/// Derives a key from a label. An account's key is derived from its name.
+pub fn derive_key(label: &str) -> SecretKey {
+    SecretKey::from_seed(Digest::hash_bytes("vatrena/1/test-key", label.as_bytes()).0)
+}
+
+pub fn parse_account(name: &str) -> AccountId {
+    name.parse().expect("the test uses a valid account name")
+}
+
+pub fn get_euro() -> CurrencyCode {
+    "EUR".parse().expect("EUR is a valid code")
+}
+
+/// A genesis with members `member-I` and the issuer `issuer-eur`, and the validators' signers.
+#[derive(Debug, Clone)]
+pub struct TestNetwork {
+    pub genesis: Genesis,
+    pub committee: Arc<Committee>,
+    pub signers: Vec<Signer>,
+}
+
+impl TestNetwork {
+    pub fn new(validator_count: usize) -> Self {
+        let keys: Vec<_> = (0..validator_count)
+            .map(|index| derive_key(&format!("validator-{index}")))
+            .collect();
+        let validators = keys.iter().enumerate().map(|(index, key)| Validator {
+            name: parse_account(&format!("member-{index}")),
+            key: key.get_public_key(),
+            admin_key: derive_key(&format!("member-{index}")).get_public_key(),
+            control_address: "127.0.0.1:0".to_owned(),
+            bulk_address: "127.0.0.1:0".to_owned(),
+            api_address: "127.0.0.1:0".to_owned(),
+        });
+        let genesis = Genesis {
+            version: GENESIS_VERSION,
+            name: "test".to_owned(),
+            accounts_sha256: None,
+            parameters: Parameters::recommend_for_delta(50),
+            currencies: vec![Currency {
+                code: get_euro(),
+                decimals: 2,
+                issuer: parse_account("issuer-eur"),
+                issuer_key: derive_key("issuer-eur").get_public_key(),
+            }],
+            validators: validators.collect(),
+        };
+        let committee = Arc::new(genesis.build_committee());
+        let signers = keys
+            .into_iter()
+            .filter_map(|key| Signer::new(committee.clone(), key))
+            .collect();
+        Self {
+            genesis,
+            committee,
+            signers,
+        }
+    }
+
+    /// Signs `statement` with the first q validators.
+    pub fn certify_statement<T: Statement>(&self, statement: T) -> Certificate<T> {
+        let signatures = self.signers[..self.committee.get_quorum()]
+            .iter()
+            .map(|signer| (signer.get_index(), signer.sign_statement(&statement)))
+            .collect();
+        Certificate {
+            statement,
+            signatures,
+        }
+    }
+
+    /// Signs a transaction that never expires.
+    pub fn sign_operation(&self, payer: &str, sequence: u64, operation: Operation) -> Transaction {
+        let key = derive_key(payer);
+        let body = TransactionBody {
+            chain_id: self.committee.get_chain_id(),
+            key: key.get_public_key(),
+            payer: parse_account(payer),
+            sequence,
+            expires_at_ms: u64::MAX,
+            operation,
+        };
+        Transaction::sign_body(body, &[], &key).expect("the transaction is small")
+    }
+
+    pub fn sign_payment(
+        &self,
+        payer: &str,
+        sequence: u64,
+        payee: &str,
+        amount: u64,
+    ) -> Transaction {
+        self.sign_operation(
+            payer,
+            sequence,
+            Operation::Pay {
+                payee: parse_account(payee),
+                currency: get_euro(),
+                amount,
+            },
+        )
+    }
+}
+
+/// Returns the child of `parent`, in the next round of the same view, that orders `tips`.
+pub fn extend_block(parent: &BlockHeader, tips: &[BatchId]) -> BlockHeader {
+    let mut lanes: Vec<_> = parent
+        .lanes
+        .iter()
+        .map(|entry| entry.repeat_tip())
+        .collect();
+    for tip in tips {
+        let entry = &mut lanes[usize::from(tip.lane)];
+        *entry = entry
+            .advance_tip(tip)
+            .expect("the tip is above the lane's height");
+    }
+    BlockHeader::new(BlockFields {
+        view: parent.view,
+        round: parent.round + 1,
+        height: parent.height + 1,
+        parent: parent.get_hash(),
+        timestamp_ms: parent.timestamp_ms + 25,
+        child_setting: VoteSetting::Wide,
+        lanes,
+    })
+}

@@ -1,0 +1,216 @@
+//! Signed client transactions.
+//!
+//! The encoding is `version || body || remittance || signature`. The id hashes everything before the
+//! signature, and the signature is over the id, so the bytes are hashed only once.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    AccountId, CurrencyCode, DecodeError, Digest, PublicKey, SecretKey, Signature, SignatureCheck,
+    encoding::to_io_error, merkle, verify_signatures,
+};
+
+pub const MAX_TRANSACTION_BYTES: usize = 65_536;
+
+const VERSION: u8 = 1;
+const DOMAIN: &str = "vatrena/1/transaction";
+const SIGNATURE_BYTES: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TransactionError {
+    #[error("transaction has {0} bytes, the maximum is {MAX_TRANSACTION_BYTES}")]
+    TooLarge(usize),
+    #[error("transaction version {0} is not supported, expected {VERSION}")]
+    UnsupportedVersion(u8),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("transaction is for network {actual}, expected {expected}")]
+    WrongNetwork { actual: Digest, expected: Digest },
+    #[error("transaction signature is not valid")]
+    InvalidSignature,
+}
+
+/// What a transaction does. Amounts are in minor units.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    /// Signed by a customer.
+    Pay {
+        payee: AccountId,
+        currency: CurrencyCode,
+        amount: u64,
+    },
+    /// Signed by the member bank at which the account is opened.
+    OpenAccount {
+        account: AccountId,
+        currency: CurrencyCode,
+        key: PublicKey,
+    },
+    /// Signed by the account's member bank.
+    SetFrozen { account: AccountId, is_frozen: bool },
+    /// Signed by the account itself or its member bank.
+    RotateKey { account: AccountId, key: PublicKey },
+    /// Signed by the issuer of the account's currency.
+    SetCreditLimit {
+        account: AccountId,
+        credit_limit: u64,
+    },
+    /// Signed by the issuer of the account's currency.
+    Issue { account: AccountId, amount: u64 },
+    /// Signed by the issuer of the account's currency.
+    Redeem { account: AccountId, amount: u64 },
+}
+
+/// The structured fields of a transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransactionBody {
+    pub chain_id: Digest,
+    /// The signing key, so that the signature is verified without ledger state.
+    pub key: PublicKey,
+    /// The account that authorizes the transaction.
+    pub payer: AccountId,
+    /// Chosen by the payer. Each (payer, sequence) takes effect at most once.
+    pub sequence: u64,
+    /// Unix time. The transaction has no effect in a block with a later timestamp.
+    pub expires_at_ms: u64,
+    pub operation: Operation,
+}
+
+/// A well-formed transaction. Decoding does not verify its signature or its network.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Transaction {
+    bytes: Bytes,
+    id: Digest,
+    body: TransactionBody,
+    signature: Signature,
+    remittance_offset: u16,
+}
+
+impl Transaction {
+    /// Signs a transaction with `secret_key`, whose public key should be `body.key`.
+    pub fn sign_body(
+        body: TransactionBody,
+        remittance: &[u8],
+        secret_key: &SecretKey,
+    ) -> Result<Self, TransactionError> {
+        let length = Self::compute_length(&body, remittance.len());
+        if length > MAX_TRANSACTION_BYTES {
+            return Err(TransactionError::TooLarge(length));
+        }
+        let mut bytes = Vec::with_capacity(length);
+        (VERSION, body)
+            .serialize(&mut bytes)
+            .expect("writing to a vector succeeds");
+        let remittance_offset = bytes.len() as u16;
+        bytes.extend_from_slice(remittance);
+        let id = Digest::hash_bytes(DOMAIN, &bytes);
+        let signature = secret_key.sign_message(DOMAIN, &id.0);
+        bytes.extend_from_slice(&signature.0);
+        Ok(Self {
+            bytes: bytes.into(),
+            id,
+            body,
+            signature,
+            remittance_offset,
+        })
+    }
+
+    /// Returns the encoded length of a transaction with `body` and `remittance_length` bytes.
+    pub fn compute_length(body: &TransactionBody, remittance_length: usize) -> usize {
+        let prefix_length = borsh::object_length(&(VERSION, body)).expect("a body is short");
+        prefix_length + remittance_length + SIGNATURE_BYTES
+    }
+
+    /// Parses and hashes `bytes` without copying them.
+    pub fn decode(bytes: Bytes) -> Result<Self, TransactionError> {
+        if bytes.len() > MAX_TRANSACTION_BYTES {
+            return Err(TransactionError::TooLarge(bytes.len()));
+        }
+        let Some((signed @ [version, after_version @ ..], signature)) = bytes.split_last_chunk()
+        else {
+            return Err(DecodeError::new::<Self>(format!("only {} bytes", bytes.len())).into());
+        };
+        if *version != VERSION {
+            return Err(TransactionError::UnsupportedVersion(*version));
+        }
+        let mut remainder = after_version;
+        let body =
+            TransactionBody::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
+        Ok(Self {
+            id: Digest::hash_bytes(DOMAIN, signed),
+            body,
+            signature: Signature(*signature),
+            remittance_offset: (signed.len() - remainder.len()) as u16,
+            bytes,
+        })
+    }
+
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn get_id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn get_body(&self) -> &TransactionBody {
+        &self.body
+    }
+
+    pub fn get_remittance(&self) -> &[u8] {
+        &self.bytes[usize::from(self.remittance_offset)..self.bytes.len() - SIGNATURE_BYTES]
+    }
+
+    /// Returns the transaction's leaf in its batch. It covers every byte, the signature included.
+    pub fn hash_leaf(&self) -> Digest {
+        merkle::hash_leaf(&self.id.0, &self.signature.0)
+    }
+
+    /// Returns the input for batch verification.
+    pub fn get_signature_check(&self) -> SignatureCheck<'_> {
+        SignatureCheck {
+            key: &self.body.key,
+            domain: DOMAIN,
+            message: &self.id.0,
+            signature: &self.signature,
+        }
+    }
+
+    pub fn check_network(&self, chain_id: Digest) -> Result<(), TransactionError> {
+        if self.body.chain_id != chain_id {
+            return Err(TransactionError::WrongNetwork {
+                actual: self.body.chain_id,
+                expected: chain_id,
+            });
+        }
+        Ok(())
+    }
+
+    /// Checks the network and the signature.
+    pub fn verify_signature(&self, chain_id: Digest) -> Result<(), TransactionError> {
+        self.check_network(chain_id)?;
+        verify_signatures(&[self.get_signature_check()])
+            .then_some(())
+            .ok_or(TransactionError::InvalidSignature)
+    }
+
+    /// Moves the transaction onto an identical copy of its bytes, releasing the previous buffer.
+    pub(crate) fn replace_buffer(&mut self, bytes: Bytes) {
+        debug_assert_eq!(bytes, self.bytes);
+        self.bytes = bytes;
+    }
+}
+
+impl BorshSerialize for Transaction {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.bytes[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::decode(Vec::deserialize_reader(reader)?.into()).map_err(to_io_error)
+    }
+}
