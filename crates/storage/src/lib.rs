@@ -1,1 +1,54 @@
-//! Write-ahead log, segments and indexes of the Vatrena ledger.
+//! Durable storage for a Vatrena node: blocking calls, no runtime.
+//!
+//! | Type | Holds |
+//! |---|---|
+//! | [`RecordLog`] | Checksummed records in append-only segments, with concurrent readers |
+//! | [`Wal`] | The consensus records that must survive a crash |
+//! | [`HeightStore`] | Byte strings by height, written in any order |
+//! | [`BlockStore`] | Finalized headers and their commit certificates |
+//! | [`BatchStore`] | Batches, and the index of the ordered ones |
+//!
+//! All of them follow the same rules:
+//!
+//! - Segments are the only primary data. Indexes and checkpoints are derived and can be rebuilt.
+//! - Every read verifies a checksum. Damaged bytes are [`StorageError::Corrupt`], never a value.
+//! - A torn tail is truncated on open. Damage before the tail is logged and skipped.
+//! - The first failed write or sync is permanent until the store is reopened.
+//! - An open store locks its directory.
+//!
+//! `docs/storage.md` describes the files and their recovery.
+
+mod archive;
+mod batch_store;
+mod block_store;
+mod error;
+mod file_cache;
+mod files;
+mod height_set;
+mod height_store;
+mod index;
+mod record_log;
+mod segment;
+mod wal;
+
+pub use archive::{SealedSegment, archive_segment, list_sealed_segments};
+pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
+pub use block_store::BlockStore;
+pub use error::{Result, StorageError};
+pub use files::{
+    DirectoryLock, create_directory, read_checksummed, sync_directory, write_atomically,
+    write_checksummed,
+};
+pub use height_set::HeightSet;
+pub use height_store::HeightStore;
+pub use record_log::{
+    DEFAULT_SEGMENT_BYTES, Damage, Location, PendingSync, Position, RecordLog, RecordReader,
+};
+pub use segment::MAX_RECORD_BYTES;
+pub use wal::Wal;
+
+/// The subdirectory of a store that holds its segments.
+const SEGMENT_DIRECTORY: &str = "segments";
+
+/// The file in a store's directory that says where the scan at start-up begins.
+const CHECKPOINT_FILE: &str = "checkpoint";

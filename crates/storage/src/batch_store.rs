@@ -1,0 +1,385 @@
+//! Batches of all lanes, in arrival order, with an index of the ordered ones.
+//!
+//! A batch is written once, before anyone knows whether a block will order it. Until a checkpoint
+//! covers its lane height it is *pending*. A checkpoint records the assembled height, the pending
+//! batches and the end of the log, so a restart reads only those and the records appended since.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use vatrena_types::{Batch, SignedBatchHeader, ValidatorIndex};
+
+use crate::error::{FailureLatch, IoContext, Result, StorageError};
+use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
+use crate::index::LocationIndex;
+use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
+use crate::{CHECKPOINT_FILE, SEGMENT_DIRECTORY};
+
+const CHECKPOINT_VERSION: u32 = 1;
+
+/// Sealed segments that stay in the page cache for slightly lagging readers.
+const CACHED_SEGMENT_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct PendingBatch {
+    location: Location,
+    lane: ValidatorIndex,
+    height: u64,
+}
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Checkpoint {
+    replay_from: Position,
+    assembled_height: u64,
+    lane_heights: Vec<u64>,
+    pending: BTreeSet<PendingBatch>,
+}
+
+/// The state of a batch store when it was opened.
+#[derive(Debug)]
+pub struct Recovered {
+    /// Every batch of the blocks up to this height is in the ordered index. It is 0 after the
+    /// index or the checkpoint was lost; then every stored batch is pending.
+    pub assembled_height: u64,
+    /// Each lane's height in the block at `assembled_height`.
+    pub lane_heights: Vec<u64>,
+    /// The intact, durable batches above `lane_heights`, in the order in which they were appended.
+    /// It can contain forks and duplicates, and lacks any batch whose record is corrupt.
+    pub pending: Vec<(SignedBatchHeader, Location)>,
+}
+
+/// Opens the batches in a directory.
+#[derive(Debug)]
+pub struct BatchStore;
+
+impl BatchStore {
+    /// Opens or creates the store with segments of [`DEFAULT_SEGMENT_BYTES`].
+    pub fn open(
+        directory: &Path,
+        lane_count: usize,
+    ) -> Result<(BatchWriter, BatchReader, Recovered)> {
+        Self::open_with_segment_bytes(directory, lane_count, DEFAULT_SEGMENT_BYTES)
+    }
+
+    /// Opens or creates the store. Segments are sealed once they reach `segment_bytes`.
+    pub fn open_with_segment_bytes(
+        directory: &Path,
+        lane_count: usize,
+        segment_bytes: u32,
+    ) -> Result<(BatchWriter, BatchReader, Recovered)> {
+        let lock = DirectoryLock::acquire_exclusive(directory)?;
+        let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
+        let (log, _) = RecordLog::open(
+            &directory.join(SEGMENT_DIRECTORY),
+            segment_bytes,
+            replay_from,
+            |location, record| shared.recover_batch(&mut recovered, location, record),
+        )?;
+        let shared = Arc::new(shared);
+        let pending = recovered
+            .pending
+            .iter()
+            .map(|(signed, location)| PendingBatch {
+                location: *location,
+                lane: signed.header.lane,
+                height: signed.header.height,
+            });
+        let writer = BatchWriter {
+            checkpointer: Checkpointer::start_thread(
+                shared.clone(),
+                log.get_latch(),
+                log.get_end(),
+            )?,
+            synced_end: log.get_end(),
+            pending: pending.collect(),
+            shared: shared.clone(),
+            log,
+            _lock: lock,
+        };
+        Ok((
+            writer,
+            BatchReader {
+                shared,
+                _lock: None,
+            },
+            recovered,
+        ))
+    }
+
+    /// Opens the store of a stopped node without modifying any file.
+    pub fn open_read_only(directory: &Path, lane_count: usize) -> Result<(BatchReader, Recovered)> {
+        let lock = Arc::new(DirectoryLock::acquire_shared(directory)?);
+        let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
+        shared
+            .records
+            .scan_records(replay_from, |location, record| {
+                shared.recover_batch(&mut recovered, location, record)
+            })?;
+        Ok((
+            BatchReader {
+                shared: Arc::new(shared),
+                _lock: Some(lock),
+            },
+            recovered,
+        ))
+    }
+}
+
+#[derive(Debug)]
+struct Shared {
+    directory: PathBuf,
+    records: RecordReader,
+    index: LocationIndex,
+    /// The lane heights of the last checkpoint: up to them, a missing index entry is corruption.
+    assembled_lane_heights: Mutex<Vec<u64>>,
+}
+
+impl Shared {
+    fn load_checkpoint(directory: &Path, lane_count: usize) -> Result<(Self, Recovered, Position)> {
+        let path = directory.join(CHECKPOINT_FILE);
+        let index = LocationIndex::new(directory, lane_count);
+        let create_empty = || Checkpoint {
+            lane_heights: vec![0; lane_count],
+            ..Checkpoint::default()
+        };
+        let mut checkpoint =
+            read_checkpoint(&path, CHECKPOINT_VERSION)?.unwrap_or_else(create_empty);
+        let found = checkpoint.lane_heights.len();
+        if found != lane_count {
+            return Err(StorageError::LaneCountMismatch {
+                path,
+                found,
+                expected: lane_count,
+            });
+        }
+        for lane in 0..lane_count {
+            if !index.is_plausible(lane, checkpoint.lane_heights[lane])? {
+                checkpoint = create_empty();
+            }
+        }
+        let Checkpoint {
+            replay_from,
+            assembled_height,
+            lane_heights,
+            pending,
+        } = checkpoint;
+        let shared = Self {
+            directory: directory.to_owned(),
+            records: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
+            index,
+            assembled_lane_heights: Mutex::new(lane_heights.clone()),
+        };
+        let mut recovered = Recovered {
+            assembled_height,
+            lane_heights,
+            pending: Vec::new(),
+        };
+        for PendingBatch {
+            location,
+            lane,
+            height,
+        } in pending
+        {
+            match shared.records.read(location) {
+                Ok(record) => shared.recover_batch(&mut recovered, location, &record)?,
+                Err(error) if error.is_corruption() => {
+                    tracing::warn!(lane, height, %error, "dropping a corrupt pending batch");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((shared, recovered, replay_from))
+    }
+
+    fn recover_batch(
+        &self,
+        recovered: &mut Recovered,
+        location: Location,
+        record: &[u8],
+    ) -> Result<()> {
+        let signed = self.decode_header(record)?;
+        let lane = usize::from(signed.header.lane);
+        let lane_height =
+            recovered
+                .lane_heights
+                .get(lane)
+                .ok_or_else(|| StorageError::LaneCountMismatch {
+                    path: self.directory.clone(),
+                    found: lane + 1,
+                    expected: recovered.lane_heights.len(),
+                })?;
+        if signed.header.height > *lane_height {
+            recovered.pending.push((signed, location));
+        }
+        Ok(())
+    }
+
+    fn decode_header(&self, record: &[u8]) -> Result<SignedBatchHeader> {
+        SignedBatchHeader::decode_prefix(record)
+            .map_err(|error| StorageError::new_corrupt(&self.directory, error.to_string()))
+    }
+}
+
+/// The writing half of the store. Its first failure, a checkpoint's too, is permanent.
+#[derive(Debug)]
+pub struct BatchWriter {
+    // Dropped first: the thread finishes its checkpoint while the directory is still locked.
+    checkpointer: Checkpointer,
+    log: RecordLog,
+    synced_end: Position,
+    pending: BTreeSet<PendingBatch>,
+    shared: Arc<Shared>,
+    _lock: DirectoryLock,
+}
+
+impl BatchWriter {
+    /// Appends `batch`. It is readable at once, and durable after the next [`Self::sync`].
+    pub fn append(&mut self, batch: &Batch) -> Result<Location> {
+        let location = self.log.append(batch.get_bytes())?;
+        let id = batch.get_id();
+        self.pending.insert(PendingBatch {
+            location,
+            lane: id.lane,
+            height: id.height,
+        });
+        Ok(location)
+    }
+
+    /// Makes every appended batch durable with one `fdatasync`, or none if there is no new batch.
+    pub fn sync(&mut self) -> Result<()> {
+        if self.synced_end == self.log.get_end() {
+            return self.log.get_latch().guard_write(|| Ok(()));
+        }
+        self.log.sync()?;
+        self.synced_end = self.log.get_end();
+        Ok(())
+    }
+
+    /// Records that a finalized block orders the batch at `location`, or replaces the location of a
+    /// repaired batch. It performs no IO, and readers see the entry at once.
+    pub fn mark_ordered(&mut self, lane: ValidatorIndex, lane_height: u64, location: Location) {
+        self.shared
+            .index
+            .insert_entry(lane.into(), lane_height, location);
+    }
+
+    /// Starts a checkpoint in the background, after syncing any unsynced batches.
+    ///
+    /// Every batch up to `lane_heights`, the lanes' heights in the block at `assembled_height`,
+    /// must have been marked as ordered. Dropping the writer waits for the checkpoint.
+    pub fn checkpoint(&mut self, assembled_height: u64, lane_heights: &[u64]) -> Result<()> {
+        self.sync()?;
+        self.shared
+            .assembled_lane_heights
+            .lock()
+            .copy_from_slice(lane_heights);
+        self.pending
+            .retain(|batch| batch.height > lane_heights[usize::from(batch.lane)]);
+        self.checkpointer.submit_checkpoint(Checkpoint {
+            replay_from: self.synced_end,
+            assembled_height,
+            lane_heights: lane_heights.to_vec(),
+            pending: self.pending.clone(),
+        });
+        Ok(())
+    }
+}
+
+/// The thread that writes checkpoints. On a slow disk a newer one replaces the one that waits.
+#[derive(Debug)]
+struct Checkpointer {
+    latest: Arc<Mutex<Option<Checkpoint>>>,
+    thread: Option<(SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl Checkpointer {
+    fn start_thread(shared: Arc<Shared>, latch: FailureLatch, log_end: Position) -> Result<Self> {
+        let latest = Arc::new(Mutex::new(None::<Checkpoint>));
+        let (wake_sender, wake_receiver) = mpsc::sync_channel(1);
+        let path = shared.directory.join(CHECKPOINT_FILE);
+        let (thread_latest, thread_path) = (latest.clone(), path.clone());
+        let write_checkpoints = move || {
+            let mut first_cached_segment = log_end.segment.saturating_sub(CACHED_SEGMENT_COUNT);
+            for () in wake_receiver {
+                let Some(checkpoint) = thread_latest.lock().take() else {
+                    continue;
+                };
+                // The latch hands a failure to the writer's next call.
+                let _ = latch.guard_write(|| {
+                    shared.index.flush_entries(checkpoint.replay_from)?;
+                    write_checksummed(&thread_path, CHECKPOINT_VERSION, &checkpoint)
+                });
+                while first_cached_segment + CACHED_SEGMENT_COUNT < checkpoint.replay_from.segment {
+                    shared.records.evict_segment(first_cached_segment);
+                    first_cached_segment += 1;
+                }
+                shared.records.files.close_expired();
+            }
+        };
+        let handle = thread::Builder::new()
+            .name("checkpoint".to_owned())
+            .spawn(write_checkpoints)
+            .with_path("start the thread that writes", &path)?;
+        Ok(Self {
+            latest,
+            thread: Some((wake_sender, handle)),
+        })
+    }
+
+    fn submit_checkpoint(&self, checkpoint: Checkpoint) {
+        *self.latest.lock() = Some(checkpoint);
+        if let Some((wake_sender, _)) = &self.thread {
+            // A full channel already holds a wake-up.
+            let _ = wake_sender.try_send(());
+        }
+    }
+}
+
+impl Drop for Checkpointer {
+    fn drop(&mut self) {
+        if let Some((wake_sender, handle)) = self.thread.take() {
+            drop(wake_sender);
+            let _ = handle.join();
+        }
+    }
+}
+
+/// The reading half of the store. It is cheap to clone, and never waits for a write or a sync.
+#[derive(Clone, Debug)]
+pub struct BatchReader {
+    shared: Arc<Shared>,
+    /// Held only by a read-only store; otherwise the writer holds the lock.
+    _lock: Option<Arc<DirectoryLock>>,
+}
+
+impl BatchReader {
+    /// Returns the encoded batch at `location`, or [`StorageError::Corrupt`].
+    pub fn read(&self, location: Location) -> Result<Bytes> {
+        self.shared.records.read(location)
+    }
+
+    /// Returns the encoded batch that is ordered at `lane_height`, `None` if none is known to be,
+    /// or [`StorageError::Corrupt`] if its record or its index entry is damaged.
+    pub fn read_ordered(&self, lane: ValidatorIndex, lane_height: u64) -> Result<Option<Bytes>> {
+        let assembled_height = self
+            .shared
+            .assembled_lane_heights
+            .lock()
+            .get(usize::from(lane))
+            .copied();
+        let Some(assembled_height) = assembled_height.filter(|_| lane_height > 0) else {
+            return Ok(None);
+        };
+        match self.shared.index.get_entry(lane.into(), lane_height) {
+            Ok(location) => self.read(location).map(Some),
+            Err(error) if error.is_corruption() && lane_height > assembled_height => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Finalized block headers and their commit certificates, by height.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use vatrena_types::{FinalizedBlock, decode, encode};
+
+use crate::error::{Result, StorageError};
+use crate::height_set::HeightSet;
+use crate::height_store::HeightStore;
+
+/// The highest blocks that stay decoded in memory: 6.4 s of blocks, 1.3 MB with 64 validators.
+const CACHED_BLOCK_COUNT: usize = 256;
+
+#[derive(Debug)]
+struct Shared {
+    store: HeightStore,
+    recent_blocks: Mutex<BTreeMap<u64, FinalizedBlock>>,
+    put_mutex: Mutex<()>,
+}
+
+/// The blocks from height 1 on; the genesis block is not stored. Clones share one store.
+///
+/// It does not verify certificates: the caller stores only what it knows to be finalized.
+#[derive(Clone, Debug)]
+pub struct BlockStore(Arc<Shared>);
+
+impl BlockStore {
+    /// Opens or creates the store. A missing or damaged index is rebuilt from the segments.
+    pub fn open(directory: &Path) -> Result<Self> {
+        HeightStore::open(directory).map(Self::wrap_store)
+    }
+
+    /// Opens the store of a stopped node without modifying any file.
+    pub fn open_read_only(directory: &Path) -> Result<Self> {
+        HeightStore::open_read_only(directory).map(Self::wrap_store)
+    }
+
+    /// Stores `block` if its height is empty or corrupt, or if it adds a certificate, and returns
+    /// whether it did. The block is readable at once, and durable after the next [`Self::sync`].
+    ///
+    /// Another header at a stored height is [`StorageError::ConflictingBlock`].
+    pub fn put(&self, block: &FinalizedBlock) -> Result<bool> {
+        let _guard = self.0.put_mutex.lock();
+        let height = block.header.height;
+        match self.get(height) {
+            Ok(Some(stored)) if stored.header.get_hash() != block.header.get_hash() => {
+                let (stored, offered) = (stored.header.get_hash(), block.header.get_hash());
+                return Err(StorageError::ConflictingBlock {
+                    height,
+                    stored,
+                    offered,
+                });
+            }
+            Ok(Some(stored)) if stored.certificate.is_some() || block.certificate.is_none() => {
+                return Ok(false);
+            }
+            Err(error) if !error.is_corruption() => return Err(error),
+            _ => {}
+        }
+        self.0.store.put(height, &encode(block))?;
+        let mut recent_blocks = self.0.recent_blocks.lock();
+        recent_blocks.insert(height, block.clone());
+        if recent_blocks.len() > CACHED_BLOCK_COUNT {
+            recent_blocks.pop_first();
+        }
+        Ok(true)
+    }
+
+    /// Returns the block at `height`. A corrupt one is an error, and is listed by
+    /// [`Self::get_corrupt_heights`] until it is stored again.
+    pub fn get(&self, height: u64) -> Result<Option<FinalizedBlock>> {
+        if let Some(block) = self.0.recent_blocks.lock().get(&height) {
+            return Ok(Some(block.clone()));
+        }
+        let block = self
+            .0
+            .store
+            .get(height)?
+            .map(|bytes| decode(&bytes))
+            .transpose();
+        block.map_err(|error| {
+            StorageError::new_corrupt(
+                self.0.store.get_directory(),
+                format!("height {height}: {error}"),
+            )
+        })
+    }
+
+    /// Makes every block stored before this call durable. It blocks neither `put` nor `get`.
+    pub fn sync(&self) -> Result<()> {
+        self.0.store.sync()
+    }
+
+    /// Returns the greatest `h` for which all blocks `1..=h` are stored.
+    pub fn get_contiguous_height(&self) -> u64 {
+        self.0.store.get_contiguous_height()
+    }
+
+    /// Returns every stored height, including those whose records were found corrupt.
+    pub fn get_heights(&self) -> HeightSet {
+        self.0.store.get_heights()
+    }
+
+    /// Returns the heights at which a read found a corrupt record.
+    pub fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+        self.0.store.get_corrupt_heights()
+    }
+
+    fn wrap_store(store: HeightStore) -> Self {
+        Self(Arc::new(Shared {
+            store,
+            recent_blocks: Mutex::default(),
+            put_mutex: Mutex::default(),
+        }))
+    }
+}

@@ -1,0 +1,159 @@
+//! Storage errors, and the latch that makes a write failure permanent.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use vatrena_types::Digest;
+
+/// The result of a storage operation.
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// A failed storage operation. The message includes the path and the cause.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The file system, a quota or a file size limit refused a write.
+    #[error("disk full: cannot {operation} {path}: {cause}; free disk space and restart")]
+    DiskFull {
+        operation: &'static str,
+        path: PathBuf,
+        cause: Arc<io::Error>,
+    },
+    /// Any other failed system call.
+    #[error("cannot {operation} {path}: {cause}")]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        cause: Arc<io::Error>,
+    },
+    /// Stored bytes are missing or fail their checksum. The caller can fetch them again.
+    #[error("corrupt data in {path}: {reason}")]
+    Corrupt { path: PathBuf, reason: String },
+    /// The file is intact, but another release wrote it.
+    #[error("{path} has format version {found}, expected {expected}")]
+    UnsupportedVersion {
+        path: PathBuf,
+        found: u32,
+        expected: u32,
+    },
+    /// The store is intact, but has another lane count than the genesis file.
+    #[error("{path} was written for {found} lanes, expected {expected}")]
+    LaneCountMismatch {
+        path: PathBuf,
+        found: usize,
+        expected: usize,
+    },
+    /// Two finalized blocks at one height: more than f validators are faulty.
+    #[error(
+        "safety violation: block {offered} was finalized at height {height}, where block {stored} is stored"
+    )]
+    ConflictingBlock {
+        height: u64,
+        stored: Digest,
+        offered: Digest,
+    },
+    /// Another process, or another handle in this one, has the directory open.
+    #[error("{path} is locked by another process; stop the node that uses it")]
+    Locked { path: PathBuf },
+    /// An archived segment's symbolic link has no target.
+    #[error("{path} is archived at {target}, which does not exist; mount the archive")]
+    ArchiveUnavailable { path: PathBuf, target: PathBuf },
+    /// The archive already has another file, or the segment itself, under the segment's name.
+    #[error(
+        "cannot archive {path}: {target} exists and is not a copy of it; use a separate archive directory for each node"
+    )]
+    ArchiveConflict { path: PathBuf, target: PathBuf },
+    /// The payload exceeds [`MAX_RECORD_BYTES`](crate::MAX_RECORD_BYTES).
+    #[error(
+        "record of {size_bytes} bytes exceeds the limit of {} bytes",
+        crate::MAX_RECORD_BYTES
+    )]
+    RecordTooLarge { size_bytes: usize },
+    /// A write to a store that was opened read-only.
+    #[error("{path} is open read-only")]
+    ReadOnly { path: PathBuf },
+}
+
+impl StorageError {
+    /// Returns true if fetching the data again from a peer resolves the error.
+    pub fn is_corruption(&self) -> bool {
+        matches!(self, Self::Corrupt { .. })
+    }
+
+    pub(crate) fn new_corrupt(path: &Path, reason: impl Into<String>) -> Self {
+        Self::Corrupt {
+            path: path.to_owned(),
+            reason: reason.into(),
+        }
+    }
+}
+
+/// Adds the operation and the path to an [`io::Error`].
+pub(crate) trait IoContext<T> {
+    fn with_path(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_path(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| {
+            let (path, cause) = (path.to_owned(), Arc::new(cause));
+            match cause.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                    StorageError::DiskFull {
+                        operation,
+                        path,
+                        cause,
+                    }
+                }
+                _ => StorageError::Io {
+                    operation,
+                    path,
+                    cause,
+                },
+            }
+        })
+    }
+}
+
+/// Remembers a store's first write failure and refuses every later write with it.
+///
+/// After a failed `fsync`, Linux marks the dirty pages clean, so a retry would succeed without
+/// having written them. Only reopening, which verifies the tail again, clears the failure.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FailureLatch(Arc<OnceLock<StorageError>>);
+
+impl FailureLatch {
+    /// Runs `write` unless an earlier write failed, and records its failure.
+    pub(crate) fn guard_write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        if let Some(failure) = self.0.get() {
+            return Err(failure.clone());
+        }
+        write().inspect_err(|error| {
+            // An oversized record is refused before any byte is written.
+            if !matches!(error, StorageError::RecordTooLarge { .. }) {
+                self.0.get_or_init(|| error.clone());
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_failure_is_returned_by_every_later_write() {
+        let latch = FailureLatch::default();
+        let failure =
+            || Err::<(), _>(ErrorKind::StorageFull.into()).with_path("sync", "a".as_ref());
+        assert!(latch.guard_write(|| Ok(())).is_ok());
+        assert!(latch.guard_write(failure).is_err());
+        let error = latch
+            .guard_write::<()>(|| unreachable!("the latch is set"))
+            .unwrap_err();
+        assert!(
+            error.to_string().starts_with("disk full: cannot sync a"),
+            "{error}"
+        );
+    }
+}

@@ -1,0 +1,141 @@
+//! Durable file system operations: directories, locks and atomically replaced files.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::crc32_iscsi;
+
+use crate::error::{IoContext, Result, StorageError};
+
+/// Creates `directory` and its missing ancestors, and syncs each new directory entry.
+pub fn create_directory(directory: &Path) -> Result<()> {
+    if directory.is_dir() {
+        return Ok(());
+    }
+    let parent = get_parent(directory);
+    create_directory(parent)?;
+    fs::create_dir_all(directory).with_path("create directory", directory)?;
+    sync_directory(parent)
+}
+
+/// Makes the creations, renames and removals in `directory` durable.
+pub fn sync_directory(directory: &Path) -> Result<()> {
+    File::open(directory)
+        .and_then(|file| file.sync_all())
+        .with_path("sync directory", directory)
+}
+
+/// Replaces the file at `path`. After a crash it has either the old or the new `contents`.
+pub fn write_atomically(path: &Path, contents: &[u8]) -> Result<()> {
+    replace_file(path, |temporary_path| {
+        let mut file = File::create(temporary_path).with_path("create", temporary_path)?;
+        file.write_all(contents)
+            .with_path("write", temporary_path)?;
+        file.sync_data().with_path("sync", temporary_path)
+    })
+}
+
+/// Has `create` write and sync a temporary file, then durably renames that file to `path`.
+pub(crate) fn replace_file<T>(path: &Path, create: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
+    let temporary_path = path.with_added_extension("tmp");
+    // A crash may have left one behind. If removal fails for another reason, so does `create`.
+    let _ = fs::remove_file(&temporary_path);
+    let created = create(&temporary_path).inspect_err(|_| {
+        let _ = fs::remove_file(&temporary_path);
+    })?;
+    fs::rename(&temporary_path, path).with_path("rename a file to", path)?;
+    sync_directory(get_parent(path))?;
+    Ok(created)
+}
+
+/// Atomically writes `version: u32`, the Borsh encoding of `value`, and their CRC-32C.
+pub fn write_checksummed(path: &Path, version: u32, value: &impl BorshSerialize) -> Result<()> {
+    let mut contents = borsh::to_vec(&(version, value)).with_path("encode", path)?;
+    contents.extend(crc32_iscsi(&contents).to_le_bytes());
+    write_atomically(path, &contents)
+}
+
+/// Reads a file of [`write_checksummed`]. Returns `None` if it does not exist.
+pub fn read_checksummed<T: BorshDeserialize>(path: &Path, version: u32) -> Result<Option<T>> {
+    let contents = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        contents => contents.with_path("read", path)?,
+    };
+    let (found, encoding) = contents
+        .split_last_chunk()
+        .filter(|(body, checksum)| crc32_iscsi(body) == u32::from_le_bytes(**checksum))
+        .and_then(|(body, _)| body.split_first_chunk())
+        .ok_or_else(|| StorageError::new_corrupt(path, "checksum mismatch"))?;
+    check_version(path, u32::from_le_bytes(*found), version)?;
+    borsh::from_slice(encoding)
+        .map(Some)
+        .map_err(|error| StorageError::new_corrupt(path, error.to_string()))
+}
+
+/// Reads a checkpoint, which is derived data: a corrupt one is reported and treated as missing.
+pub(crate) fn read_checkpoint<T: BorshDeserialize>(path: &Path, version: u32) -> Result<Option<T>> {
+    match read_checksummed(path, version) {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!(%error, "ignoring the checkpoint and scanning every segment");
+            Ok(None)
+        }
+        result => result,
+    }
+}
+
+pub(crate) fn check_version(path: &Path, found: u32, expected: u32) -> Result<()> {
+    if found == expected {
+        return Ok(());
+    }
+    Err(StorageError::UnsupportedVersion {
+        path: path.to_owned(),
+        found,
+        expected,
+    })
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
+}
+
+/// An advisory lock (`flock`) on a directory. It ends on drop or when the process exits.
+#[derive(Debug)]
+pub struct DirectoryLock(File);
+
+impl DirectoryLock {
+    /// Creates `directory` if necessary and locks it against every other reader and writer.
+    pub fn acquire_exclusive(directory: &Path) -> Result<Self> {
+        create_directory(directory)?;
+        Self::acquire_with(directory, File::try_lock)
+    }
+
+    /// Locks the existing `directory` against writers.
+    pub fn acquire_shared(directory: &Path) -> Result<Self> {
+        Self::acquire_with(directory, File::try_lock_shared)
+    }
+
+    fn acquire_with(
+        directory: &Path,
+        try_lock: fn(&File) -> Result<(), TryLockError>,
+    ) -> Result<Self> {
+        let file = File::open(directory).with_path("open directory", directory)?;
+        match try_lock(&file) {
+            Ok(()) => Ok(Self(file)),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked {
+                path: PathBuf::from(directory),
+            }),
+            Err(TryLockError::Error(error)) => Err(error).with_path("lock", directory),
+        }
+    }
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing is not enough: a child process shares the descriptor between fork and exec.
+        let _ = self.0.unlock();
+    }
+}

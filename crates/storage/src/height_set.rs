@@ -1,0 +1,85 @@
+//! A set of heights stored as ranges.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A set of heights whose size in memory is proportional to its number of gaps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeightSet {
+    /// The first and last height of disjoint ranges, none adjacent to another.
+    ranges: BTreeMap<u64, u64>,
+}
+
+impl HeightSet {
+    pub fn insert_height(&mut self, height: u64) {
+        if self.contains_height(height) {
+            return;
+        }
+        let below = height
+            .checked_sub(1)
+            .and_then(|previous| self.get_range(previous));
+        let last_above = height
+            .checked_add(1)
+            .and_then(|next| self.ranges.remove(&next));
+        self.ranges.insert(
+            below.map_or(height, |range| *range.start()),
+            last_above.unwrap_or(height),
+        );
+    }
+
+    pub fn contains_height(&self, height: u64) -> bool {
+        self.get_range(height).is_some()
+    }
+
+    /// Returns the greatest `h` for which the set contains all of `1..=h`.
+    pub fn get_contiguous_height(&self) -> u64 {
+        self.get_range(1).map_or(0, |range| *range.end())
+    }
+
+    /// Returns the greatest height, or 0 for the empty set.
+    pub fn get_highest_height(&self) -> u64 {
+        self.ranges.last_key_value().map_or(0, |(_, last)| *last)
+    }
+
+    /// Returns the maximal ranges of `1..=limit` that are absent, in ascending order.
+    pub fn iter_gaps(&self, limit: u64) -> impl Iterator<Item = RangeInclusive<u64>> + '_ {
+        let starts =
+            std::iter::once(1).chain(self.ranges.values().map(|last| last.saturating_add(1)));
+        let ends = self
+            .ranges
+            .keys()
+            .map(|first| first.saturating_sub(1))
+            .chain([limit]);
+        starts
+            .zip(ends)
+            .map(move |(start, end)| start..=end.min(limit))
+            .filter(|gap| !gap.is_empty())
+    }
+
+    fn get_range(&self, height: u64) -> Option<RangeInclusive<u64>> {
+        let (first, last) = self.ranges.range(..=height).next_back()?;
+        (height <= *last).then_some(*first..=*last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn agrees_with_a_list(heights in prop::collection::vec(0..40u64, 0..80), limit in 0..50u64) {
+            let mut set = HeightSet::default();
+            heights.iter().for_each(|height| set.insert_height(*height));
+            let absent: Vec<u64> = (1..=50).filter(|height| !heights.contains(height)).collect();
+            prop_assert_eq!(set.get_contiguous_height(), absent[0] - 1);
+            prop_assert_eq!(set.get_highest_height(), heights.iter().copied().max().unwrap_or(0));
+            let expected: Vec<u64> = absent.into_iter().filter(|height| *height <= limit).collect();
+            prop_assert_eq!(set.iter_gaps(limit).flatten().collect::<Vec<_>>(), expected);
+        }
+    }
+}

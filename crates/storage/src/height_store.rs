@@ -1,0 +1,200 @@
+//! A durable map from heights to byte strings, for data that grows with the chain.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::error::{Result, StorageError};
+use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
+use crate::height_set::HeightSet;
+use crate::index::LocationIndex;
+use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
+use crate::{CHECKPOINT_FILE, SEGMENT_DIRECTORY};
+
+const CHECKPOINT_VERSION: u32 = 1;
+
+/// A sync writes a checkpoint after this many values, which bounds the scan at the next start.
+const CHECKPOINT_INTERVAL_COUNT: usize = 1024;
+
+/// Corrupt heights remembered for repair. Any further one is found again by a later read.
+const MAX_CORRUPT_HEIGHTS: usize = 4096;
+
+const HEIGHT_BYTES: usize = size_of::<u64>();
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Checkpoint {
+    /// The index and `heights` cover every record before this position.
+    replay_from: Position,
+    heights: HeightSet,
+}
+
+/// Values by height, written in any order. The last value written for a height wins.
+///
+/// Every method takes `&self`, and neither reads nor writes wait for a sync in progress.
+#[derive(Debug)]
+pub struct HeightStore {
+    directory: PathBuf,
+    /// `None` if the store is read-only.
+    log: Option<Mutex<RecordLog>>,
+    reader: RecordReader,
+    index: LocationIndex,
+    heights: Mutex<HeightSet>,
+    corrupt_heights: Mutex<BTreeSet<u64>>,
+    checkpoint_mutex: Mutex<()>,
+    _lock: DirectoryLock,
+}
+
+impl HeightStore {
+    /// Opens or creates the store. A missing or damaged index is rebuilt from the segments.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let lock = DirectoryLock::acquire_exclusive(directory)?;
+        let (mut store, replay_from) = Self::load_checkpoint(directory, lock)?;
+        let (log, _) = RecordLog::open(
+            &directory.join(SEGMENT_DIRECTORY),
+            DEFAULT_SEGMENT_BYTES,
+            replay_from,
+            |location, record| store.replay_record(location, record),
+        )?;
+        store.log = Some(Mutex::new(log));
+        Ok(store)
+    }
+
+    /// Opens the store of a stopped node without modifying any file.
+    pub fn open_read_only(directory: &Path) -> Result<Self> {
+        let lock = DirectoryLock::acquire_shared(directory)?;
+        let (store, replay_from) = Self::load_checkpoint(directory, lock)?;
+        store.reader.scan_records(replay_from, |location, record| {
+            store.replay_record(location, record)
+        })?;
+        Ok(store)
+    }
+
+    /// Stores `value`. It is readable at once, and durable after the next [`Self::sync`].
+    pub fn put(&self, height: u64, value: &[u8]) -> Result<()> {
+        let mut log = self.lock_log()?;
+        let location = log.append_parts(&[&height.to_le_bytes(), value])?;
+        self.index_record(height, location);
+        self.corrupt_heights.lock().remove(&height);
+        Ok(())
+    }
+
+    /// Returns the value at `height`. A corrupt one is an error, and is listed by
+    /// [`Self::get_corrupt_heights`] until it is stored again.
+    pub fn get(&self, height: u64) -> Result<Option<Bytes>> {
+        if !self.contains_height(height) {
+            return Ok(None);
+        }
+        match self
+            .index
+            .get_entry(0, height)
+            .and_then(|location| self.reader.read(location))
+        {
+            Ok(record) => Ok(Some(record.slice(HEIGHT_BYTES..))),
+            Err(error) => {
+                let mut corrupt_heights = self.corrupt_heights.lock();
+                if error.is_corruption()
+                    && corrupt_heights.len() < MAX_CORRUPT_HEIGHTS
+                    && corrupt_heights.insert(height)
+                {
+                    tracing::warn!(height, %error, "a stored value is corrupt");
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Makes every value stored before this call durable.
+    pub fn sync(&self) -> Result<()> {
+        let _guard = self.checkpoint_mutex.lock();
+        let log = self.lock_log()?;
+        let (pending_sync, latch) = (log.prepare_sync(), log.get_latch());
+        let checkpoint =
+            (self.index.get_unflushed_count() >= CHECKPOINT_INTERVAL_COUNT).then(|| Checkpoint {
+                replay_from: log.get_end(),
+                heights: self.get_heights(),
+            });
+        drop(log);
+        pending_sync.complete_sync()?;
+        let Some(checkpoint) = checkpoint else {
+            return Ok(());
+        };
+        latch.guard_write(|| {
+            self.index.flush_entries(checkpoint.replay_from)?;
+            write_checksummed(
+                &self.directory.join(CHECKPOINT_FILE),
+                CHECKPOINT_VERSION,
+                &checkpoint,
+            )
+        })
+    }
+
+    pub fn contains_height(&self, height: u64) -> bool {
+        self.heights.lock().contains_height(height)
+    }
+
+    /// Returns the greatest `h` for which all of `1..=h` are stored.
+    pub fn get_contiguous_height(&self) -> u64 {
+        self.heights.lock().get_contiguous_height()
+    }
+
+    /// Returns every stored height, including those whose values were found corrupt.
+    pub fn get_heights(&self) -> HeightSet {
+        self.heights.lock().clone()
+    }
+
+    /// Returns the heights at which a read found a corrupt value.
+    pub fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+        self.corrupt_heights.lock().clone()
+    }
+
+    pub(crate) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn load_checkpoint(directory: &Path, lock: DirectoryLock) -> Result<(Self, Position)> {
+        let index = LocationIndex::new(directory, 1);
+        let mut checkpoint: Checkpoint =
+            read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?
+                .unwrap_or_default();
+        if !index.is_plausible(0, checkpoint.heights.get_contiguous_height())? {
+            checkpoint = Checkpoint::default();
+        }
+        let store = Self {
+            directory: directory.to_owned(),
+            log: None,
+            reader: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
+            index,
+            heights: Mutex::new(checkpoint.heights),
+            corrupt_heights: Mutex::default(),
+            checkpoint_mutex: Mutex::default(),
+            _lock: lock,
+        };
+        Ok((store, checkpoint.replay_from))
+    }
+
+    fn replay_record(&self, location: Location, record: &[u8]) -> Result<()> {
+        let height = record.first_chunk().ok_or_else(|| {
+            StorageError::new_corrupt(
+                &self.directory,
+                format!("the record at {location:?} has no height"),
+            )
+        })?;
+        self.index_record(u64::from_le_bytes(*height), location);
+        Ok(())
+    }
+
+    fn index_record(&self, height: u64, location: Location) {
+        self.index.insert_entry(0, height, location);
+        self.heights.lock().insert_height(height);
+    }
+
+    fn lock_log(&self) -> Result<MutexGuard<'_, RecordLog>> {
+        let log = self.log.as_ref().ok_or_else(|| StorageError::ReadOnly {
+            path: self.directory.clone(),
+        })?;
+        Ok(log.lock())
+    }
+}

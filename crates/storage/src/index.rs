@@ -1,0 +1,251 @@
+//! A derived index from (stream, height) to a record's location.
+//!
+//! Heights are dense within a stream, so an entry's address is computed and nothing is searched.
+//! The streams' pages are interleaved in one sparse file, which one `fdatasync` covers:
+//!
+//! ```text
+//! file  = page 0 of every stream | page 1 of every stream | ...     (4,096 pages per stream)
+//! page  = 204 entries, padded to 4,096 bytes
+//! entry = location: 16 bytes | CRC-32C of (format version, stream, height, location)
+//! ```
+//!
+//! New entries stay in memory, visible to readers, until the owner's checkpoint flushes them.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crc_fast::crc32_iscsi;
+use parking_lot::Mutex;
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::file_cache::FileCache;
+use crate::files::sync_directory;
+use crate::record_log::{Location, Position};
+
+const FORMAT_VERSION: u32 = 1;
+const ENTRY_BYTES: usize = 20;
+const PAGE_BYTES: u64 = 4096;
+const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
+const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * 4096;
+
+/// (stream, height)
+type Key = (usize, u64);
+
+/// Encoded entries for consecutive offsets of one file.
+struct Run {
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+#[derive(Debug)]
+pub(crate) struct LocationIndex {
+    files: FileCache,
+    stream_count: usize,
+    unflushed: Mutex<BTreeMap<Key, Location>>,
+}
+
+impl LocationIndex {
+    pub(crate) fn new(directory: &Path, stream_count: usize) -> Self {
+        Self {
+            files: FileCache::new(directory, "index"),
+            stream_count,
+            unflushed: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn insert_entry(&self, stream: usize, height: u64, location: Location) {
+        assert!(
+            stream < self.stream_count,
+            "stream {stream} is not below {}",
+            self.stream_count
+        );
+        self.unflushed.lock().insert((stream, height), location);
+    }
+
+    pub(crate) fn get_unflushed_count(&self) -> usize {
+        self.unflushed.lock().len()
+    }
+
+    /// Returns the entry, or [`StorageError::Corrupt`] if it is damaged or was never inserted.
+    pub(crate) fn get_entry(&self, stream: usize, height: u64) -> Result<Location> {
+        if let Some(location) = self.unflushed.lock().get(&(stream, height)) {
+            return Ok(*location);
+        }
+        let (number, offset) = self.get_address((stream, height));
+        let mut entry = [0; ENTRY_BYTES];
+        match self
+            .files
+            .open_file(number)?
+            .read_exact_at(&mut entry, offset)
+        {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
+            Err(error) => return Err(error).with_path("read", &self.files.get_path(number)),
+            Ok(()) => {}
+        }
+        borsh::from_slice(&entry[..ENTRY_BYTES - 4])
+            .ok()
+            .filter(|location| encode_entry((stream, height), *location) == entry)
+            .ok_or_else(|| {
+                let reason =
+                    format!("the entry for stream {stream}, height {height} fails its checksum");
+                StorageError::new_corrupt(&self.files.get_path(number), reason)
+            })
+    }
+
+    /// Returns false if a file that holds heights `1..=last_height` of `stream` is missing,
+    /// truncated or overwritten. It reads one entry per file.
+    pub(crate) fn is_plausible(&self, stream: usize, last_height: u64) -> Result<bool> {
+        let file_ends = (HEIGHTS_PER_FILE - 1..last_height).step_by(HEIGHTS_PER_FILE as usize);
+        for height in file_ends.chain((last_height > 0).then_some(last_height)) {
+            match self.get_entry(stream, height) {
+                Ok(_) => {}
+                Err(error) if error.is_corruption() => {
+                    tracing::warn!(%error, "rebuilding the index from the segments");
+                    return Ok(false);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Durably writes the entries of the records before `synced_end`. Calls must not overlap.
+    pub(crate) fn flush_entries(&self, synced_end: Position) -> Result<()> {
+        let mut entries = self.unflushed.lock().clone();
+        entries.retain(|_, location| location.position < synced_end);
+        let mut runs_by_file = BTreeMap::<u32, Vec<Run>>::new();
+        for (&key, &location) in &entries {
+            let (number, offset) = self.get_address(key);
+            let runs = runs_by_file.entry(number).or_default();
+            let bytes = encode_entry(key, location);
+            match runs.last_mut() {
+                Some(run) if run.offset + run.bytes.len() as u64 == offset => {
+                    run.bytes.extend(bytes)
+                }
+                _ => runs.push(Run { offset, bytes }),
+            }
+        }
+        for (number, runs) in runs_by_file {
+            self.write_runs(number, &runs)?;
+        }
+        self.unflushed
+            .lock()
+            .retain(|key, location| entries.get(key) != Some(location));
+        Ok(())
+    }
+
+    fn write_runs(&self, number: u32, runs: &[Run]) -> Result<()> {
+        let path = self.files.get_path(number);
+        let is_new = !path.exists();
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&path)
+            .with_path("open", &path)?;
+        for run in runs {
+            file.write_all_at(&run.bytes, run.offset)
+                .with_path("write", &path)?;
+        }
+        file.sync_data().with_path("sync", &path)?;
+        if is_new {
+            sync_directory(self.files.get_directory())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of the entry's file and its offset there.
+    fn get_address(&self, (stream, height): Key) -> (u32, u64) {
+        let number = u32::try_from(height / HEIGHTS_PER_FILE).unwrap_or(u32::MAX);
+        let page =
+            height % HEIGHTS_PER_FILE / ENTRIES_PER_PAGE * self.stream_count as u64 + stream as u64;
+        (
+            number,
+            page * PAGE_BYTES + height % ENTRIES_PER_PAGE * ENTRY_BYTES as u64,
+        )
+    }
+}
+
+fn encode_entry((stream, height): Key, location: Location) -> Vec<u8> {
+    let covered = borsh::to_vec(&(FORMAT_VERSION, stream as u32, height, location))
+        .expect("encoding integers into a vector cannot fail");
+    [
+        &covered[covered.len() - (ENTRY_BYTES - 4)..],
+        &crc32_iscsi(&covered).to_le_bytes(),
+    ]
+    .concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_location(offset: u32) -> Location {
+        Location {
+            position: Position { segment: 0, offset },
+            length: 7,
+            checksum: offset,
+        }
+    }
+
+    #[test]
+    fn entries_survive_across_page_and_file_boundaries() {
+        let directory = tempfile::tempdir().unwrap();
+        let heights = [
+            1,
+            203,
+            204,
+            205,
+            HEIGHTS_PER_FILE - 1,
+            HEIGHTS_PER_FILE,
+            HEIGHTS_PER_FILE + 1,
+        ];
+        let keys: Vec<Key> = (0..3)
+            .flat_map(|stream| heights.map(|height| (stream, height)))
+            .collect();
+        let index = LocationIndex::new(directory.path(), 3);
+        for (offset, &(stream, height)) in (0..).zip(&keys) {
+            index.insert_entry(stream, height, create_location(offset));
+        }
+        index
+            .flush_entries(Position {
+                segment: 1,
+                offset: 0,
+            })
+            .unwrap();
+        assert_eq!(index.get_unflushed_count(), 0);
+
+        let index = LocationIndex::new(directory.path(), 3);
+        for (offset, &(stream, height)) in (0..).zip(&keys) {
+            assert_eq!(
+                index.get_entry(stream, height).unwrap(),
+                create_location(offset)
+            );
+        }
+        assert!(index.get_entry(0, 2).unwrap_err().is_corruption());
+        assert!(index.get_entry(0, u64::MAX).unwrap_err().is_corruption());
+        assert!(index.is_plausible(2, HEIGHTS_PER_FILE + 1).unwrap());
+
+        std::fs::remove_file(index.files.get_path(0)).unwrap();
+        let index = LocationIndex::new(directory.path(), 3);
+        assert!(!index.is_plausible(2, HEIGHTS_PER_FILE + 1).unwrap());
+    }
+
+    #[test]
+    fn entry_of_an_unsynced_record_is_not_flushed() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = LocationIndex::new(directory.path(), 1);
+        index.insert_entry(0, 1, create_location(100));
+        index.insert_entry(0, 2, create_location(200));
+        index.flush_entries(create_location(200).position).unwrap();
+        assert_eq!(index.get_entry(0, 2).unwrap(), create_location(200));
+        assert!(
+            LocationIndex::new(directory.path(), 1)
+                .get_entry(0, 2)
+                .is_err()
+        );
+    }
+}

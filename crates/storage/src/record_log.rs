@@ -1,0 +1,344 @@
+//! An append-only log of checksummed records in numbered segment files.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::error::{FailureLatch, IoContext, Result, StorageError};
+use crate::file_cache::FileCache;
+use crate::files::{DirectoryLock, sync_directory};
+use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
+
+/// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
+pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
+
+/// With one more record of the largest size, offsets still fit in 32 bits.
+const MAX_SEGMENT_BYTES: u32 = 2 << 30;
+
+const SEGMENT_EXTENSION: &str = "segment";
+
+/// A byte position in a log. Later records have greater positions.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Position {
+    pub segment: u32,
+    pub offset: u32,
+}
+
+impl Position {
+    /// The position before the first record.
+    pub const START: Self = Self {
+        segment: 0,
+        offset: 0,
+    };
+}
+
+/// Identifies one record. It includes the checksum, so a stale location never reads other data.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Location {
+    pub position: Position,
+    /// The size of the payload in bytes.
+    pub length: u32,
+    /// The CRC-32C of the payload.
+    pub checksum: u32,
+}
+
+impl Location {
+    fn from_extent(segment: u32, extent: Extent) -> Self {
+        let position = Position {
+            segment,
+            offset: extent.offset as u32,
+        };
+        Self {
+            position,
+            length: extent.length,
+            checksum: extent.checksum,
+        }
+    }
+}
+
+/// A region that a scan skipped because it holds no intact record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    pub path: PathBuf,
+    pub byte_range: Range<u64>,
+}
+
+impl Damage {
+    /// Logs and returns the damage in `byte_range` of the file at `path`.
+    pub(crate) fn report_range(path: &Path, byte_range: Range<u64>) -> Self {
+        tracing::warn!(path = %path.display(), ?byte_range, "skipping a corrupt region");
+        Self {
+            path: path.to_owned(),
+            byte_range,
+        }
+    }
+}
+
+/// The writing half of a log. It locks the directory, and its first failure is permanent.
+#[derive(Debug)]
+pub struct RecordLog {
+    reader: RecordReader,
+    segment: SegmentWriter,
+    segment_number: u32,
+    segment_bytes: u32,
+    latch: FailureLatch,
+    /// Linux reports a write-back error to only one of several concurrent `fsync` calls.
+    sync_mutex: Arc<Mutex<()>>,
+    _lock: DirectoryLock,
+}
+
+impl RecordLog {
+    /// Opens or creates the log in `directory`, and passes the records from `replay_from` on to
+    /// `visit`. A torn tail is truncated; other damage is skipped and returned.
+    ///
+    /// `replay_from` is [`Position::START`] or a saved result of [`Self::get_end`] that was synced.
+    /// Every visited record is durable when this returns.
+    pub fn open(
+        directory: &Path,
+        segment_bytes: u32,
+        replay_from: Position,
+        visit: impl FnMut(Location, &[u8]) -> Result<()>,
+    ) -> Result<(Self, Vec<Damage>)> {
+        let lock = DirectoryLock::acquire_exclusive(directory)?;
+        let reader = RecordReader::new(directory);
+        let LogScan {
+            damage,
+            last_segment,
+        } = reader.scan_segments(replay_from, visit)?;
+        let (segment_number, resumed) = match last_segment {
+            Some((number, scan)) => {
+                match SegmentWriter::resume(&reader.files.get_path(number), &scan)? {
+                    Some(segment) => (number, Some(segment)),
+                    None => (number + 1, None),
+                }
+            }
+            None if replay_from == Position::START => (0, None),
+            // The segment of `replay_from` is missing. Its number is not reused.
+            None => (replay_from.segment + 1, None),
+        };
+        let segment = match resumed {
+            Some(segment) => segment,
+            None => create_segment(&reader.files.get_path(segment_number))?,
+        };
+        // A process killed during a roll may have left the last directory entry unsynced.
+        sync_directory(directory)?;
+        let log = Self {
+            reader,
+            segment,
+            segment_number,
+            segment_bytes: segment_bytes.min(MAX_SEGMENT_BYTES),
+            latch: FailureLatch::default(),
+            sync_mutex: Arc::default(),
+            _lock: lock,
+        };
+        Ok((log, damage))
+    }
+
+    /// Appends a record. It is readable at once, and durable after the next [`Self::sync`].
+    pub fn append(&mut self, payload: &[u8]) -> Result<Location> {
+        self.append_parts(&[payload])
+    }
+
+    /// Appends the concatenation of `parts` as one record, without copying them.
+    pub fn append_parts(&mut self, parts: &[&[u8]]) -> Result<Location> {
+        if self.segment.end_offset >= u64::from(self.segment_bytes) {
+            self.seal_segment()?;
+        }
+        let extent = self
+            .latch
+            .guard_write(|| self.segment.append_record(parts))?;
+        Ok(Location::from_extent(self.segment_number, extent))
+    }
+
+    /// Makes every appended record durable.
+    pub fn sync(&self) -> Result<()> {
+        self.prepare_sync().complete_sync()
+    }
+
+    /// Returns a sync of the records appended so far, which can run while more are appended.
+    pub fn prepare_sync(&self) -> PendingSync {
+        PendingSync {
+            file: self.segment.file.clone(),
+            path: self.segment.path.clone(),
+            latch: self.latch.clone(),
+            sync_mutex: self.sync_mutex.clone(),
+        }
+    }
+
+    /// Returns the position after the last record.
+    pub fn get_end(&self) -> Position {
+        Position {
+            segment: self.segment_number,
+            offset: self.segment.end_offset as u32,
+        }
+    }
+
+    pub fn get_reader(&self) -> RecordReader {
+        self.reader.clone()
+    }
+
+    /// Returns the latch, so that a failure in the owner's other files stops this log too.
+    pub(crate) fn get_latch(&self) -> FailureLatch {
+        self.latch.clone()
+    }
+
+    /// Syncs the current segment before it starts the next, so only the last can have a torn tail.
+    fn seal_segment(&mut self) -> Result<()> {
+        self.sync()?;
+        let path = self.reader.files.get_path(self.segment_number + 1);
+        self.segment = self.latch.guard_write(|| create_segment(&path))?;
+        self.segment_number += 1;
+        Ok(())
+    }
+}
+
+fn create_segment(path: &Path) -> Result<SegmentWriter> {
+    SegmentWriter::create(path, std::iter::empty::<&[u8]>())
+}
+
+/// A sync from [`RecordLog::prepare_sync`].
+#[derive(Debug)]
+#[must_use = "nothing is durable before `complete_sync` returns"]
+pub struct PendingSync {
+    file: Arc<File>,
+    path: PathBuf,
+    latch: FailureLatch,
+    sync_mutex: Arc<Mutex<()>>,
+}
+
+impl PendingSync {
+    /// Blocks until the records are durable.
+    pub fn complete_sync(self) -> Result<()> {
+        let _guard = self.sync_mutex.lock();
+        self.latch
+            .guard_write(|| self.file.sync_data().with_path("sync", &self.path))
+    }
+}
+
+struct LogScan {
+    damage: Vec<Damage>,
+    last_segment: Option<(u32, SegmentScan)>,
+}
+
+/// The reading half of a log. Clones share a bounded cache of descriptors and never modify a file.
+#[derive(Clone, Debug)]
+pub struct RecordReader {
+    pub(crate) files: Arc<FileCache>,
+}
+
+impl RecordReader {
+    /// Returns a reader of the log in `directory`, without locking it.
+    pub fn new(directory: &Path) -> Self {
+        Self {
+            files: Arc::new(FileCache::new(directory, SEGMENT_EXTENSION)),
+        }
+    }
+
+    /// Returns the payload at `location`, or [`StorageError::Corrupt`] if it is missing or altered.
+    pub fn read(&self, location: Location) -> Result<Bytes> {
+        let Location {
+            position: Position { segment, offset },
+            length,
+            checksum,
+        } = location;
+        let file = self.files.open_file(segment)?;
+        let payload = read_payload(
+            &file,
+            Extent {
+                offset: offset.into(),
+                length,
+                checksum,
+            },
+        );
+        if let Ok(Some(payload)) = payload {
+            return Ok(payload);
+        }
+        let path = self.files.get_path(segment);
+        payload.with_path("read", &path)?;
+        let reason = format!("the record of {length} bytes at offset {offset} fails its checksum");
+        Err(StorageError::new_corrupt(&path, reason))
+    }
+
+    /// Passes the intact records from `start` on to `visit`, and returns the damaged regions.
+    pub fn scan_records(
+        &self,
+        start: Position,
+        visit: impl FnMut(Location, &[u8]) -> Result<()>,
+    ) -> Result<Vec<Damage>> {
+        Ok(self.scan_segments(start, visit)?.damage)
+    }
+
+    fn scan_segments(
+        &self,
+        start: Position,
+        mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
+    ) -> Result<LogScan> {
+        let mut numbers = self.files.list_numbers()?;
+        numbers.retain(|number| *number >= start.segment);
+        let mut log_scan = LogScan {
+            damage: Vec::new(),
+            last_segment: None,
+        };
+        for (index, &number) in numbers.iter().enumerate() {
+            let (file, path) = (self.files.open_file(number)?, self.files.get_path(number));
+            let start_offset = if number == start.segment {
+                start.offset.into()
+            } else {
+                0
+            };
+            let mut scan = scan_segment(&file, &path, start_offset, |extent, payload| {
+                visit(Location::from_extent(number, extent), payload)
+            })?;
+            let is_sealed = index + 1 < numbers.len();
+            if is_sealed && scan.end_offset < scan.file_bytes {
+                scan.damaged.push(scan.end_offset..scan.file_bytes);
+            }
+            log_scan.damage.extend(
+                scan.damaged
+                    .drain(..)
+                    .map(|range| Damage::report_range(&path, range)),
+            );
+            log_scan.last_segment = Some((number, scan));
+        }
+        Ok(log_scan)
+    }
+
+    /// Advises the kernel to drop the cached pages of `segment`. Failure costs only memory.
+    pub(crate) fn evict_segment(&self, segment: u32) {
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = File::open(self.files.get_path(segment)) {
+            use std::os::fd::AsRawFd;
+            // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! The segment file format, shared by every store.
+//!
+//! ```text
+//! segment = magic "VTRS" | version: u32 | marker: u64 | CRC-32C of these 16 bytes | record*
+//! record  = marker: u64 | record size: u32 | CRC-32C of the payload | payload
+//! ```
+//!
+//! Integers are little-endian. The marker is random per segment and never leaves the host. After
+//! a damaged region the scanner searches for it, so bytes that a client chose cannot pass for a
+//! record, and neither can recycled disk blocks. The record size includes the 16 header bytes, so
+//! zeroed bytes are never a valid record either.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{check_version, replace_file};
+
+/// The largest payload of one record.
+pub const MAX_RECORD_BYTES: usize = 256 << 20;
+
+pub(crate) const SEGMENT_HEADER_BYTES: u64 = 20;
+pub(crate) const RECORD_HEADER_BYTES: u64 = 16;
+const MAGIC: [u8; 4] = *b"VTRS";
+const FORMAT_VERSION: u32 = 1;
+const SCAN_BUFFER_BYTES: u64 = 1 << 20;
+
+type Marker = [u8; 8];
+
+/// Where a record is in its segment, and the checksum of its payload.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Extent {
+    /// The offset of the record's header.
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+    pub(crate) checksum: u32,
+}
+
+/// Appends records to one segment file.
+#[derive(Debug)]
+pub(crate) struct SegmentWriter {
+    pub(crate) file: Arc<File>,
+    pub(crate) path: PathBuf,
+    pub(crate) end_offset: u64,
+    marker: Marker,
+}
+
+impl SegmentWriter {
+    /// Atomically and durably replaces the file at `path` with a segment that holds `records`.
+    pub(crate) fn create(
+        path: &Path,
+        records: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<Self> {
+        let marker: Marker = rand::random();
+        let mut header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &marker].concat();
+        header.extend(crc32_iscsi(&header).to_le_bytes());
+        replace_file(path, |temporary_path| {
+            let mut file = File::create(temporary_path).with_path("create", path)?;
+            file.write_all(&header).with_path("write", path)?;
+            let mut segment = Self {
+                file: Arc::new(file),
+                path: path.to_owned(),
+                end_offset: SEGMENT_HEADER_BYTES,
+                marker,
+            };
+            for record in records {
+                segment.append_record(&[record.as_ref()])?;
+            }
+            segment.sync().map(|()| segment)
+        })
+    }
+
+    /// Reopens a scanned segment after its last intact record, and truncates the torn tail.
+    ///
+    /// It syncs the file, because the records that a killed process left in the page cache look
+    /// intact but are not durable. Returns `None` if the segment cannot take further records.
+    pub(crate) fn resume(path: &Path, scan: &SegmentScan) -> Result<Option<Self>> {
+        let mut file = File::options()
+            .write(true)
+            .open(path)
+            .with_path("open", path)?;
+        let marker = scan.marker.filter(|_| scan.end_offset <= scan.file_bytes);
+        if marker.is_some() {
+            file.set_len(scan.end_offset).with_path("truncate", path)?;
+            file.seek(SeekFrom::End(0)).with_path("seek in", path)?;
+        }
+        file.sync_data().with_path("sync", path)?;
+        let (file, path) = (Arc::new(file), path.to_owned());
+        Ok(marker.map(|marker| Self {
+            file,
+            path,
+            end_offset: scan.end_offset,
+            marker,
+        }))
+    }
+
+    /// Writes the concatenation of `parts` as one record, with one system call and no copy.
+    pub(crate) fn append_record(&mut self, parts: &[&[u8]]) -> Result<Extent> {
+        let size_bytes = parts.iter().map(|part| part.len()).sum();
+        if size_bytes > MAX_RECORD_BYTES {
+            return Err(StorageError::RecordTooLarge { size_bytes });
+        }
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        parts.iter().for_each(|part| digest.update(part));
+        let extent = Extent {
+            offset: self.end_offset,
+            length: size_bytes as u32,
+            checksum: digest.finalize() as u32,
+        };
+        let record_bytes = RECORD_HEADER_BYTES as u32 + extent.length;
+        let header = [
+            &self.marker[..],
+            &record_bytes.to_le_bytes(),
+            &extent.checksum.to_le_bytes(),
+        ]
+        .concat();
+        let mut slices = vec![IoSlice::new(&header)];
+        slices.extend(parts.iter().map(|part| IoSlice::new(part)));
+        write_slices(&self.file, &mut slices).with_path("write", &self.path)?;
+        self.end_offset += u64::from(record_bytes);
+        Ok(extent)
+    }
+
+    pub(crate) fn sync(&self) -> Result<()> {
+        self.file.sync_data().with_path("sync", &self.path)
+    }
+}
+
+fn write_slices(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+    while !slices.is_empty() {
+        match file.write_vectored(slices) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(written_bytes) => IoSlice::advance_slices(&mut slices, written_bytes),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Reads the payload at `extent`. Returns `None` if it is truncated, unreadable or altered.
+pub(crate) fn read_payload(file: &File, extent: Extent) -> io::Result<Option<Bytes>> {
+    if extent.length as usize > MAX_RECORD_BYTES {
+        return Ok(None);
+    }
+    let mut payload = vec![0; extent.length as usize];
+    match file.read_exact_at(&mut payload, extent.offset + RECORD_HEADER_BYTES) {
+        Ok(()) => Ok((crc32_iscsi(&payload) == extent.checksum).then(|| payload.into())),
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+        Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// What a scan found in one segment, besides the records.
+#[derive(Debug)]
+pub(crate) struct SegmentScan {
+    /// `None` if the header and the first record are both damaged, so no record was recognized.
+    marker: Option<Marker>,
+    /// The end of the last intact record, or the start of the scan if there was none.
+    pub(crate) end_offset: u64,
+    pub(crate) file_bytes: u64,
+    /// The skipped regions, except a torn tail.
+    pub(crate) damaged: Vec<Range<u64>>,
+}
+
+/// Passes every intact record of `file` at or after `start_offset` to `visit`.
+pub(crate) fn scan_segment(
+    file: &File,
+    path: &Path,
+    start_offset: u64,
+    mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
+) -> Result<SegmentScan> {
+    let file_bytes = file.metadata().with_path("inspect", path)?.len();
+    let mut scanner = Scanner {
+        file,
+        path,
+        file_bytes,
+        buffer: Vec::new(),
+        buffer_offset: 0,
+    };
+    let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
+    let mut scan = SegmentScan {
+        marker: scanner.read_marker()?,
+        end_offset: offset,
+        file_bytes,
+        damaged: Vec::new(),
+    };
+    let Some(marker) = scan.marker else {
+        if offset < file_bytes {
+            scan.damaged.push(offset..file_bytes);
+            scan.end_offset = file_bytes;
+        }
+        return Ok(scan);
+    };
+    while offset < file_bytes {
+        let Some((extent, payload)) = scanner.read_record(marker, offset)? else {
+            offset = scanner.find_marker(marker, offset + 1)?;
+            continue;
+        };
+        if scan.end_offset < offset {
+            scan.damaged.push(scan.end_offset..offset);
+        }
+        visit(extent, payload)?;
+        offset += RECORD_HEADER_BYTES + u64::from(extent.length);
+        scan.end_offset = offset;
+    }
+    Ok(scan)
+}
+
+struct Scanner<'a> {
+    file: &'a File,
+    path: &'a Path,
+    file_bytes: u64,
+    buffer: Vec<u8>,
+    buffer_offset: u64,
+}
+
+impl Scanner<'_> {
+    /// Returns `length` bytes at `offset`, or `None` if the file ends before them.
+    fn read_range(&mut self, offset: u64, length: u64) -> Result<Option<&[u8]>> {
+        if offset + length > self.file_bytes {
+            return Ok(None);
+        }
+        let buffer_end = self.buffer_offset + self.buffer.len() as u64;
+        if offset < self.buffer_offset || offset + length > buffer_end {
+            let fill_bytes = length.max(SCAN_BUFFER_BYTES).min(self.file_bytes - offset);
+            self.buffer.resize(fill_bytes as usize, 0);
+            self.buffer_offset = offset;
+            self.file
+                .read_exact_at(&mut self.buffer, offset)
+                .with_path("read", self.path)?;
+        }
+        let start = (offset - self.buffer_offset) as usize;
+        Ok(Some(&self.buffer[start..start + length as usize]))
+    }
+
+    /// Takes the marker from the segment header or, if that is damaged, from the first record.
+    fn read_marker(&mut self) -> Result<Option<Marker>> {
+        let path = self.path;
+        if let Some(header) = self.read_range(0, SEGMENT_HEADER_BYTES)?
+            && header[..4] == MAGIC
+            && crc32_iscsi(&header[..16]) == u32::from_le_bytes(copy_array(header, 16))
+        {
+            check_version(
+                path,
+                u32::from_le_bytes(copy_array(header, 4)),
+                FORMAT_VERSION,
+            )?;
+            return Ok(Some(copy_array(header, 8)));
+        }
+        let Some(marker) = self.read_range(SEGMENT_HEADER_BYTES, 8)? else {
+            return Ok(None);
+        };
+        let marker = copy_array(marker, 0);
+        Ok(self
+            .read_record(marker, SEGMENT_HEADER_BYTES)?
+            .map(|_| marker))
+    }
+
+    fn read_record(&mut self, marker: Marker, offset: u64) -> Result<Option<(Extent, &[u8])>> {
+        let Some(header) = self.read_range(offset, RECORD_HEADER_BYTES)? else {
+            return Ok(None);
+        };
+        let length =
+            u32::from_le_bytes(copy_array(header, 8)).wrapping_sub(RECORD_HEADER_BYTES as u32);
+        if header[..8] != marker || length as usize > MAX_RECORD_BYTES {
+            return Ok(None);
+        }
+        let extent = Extent {
+            offset,
+            length,
+            checksum: u32::from_le_bytes(copy_array(header, 12)),
+        };
+        let payload = self.read_range(offset + RECORD_HEADER_BYTES, extent.length.into())?;
+        Ok(payload
+            .filter(|payload| crc32_iscsi(payload) == extent.checksum)
+            .map(|payload| (extent, payload)))
+    }
+
+    /// Returns the offset of the next marker at or after `offset`, or the size of the file.
+    fn find_marker(&mut self, marker: Marker, mut offset: u64) -> Result<u64> {
+        const STEP_BYTES: u64 = 4096;
+        while offset + RECORD_HEADER_BYTES <= self.file_bytes {
+            let length = STEP_BYTES.min(self.file_bytes - offset);
+            let bytes = self.read_range(offset, length)?.unwrap_or_default();
+            if let Some(index) = bytes.array_windows().position(|window| *window == marker) {
+                return Ok(offset + index as u64);
+            }
+            offset += length - (marker.len() as u64 - 1);
+        }
+        Ok(self.file_bytes)
+    }
+}
+
+/// Copies the `N` bytes at `offset` of a header whose size the caller has checked.
+pub(crate) fn copy_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
+    std::array::from_fn(|index| bytes[offset + index])
+}

@@ -1,0 +1,123 @@
+//! The write-ahead log of consensus: one segment file, replaced whole at each checkpoint.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use crate::error::{FailureLatch, IoContext, Result};
+use crate::files::{DirectoryLock, sync_directory};
+use crate::record_log::Damage;
+use crate::segment::{SegmentWriter, scan_segment};
+
+const FILE_NAME: &str = "wal.segment";
+
+/// The file is extended with zeros in steps of this size. A sync inside a step changes no file
+/// system metadata, so it does not wait for a journal commit that includes bulk data.
+const PREALLOCATION_BYTES: u64 = 256 << 10;
+
+const PAGE_BYTES: u64 = 4096;
+
+/// A write-ahead log. It locks its directory, and its first failure is permanent.
+#[derive(Debug)]
+pub struct Wal {
+    path: PathBuf,
+    segment: SegmentWriter,
+    allocated_bytes: u64,
+    damage: Vec<Damage>,
+    latch: FailureLatch,
+    _lock: DirectoryLock,
+}
+
+impl Wal {
+    /// Opens or creates the log in `directory`, and returns its intact records, oldest first.
+    ///
+    /// A torn tail is truncated. Other damage is skipped and logged; see [`Self::get_damage`].
+    pub fn open(directory: &Path) -> Result<(Self, Vec<Bytes>)> {
+        let lock = DirectoryLock::acquire_exclusive(directory)?;
+        let path = directory.join(FILE_NAME);
+        let (mut records, mut damage, mut resumed) = (Vec::new(), Vec::new(), None);
+        if path.try_exists().with_path("inspect", &path)? {
+            let file = File::open(&path).with_path("open", &path)?;
+            let scan = scan_segment(&file, &path, 0, |_, payload| {
+                records.push(Bytes::copy_from_slice(payload));
+                Ok(())
+            })?;
+            resumed = SegmentWriter::resume(&path, &scan)?;
+            damage.extend(
+                scan.damaged
+                    .into_iter()
+                    .map(|range| Damage::report_range(&path, range)),
+            );
+            // A process killed during a rewrite may have left the rename unsynced.
+            sync_directory(directory)?;
+        }
+        let segment = match resumed {
+            Some(segment) => segment,
+            None => SegmentWriter::create(&path, &records)?,
+        };
+        let latch = FailureLatch::default();
+        Ok((
+            Self {
+                path,
+                segment,
+                allocated_bytes: 0,
+                damage,
+                latch,
+                _lock: lock,
+            },
+            records,
+        ))
+    }
+
+    /// Appends a record, which is durable after the next [`Self::sync`].
+    pub fn append(&mut self, record: &[u8]) -> Result<()> {
+        self.latch.clone().guard_write(|| {
+            self.segment.append_record(&[record])?;
+            self.preallocate_tail()
+        })
+    }
+
+    /// Makes every appended record durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.latch.guard_write(|| self.segment.sync())
+    }
+
+    /// Atomically and durably replaces the whole log with `records`.
+    pub fn rewrite(&mut self, records: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+        self.segment = self
+            .latch
+            .guard_write(|| SegmentWriter::create(&self.path, records))?;
+        self.allocated_bytes = 0;
+        Ok(())
+    }
+
+    /// Returns the size of the records, from which the owner decides when to rewrite the log.
+    pub fn get_size_bytes(&self) -> u64 {
+        self.segment.end_offset
+    }
+
+    /// Returns the regions that [`Self::open`] skipped. Their records are lost, as on an old disk.
+    pub fn get_damage(&self) -> &[Damage] {
+        &self.damage
+    }
+
+    fn preallocate_tail(&mut self) -> Result<()> {
+        let mut offset = self.segment.end_offset;
+        if offset <= self.allocated_bytes {
+            return Ok(());
+        }
+        self.allocated_bytes = offset.next_multiple_of(PREALLOCATION_BYTES);
+        // One large write could create a large folio, which every later sync would write whole.
+        while offset < self.allocated_bytes {
+            let zeros = &[0; PAGE_BYTES as usize][(offset % PAGE_BYTES) as usize..];
+            self.segment
+                .file
+                .write_all_at(zeros, offset)
+                .with_path("write", &self.path)?;
+            offset += zeros.len() as u64;
+        }
+        Ok(())
+    }
+}

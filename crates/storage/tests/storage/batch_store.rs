@@ -1,0 +1,243 @@
+use std::fs;
+use std::path::Path;
+
+use vatrena_storage::{
+    BatchReader, BatchStore, BatchWriter, Location, Recovered, StorageError, archive_segment,
+    list_sealed_segments,
+};
+use vatrena_types::testing::TestNetwork;
+use vatrena_types::{Batch, Digest};
+
+use crate::{damage_derived_files, flip_byte, get_segment_path};
+
+const LANE_COUNT: usize = 2;
+const BATCH_COUNT: u64 = 20;
+const ORDERED_HEIGHT: u64 = 8;
+
+fn open_store(directory: &Path) -> (BatchWriter, BatchReader, Recovered) {
+    BatchStore::open_with_segment_bytes(directory, LANE_COUNT, 2000).unwrap()
+}
+
+/// Returns heights 1 to 10 of both lanes, interleaved.
+fn create_batches() -> Vec<Batch> {
+    let network = TestNetwork::new(LANE_COUNT);
+    let create_batch = |index: u64| {
+        let transactions = vec![network.sign_payment("alice", index, "bob", 1)];
+        Batch::seal_transactions(
+            &network.signers[index as usize % 2],
+            index / 2 + 1,
+            Digest::default(),
+            transactions,
+        )
+    };
+    (0..BATCH_COUNT).map(create_batch).collect()
+}
+
+/// Orders heights 1 to 8 in block 5. Height 9 precedes the checkpoint and height 10 follows it.
+fn write_store(directory: &Path) -> Vec<Location> {
+    let (mut writer, ..) = open_store(directory);
+    let mut locations = Vec::new();
+    for batch in create_batches() {
+        let (id, location) = (batch.get_id(), writer.append(&batch).unwrap());
+        locations.push(location);
+        if id.height <= ORDERED_HEIGHT {
+            writer.mark_ordered(id.lane, id.height, location);
+        }
+        if (id.lane, id.height) == (1, ORDERED_HEIGHT + 1) {
+            writer.checkpoint(5, &[ORDERED_HEIGHT; 2]).unwrap();
+        }
+    }
+    writer.sync().unwrap();
+    locations
+}
+
+fn corrupt_record(directory: &Path, location: Location) {
+    let path = get_segment_path(&directory.join("segments"), location.position.segment);
+    flip_byte(&path, u64::from(location.position.offset) + 100);
+}
+
+fn list_pending(recovered: &Recovered) -> Vec<(u16, u64)> {
+    recovered
+        .pending
+        .iter()
+        .map(|(signed, _)| (signed.header.lane, signed.header.height))
+        .collect()
+}
+
+fn assert_ordered_batches(reader: &BatchReader) {
+    for batch in create_batches() {
+        let id = batch.get_id();
+        let expected = (id.height <= ORDERED_HEIGHT).then_some(batch.get_bytes());
+        assert_eq!(
+            reader.read_ordered(id.lane, id.height).unwrap().as_ref(),
+            expected,
+            "{id:?}"
+        );
+    }
+}
+
+#[test]
+fn restart_recovers_the_checkpoint_and_the_tail() {
+    let directory = tempfile::tempdir().unwrap();
+    write_store(directory.path());
+    for _ in 0..2 {
+        let (mut writer, reader, recovered) = open_store(directory.path());
+        assert_eq!(
+            (recovered.assembled_height, &recovered.lane_heights[..]),
+            (5, &[8, 8][..])
+        );
+        assert_eq!(list_pending(&recovered), [(0, 9), (1, 9), (0, 10), (1, 10)]);
+        assert_ordered_batches(&reader);
+        for (lane, height) in [(0, 0), (2, 1), (0, u64::MAX)] {
+            assert_eq!(reader.read_ordered(lane, height).unwrap(), None);
+        }
+        writer.checkpoint(5, &recovered.lane_heights).unwrap();
+    }
+}
+
+#[test]
+fn corrupt_batch_is_never_served_and_its_repair_is_durable() {
+    let directory = tempfile::tempdir().unwrap();
+    let locations = write_store(directory.path());
+    corrupt_record(directory.path(), locations[0]);
+    corrupt_record(directory.path(), locations[16]);
+    let (mut writer, reader, recovered) = open_store(directory.path());
+    assert_eq!(list_pending(&recovered), [(1, 9), (0, 10), (1, 10)]);
+    assert!(reader.read_ordered(0, 1).unwrap_err().is_corruption());
+
+    let location = writer.append(&create_batches()[0]).unwrap();
+    writer.mark_ordered(0, 1, location);
+    assert_ordered_batches(&reader);
+    writer.checkpoint(5, &recovered.lane_heights).unwrap();
+    drop(writer);
+    assert_ordered_batches(&open_store(directory.path()).1);
+}
+
+#[test]
+fn corrupt_index_entry_is_reported_as_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    write_store(directory.path());
+    flip_byte(&directory.path().join("0000000000.index"), 3 * 20 + 5);
+    let (_writer, reader, _) = open_store(directory.path());
+    assert!(reader.read_ordered(0, 3).unwrap_err().is_corruption());
+    assert!(reader.read_ordered(0, 4).unwrap().is_some());
+}
+
+#[test]
+fn lost_index_or_checkpoint_makes_every_batch_pending() {
+    damage_derived_files(
+        |directory| drop(write_store(directory)),
+        |directory| {
+            let (_writer, reader, recovered) = open_store(directory);
+            assert_eq!(
+                (recovered.assembled_height, recovered.pending.len() as u64),
+                (0, BATCH_COUNT)
+            );
+            for ((_, location), batch) in recovered.pending.iter().zip(create_batches()) {
+                assert_eq!(&reader.read(*location).unwrap(), batch.get_bytes());
+            }
+        },
+    );
+}
+
+#[test]
+fn failed_checkpoint_stops_the_writer() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut writer, ..) = open_store(directory.path());
+    fs::create_dir(directory.path().join("checkpoint")).unwrap();
+    writer.checkpoint(0, &[0, 0]).unwrap();
+    let error = (0..30_000)
+        .find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            writer.sync().err()
+        })
+        .expect("the checkpoint fails");
+    assert!(error.to_string().contains("checkpoint"), "{error}");
+    assert!(writer.append(&create_batches()[0]).is_err());
+}
+
+#[test]
+fn read_only_store_excludes_writers_and_keeps_a_torn_tail() {
+    let directory = tempfile::tempdir().unwrap();
+    let last = *write_store(directory.path()).last().unwrap();
+    let writer = open_store(directory.path());
+    assert!(matches!(
+        BatchStore::open_read_only(directory.path(), 2),
+        Err(StorageError::Locked { .. })
+    ));
+    drop(writer);
+
+    corrupt_record(directory.path(), last);
+    let path = get_segment_path(&directory.path().join("segments"), last.position.segment);
+    let contents = fs::read(&path).unwrap();
+    let (reader, recovered) = BatchStore::open_read_only(directory.path(), 2).unwrap();
+    assert_eq!(list_pending(&recovered), [(0, 9), (1, 9), (0, 10)]);
+    assert_ordered_batches(&reader);
+    assert_eq!(fs::read(&path).unwrap(), contents);
+    assert!(matches!(
+        BatchStore::open(directory.path(), 2),
+        Err(StorageError::Locked { .. })
+    ));
+}
+
+#[test]
+fn another_lane_count_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    write_store(directory.path());
+    let result = BatchStore::open(directory.path(), 3);
+    assert!(matches!(
+        result,
+        Err(StorageError::LaneCountMismatch {
+            found: 2,
+            expected: 3,
+            ..
+        })
+    ));
+}
+
+#[test]
+fn archived_segments_stay_readable_while_the_archive_is_present() {
+    let (directory, archive_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let archive = archive_root.path().join("archive");
+    write_store(directory.path());
+    let (writer, reader, _) = open_store(directory.path());
+    let segments = list_sealed_segments(directory.path(), 1).unwrap();
+    assert!(segments.len() >= 2);
+    for segment in &segments {
+        archive_segment(segment, &archive).unwrap();
+        assert!(segment.path.is_symlink());
+    }
+    assert!(
+        list_sealed_segments(directory.path(), 1)
+            .unwrap()
+            .is_empty()
+    );
+    assert_ordered_batches(&reader);
+    drop(writer);
+
+    fs::rename(&archive, archive_root.path().join("unmounted")).unwrap();
+    let result = open_store(directory.path()).1.read_ordered(0, 1);
+    assert!(matches!(
+        result,
+        Err(StorageError::ArchiveUnavailable { .. })
+    ));
+}
+
+#[test]
+fn archiving_never_overwrites_a_file_or_links_a_segment_to_itself() {
+    let (directory, archive) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    write_store(directory.path());
+    let segment = &list_sealed_segments(directory.path(), 0).unwrap()[0];
+    fs::write(
+        get_segment_path(archive.path(), 0),
+        b"another node's segment",
+    )
+    .unwrap();
+    for target in [archive.path(), &directory.path().join("segments")] {
+        assert!(matches!(
+            archive_segment(segment, target),
+            Err(StorageError::ArchiveConflict { .. })
+        ));
+        assert!(!segment.path.is_symlink());
+    }
+}

@@ -1,0 +1,43 @@
+//! Recovery tests: each one damages files as a crash or a failing disk would, and reopens them.
+
+mod batch_store;
+mod block_store;
+mod record_log;
+mod wal;
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// Inverts the byte at `offset`. A second call restores it.
+fn flip_byte(path: &Path, offset: u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
+}
+
+fn get_segment_path(log_directory: &Path, number: u32) -> PathBuf {
+    log_directory.join(format!("{number:010}.segment"))
+}
+
+fn get_file_bytes(path: &Path) -> u64 {
+    fs::metadata(path).unwrap().len()
+}
+
+/// Applies each kind of damage to the derived files of the store that `create_store` writes.
+fn damage_derived_files(create_store: impl Fn(&Path), check_store: impl Fn(&Path)) {
+    let faults: [fn(&Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, b"").unwrap(),
+        |path| fs::write(path, vec![0x5a; get_file_bytes(path) as usize]).unwrap(),
+    ];
+    for file_name in ["checkpoint", "0000000000.index"] {
+        for apply_fault in faults {
+            let directory = tempfile::tempdir().unwrap();
+            create_store(directory.path());
+            apply_fault(&directory.path().join(file_name));
+            check_store(directory.path());
+        }
+    }
+}
