@@ -1,1 +1,41 @@
-//! Authenticated control and bulk transports of the Vatrena ledger.
+//! Authenticated transports between the nodes of one network.
+//!
+//! A [`Mesh`] holds at most one TCP connection to each configured peer. A node runs two meshes,
+//! one per [`Plane`], on separate threads and ports, so that bulk data never queues in front of a
+//! control message. The owner of a mesh drives it: [`Mesh::send`] queues frames,
+//! [`Mesh::flush`] writes them, and [`Mesh::poll_events`] waits for input. There is no runtime.
+//!
+//! A connection has three layers:
+//!
+//! 1. a plaintext preface that names the wire version, plane, chain and dialer;
+//! 2. TLS 1.3, in which both sides prove the Ed25519 key that the peer list pins ([`tls`]);
+//! 3. frames, split into chunks so that a higher [`Priority`] overtakes a partly sent frame.
+//!
+//! Frames of one priority arrive in order and at most once. Frames that are queued when a
+//! connection closes are lost; [`Event::Connected`] is the signal to send current state again.
+
+mod address;
+mod config;
+mod connection;
+mod connector;
+mod decoder;
+mod error;
+mod frame;
+mod handshake;
+mod hooks;
+mod mesh;
+mod peer;
+mod preface;
+mod probe;
+mod send_queue;
+mod socket;
+pub mod tls;
+mod token_bucket;
+
+pub use config::{MeshConfig, PeerConfig, Plane, ReceiveLimit};
+pub use error::{BindError, SendError};
+pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
+pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
+pub use mesh::{Event, Mesh, Waker};
+pub use peer::PeerStatistics;
+pub use socket::Socket;

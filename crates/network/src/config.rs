@@ -1,0 +1,162 @@
+//! Settings of a [`Mesh`](crate::Mesh).
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use vatrena_types::{Digest, PublicKey, SecretKey};
+
+use crate::frame::{MAX_BULK_FRAME_BYTES, PRIORITY_COUNT};
+use crate::tls::Identity;
+
+/// The class of traffic that a mesh carries. A connection between different planes is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Plane {
+    /// Small messages whose delay is bounded by Δ.
+    Control = 0,
+    /// Batches, headers and snapshots, with no delay bound.
+    Bulk = 1,
+}
+
+impl fmt::Display for Plane {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Control => "control",
+            Self::Bulk => "bulk",
+        })
+    }
+}
+
+/// One entry of the peer list. Its index in the list identifies the peer.
+#[derive(Clone, Debug)]
+pub struct PeerConfig {
+    /// The key that the peer must prove in the TLS handshake.
+    pub key: PublicKey,
+    /// `host:port` if this node dials the peer, `None` if the peer dials this node. Exactly one
+    /// side of each pair must dial.
+    pub dial_address: Option<String>,
+}
+
+impl PeerConfig {
+    /// Builds the peer list of member `own_index` of a full mesh, in which each member dials the
+    /// members with a lower index. Peer indexes equal member indexes.
+    pub fn list_full_mesh<A: ToString>(
+        own_index: usize,
+        members: impl IntoIterator<Item = (PublicKey, A)>,
+    ) -> Vec<Self> {
+        let to_peer = |(index, (key, address)): (usize, (PublicKey, A))| Self {
+            key,
+            dial_address: (index < own_index).then(|| address.to_string()),
+        };
+        members.into_iter().enumerate().map(to_peer).collect()
+    }
+}
+
+/// A token bucket over the frames that one peer may deliver. Excess frames are delayed, not
+/// dropped: the mesh stops reading the peer's socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReceiveLimit {
+    pub bytes_per_second: u64,
+    pub burst_bytes: u64,
+}
+
+impl ReceiveLimit {
+    /// Added to the length of each frame, so that the limit also bounds the frame rate.
+    pub const FRAME_COST_BYTES: usize = 128;
+}
+
+/// Settings of a mesh. Start from [`MeshConfig::new_control`] or [`MeshConfig::new_bulk`].
+#[derive(Clone, Debug)]
+pub struct MeshConfig {
+    pub plane: Plane,
+    pub chain_id: Digest,
+    pub identity: Identity,
+    /// `None` for a node that only dials.
+    pub listen_address: Option<SocketAddr>,
+    /// An entry with the node's own key is allowed and never connects.
+    pub peers: Vec<PeerConfig>,
+    /// Largest frame in either direction. Reassembly holds at most three frames per peer.
+    pub max_frame_bytes: usize,
+    /// Capacity of each peer's send queue, indexed by [`Priority`](crate::Priority). An empty
+    /// queue accepts any valid frame. Peers share the memory of a frame sent to several of them.
+    pub queue_capacity_bytes: [usize; PRIORITY_COUNT],
+    /// Bytes read from one peer per [`poll_events`](crate::Mesh::poll_events) call.
+    pub read_budget_bytes: usize,
+    /// Frames delivered from one peer per [`poll_events`](crate::Mesh::poll_events) call.
+    pub read_budget_frames: usize,
+    /// Initial receive limit of every peer.
+    pub receive_limit: Option<ReceiveLimit>,
+    /// Pacing of the sum of all outgoing frames.
+    pub egress_bytes_per_second: Option<u64>,
+    /// Time from the TCP connection to the end of authentication.
+    pub handshake_timeout: Duration,
+    /// A probe accompanies the first write after this interval, or is sent alone after twice
+    /// this interval. Probes measure round trips and clock offsets, and prove liveness.
+    pub probe_interval: Duration,
+    /// A connection that delivers no byte for this long is closed.
+    pub idle_timeout: Duration,
+    /// A second connection with one key replaces the first only after this much silence.
+    pub replacement_silence: Duration,
+    /// A connection whose socket does not accept all pending bytes for this long is closed.
+    pub write_stall_timeout: Option<Duration>,
+    /// Differentiated services code point of outgoing packets.
+    pub dscp: u8,
+}
+
+/// Expedited Forwarding (RFC 3246).
+const CONTROL_DSCP: u8 = 46;
+
+impl MeshConfig {
+    /// Settings for the bulk plane, which tolerates one-way delays of several seconds.
+    pub fn new_bulk(
+        chain_id: Digest,
+        secret_key: &SecretKey,
+        listen_address: Option<SocketAddr>,
+        peers: Vec<PeerConfig>,
+    ) -> Self {
+        Self {
+            plane: Plane::Bulk,
+            chain_id,
+            identity: Identity::new(secret_key),
+            listen_address,
+            peers,
+            max_frame_bytes: MAX_BULK_FRAME_BYTES,
+            queue_capacity_bytes: [16 << 20, 8 << 20, 8 << 20],
+            read_budget_bytes: 256 << 10,
+            read_budget_frames: 1024,
+            receive_limit: None,
+            egress_bytes_per_second: None,
+            handshake_timeout: Duration::from_secs(30),
+            probe_interval: Duration::from_millis(500),
+            idle_timeout: Duration::from_secs(15),
+            replacement_silence: Duration::from_millis(1500),
+            write_stall_timeout: None,
+            dscp: 0,
+        }
+    }
+
+    /// Settings for the control plane of a network with the delay bound `delta`.
+    pub fn new_control(
+        chain_id: Digest,
+        secret_key: &SecretKey,
+        listen_address: Option<SocketAddr>,
+        peers: Vec<PeerConfig>,
+        max_frame_bytes: usize,
+        delta: Duration,
+    ) -> Self {
+        Self {
+            plane: Plane::Control,
+            max_frame_bytes,
+            queue_capacity_bytes: [256 * max_frame_bytes; PRIORITY_COUNT],
+            read_budget_bytes: 16 * max_frame_bytes,
+            read_budget_frames: 64,
+            handshake_timeout: (20 * delta).max(Duration::from_secs(5)),
+            probe_interval: Duration::from_millis(250),
+            idle_timeout: (20 * delta).max(Duration::from_secs(2)),
+            replacement_silence: 3 * delta,
+            write_stall_timeout: Some(delta),
+            dscp: CONTROL_DSCP,
+            ..Self::new_bulk(chain_id, secret_key, listen_address, peers)
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Reassembly of frames from a peer's chunks.
+
+use bytes::Bytes;
+use thiserror::Error;
+
+use crate::frame::{CHUNK_HEADER_BYTES, ChunkHeader, MAX_CHUNK_BYTES, PRIORITY_COUNT, Priority};
+use crate::probe::{PROBE_BYTES, Probe};
+
+#[derive(Debug, Error, PartialEq, Eq)]
+pub(crate) enum DecodeError {
+    #[error("invalid chunk header {0:02x?}")]
+    InvalidHeader([u8; CHUNK_HEADER_BYTES]),
+    #[error("frame of {frame_bytes} bytes exceeds the limit of {max_frame_bytes}")]
+    FrameTooLarge {
+        frame_bytes: usize,
+        max_frame_bytes: usize,
+    },
+    #[error("a {0:?} frame started before the previous one ended")]
+    UnfinishedFrame(Priority),
+    #[error("continuation chunk without a started {0:?} frame")]
+    UnstartedFrame(Priority),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decoded {
+    Frame(Bytes),
+    Probe(Probe),
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Header,
+    Probe,
+    Chunk {
+        priority: Priority,
+        remaining_bytes: usize,
+    },
+}
+
+#[derive(Default)]
+struct PartialFrame {
+    content: Vec<u8>,
+    /// 0 while no frame is in progress.
+    frame_bytes: usize,
+}
+
+/// Holds at most one partial frame per priority.
+pub(crate) struct Decoder {
+    max_frame_bytes: usize,
+    state: State,
+    /// The received prefix of a chunk header or a probe.
+    field: [u8; PROBE_BYTES],
+    field_bytes: usize,
+    frames: [PartialFrame; PRIORITY_COUNT],
+}
+
+impl Decoder {
+    pub(crate) fn new(max_frame_bytes: usize) -> Self {
+        Self {
+            max_frame_bytes,
+            state: State::Header,
+            field: [0; PROBE_BYTES],
+            field_bytes: 0,
+            frames: Default::default(),
+        }
+    }
+
+    /// Consumes `input` up to the end of the next frame or probe. Returns `None` once `input` is
+    /// exhausted.
+    pub(crate) fn decode_next(
+        &mut self,
+        input: &mut &[u8],
+    ) -> Result<Option<Decoded>, DecodeError> {
+        loop {
+            match self.state {
+                State::Header => match self.read_field(input) {
+                    Some(header) => self.state = self.start_chunk(header)?,
+                    None => return Ok(None),
+                },
+                State::Probe => {
+                    let Some(probe) = self.read_field(input) else {
+                        return Ok(None);
+                    };
+                    self.state = State::Header;
+                    return Ok(Some(Decoded::Probe(Probe::decode(probe))));
+                }
+                State::Chunk {
+                    priority,
+                    remaining_bytes,
+                } => {
+                    let frame = &mut self.frames[priority as usize];
+                    let content = take_prefix(input, remaining_bytes);
+                    frame.content.extend_from_slice(content);
+                    let remaining_bytes = remaining_bytes - content.len();
+                    if remaining_bytes > 0 {
+                        self.state = State::Chunk {
+                            priority,
+                            remaining_bytes,
+                        };
+                        return Ok(None);
+                    }
+                    self.state = State::Header;
+                    if frame.content.len() == frame.frame_bytes {
+                        return Ok(Some(Decoded::Frame(std::mem::take(frame).content.into())));
+                    }
+                }
+            }
+        }
+    }
+
+    fn read_field<const N: usize>(&mut self, input: &mut &[u8]) -> Option<[u8; N]> {
+        let part = take_prefix(input, N - self.field_bytes);
+        self.field[self.field_bytes..][..part.len()].copy_from_slice(part);
+        self.field_bytes += part.len();
+        if self.field_bytes < N {
+            return None;
+        }
+        self.field_bytes = 0;
+        self.field.first_chunk().copied()
+    }
+
+    fn start_chunk(&mut self, header: [u8; CHUNK_HEADER_BYTES]) -> Result<State, DecodeError> {
+        let priority =
+            match ChunkHeader::decode(header).ok_or(DecodeError::InvalidHeader(header))? {
+                ChunkHeader::Probe => return Ok(State::Probe),
+                ChunkHeader::Start {
+                    priority,
+                    frame_bytes,
+                } => {
+                    let max_frame_bytes = self.max_frame_bytes;
+                    if frame_bytes > max_frame_bytes {
+                        return Err(DecodeError::FrameTooLarge {
+                            frame_bytes,
+                            max_frame_bytes,
+                        });
+                    }
+                    let frame = &mut self.frames[priority as usize];
+                    if frame.frame_bytes != 0 {
+                        return Err(DecodeError::UnfinishedFrame(priority));
+                    }
+                    *frame = PartialFrame {
+                        content: Vec::with_capacity(frame_bytes),
+                        frame_bytes,
+                    };
+                    priority
+                }
+                ChunkHeader::Continuation { priority } => {
+                    if self.frames[priority as usize].frame_bytes == 0 {
+                        return Err(DecodeError::UnstartedFrame(priority));
+                    }
+                    priority
+                }
+            };
+        let frame = &self.frames[priority as usize];
+        let remaining_bytes = (frame.frame_bytes - frame.content.len()).min(MAX_CHUNK_BYTES);
+        Ok(State::Chunk {
+            priority,
+            remaining_bytes,
+        })
+    }
+}
+
+fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {
+    let (prefix, rest) = input.split_at(max_bytes.min(input.len()));
+    *input = rest;
+    prefix
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::frame::Frame;
+    use crate::send_queue::SendQueue;
+
+    const MAX_FRAME_BYTES: usize = 3 * MAX_CHUNK_BYTES;
+
+    fn decode_stream(stream: &[u8], read_bytes: usize) -> Result<Vec<Bytes>, DecodeError> {
+        let mut decoder = Decoder::new(MAX_FRAME_BYTES);
+        let mut messages = Vec::new();
+        for mut input in stream.chunks(read_bytes) {
+            while let Some(decoded) = decoder.decode_next(&mut input)? {
+                if let Decoded::Frame(message) = decoded {
+                    messages.push(message);
+                }
+            }
+        }
+        Ok(messages)
+    }
+
+    fn build_frame(priority: Priority, size_bytes: usize, head_bytes: usize) -> Frame {
+        let tag = |index| {
+            if index == 0 {
+                priority as u8
+            } else {
+                (index % 251) as u8
+            }
+        };
+        let mut body: Bytes = (0..size_bytes).map(tag).collect();
+        Frame {
+            head: body.split_to(head_bytes.min(size_bytes)),
+            body,
+        }
+    }
+
+    #[test]
+    fn live_frame_overtakes_a_partly_sent_frame() {
+        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+        let mut stream = Vec::new();
+        let history = build_frame(Priority::CatchUp, MAX_FRAME_BYTES, 5);
+        queue
+            .push_frame(Priority::CatchUp, history.clone())
+            .unwrap();
+        queue.encode_chunks(Priority::CatchUp, 1, |part| stream.extend_from_slice(part));
+        queue.push_frame(Priority::Live, Frame::default()).unwrap();
+        queue.encode_chunks(Priority::CatchUp, usize::MAX, |part| {
+            stream.extend_from_slice(part)
+        });
+        assert_eq!(
+            decode_stream(&stream, 1000),
+            Ok(vec![Bytes::new(), history.to_bytes()])
+        );
+    }
+
+    #[test]
+    fn invalid_chunk_sequences_are_rejected() {
+        let priority = Priority::Repair;
+        let encode_start = |frame_bytes| {
+            ChunkHeader::Start {
+                priority,
+                frame_bytes,
+            }
+            .encode()
+        };
+        let (frame_bytes, max_frame_bytes) = (MAX_FRAME_BYTES + 1, MAX_FRAME_BYTES);
+        assert_eq!(
+            decode_stream(&encode_start(frame_bytes), 4),
+            Err(DecodeError::FrameTooLarge {
+                frame_bytes,
+                max_frame_bytes
+            })
+        );
+        assert_eq!(
+            decode_stream(&ChunkHeader::Continuation { priority }.encode(), 4),
+            Err(DecodeError::UnstartedFrame(priority))
+        );
+        let unfinished = [&encode_start(MAX_FRAME_BYTES)[..], &[0; MAX_CHUNK_BYTES]].concat();
+        assert_eq!(
+            decode_stream(&unfinished.repeat(2), 4096),
+            Err(DecodeError::UnfinishedFrame(priority))
+        );
+        assert_eq!(
+            decode_stream(&[3, 0, 0, 0], 4),
+            Err(DecodeError::InvalidHeader([3, 0, 0, 0]))
+        );
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn frames_of_one_priority_arrive_intact_and_in_order(
+            steps in prop::collection::vec(
+                (0..PRIORITY_COUNT, 1..=MAX_FRAME_BYTES, 0..2 * MAX_CHUNK_BYTES, 0..MAX_FRAME_BYTES),
+                1..8,
+            ),
+            read_bytes in 1..70_000usize,
+        ) {
+            let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+            let mut stream = Vec::new();
+            let mut expected = Vec::new();
+            for (priority_index, size_bytes, head_bytes, budget_bytes) in steps {
+                let priority = Priority::ALL[priority_index];
+                let frame = build_frame(priority, size_bytes, head_bytes);
+                expected.push(frame.to_bytes());
+                queue.push_frame(priority, frame).unwrap();
+                queue.encode_chunks(Priority::CatchUp, budget_bytes, |part| stream.extend(part));
+            }
+            queue.encode_chunks(Priority::CatchUp, usize::MAX, |part| stream.extend(part));
+            let mut received = decode_stream(&stream, read_bytes).unwrap();
+            received.sort_by_key(|message| message[0]);
+            expected.sort_by_key(|message| message[0]);
+            prop_assert!(received == expected);
+        }
+
+        #[test]
+        fn arbitrary_input_never_panics(
+            stream in prop::collection::vec(prop_oneof![0..3u8, 0x10..0x22u8, any::<u8>()], 0..512),
+            read_bytes in 1..64usize,
+        ) {
+            let _ = decode_stream(&stream, read_bytes);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Errors of the mesh and of its connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use thiserror::Error;
+
+use crate::decoder::DecodeError;
+use crate::preface::Refusal;
+
+/// Why [`Mesh::bind`](crate::Mesh::bind) failed.
+#[derive(Debug, Error)]
+pub enum BindError {
+    #[error("cannot listen on {address}: {source}")]
+    Listen {
+        address: SocketAddr,
+        source: io::Error,
+    },
+    #[error("peers {first_index} and {second_index} have the same key")]
+    DuplicateKey {
+        first_index: usize,
+        second_index: usize,
+    },
+    #[error("max_frame_bytes {0} exceeds the wire format's limit of 16777215")]
+    FrameLimit(usize),
+    #[error("cannot create the event queue: {0}")]
+    EventQueue(#[from] io::Error),
+}
+
+/// Why a frame was not queued.
+#[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]
+pub enum SendError {
+    #[error("the peer is not connected")]
+    NotConnected,
+    #[error("the peer's send queue is full")]
+    QueueFull,
+    #[error("the frame exceeds max_frame_bytes")]
+    TooLarge,
+}
+
+/// Why a connection or a handshake ended.
+#[derive(Debug, Error)]
+pub(crate) enum ConnectionError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("TLS failure: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("protocol violation: {0}")]
+    Decode(#[from] DecodeError),
+    #[error("closed by the peer")]
+    ClosedByPeer,
+    #[error("closed by this node")]
+    ClosedLocally,
+    #[error("refused by the peer: {0}")]
+    RefusedByPeer(Refusal),
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    #[error("replaced by a new connection with the same key")]
+    Replaced,
+    #[error("no handshake within {0:?}")]
+    HandshakeTimeout(Duration),
+    #[error("nothing received for {0:?}")]
+    IdleTimeout(Duration),
+    #[error("the socket stayed full for {0:?}")]
+    WriteStall(Duration),
+}
+
+impl ConnectionError {
+    /// Whether the error points to a wrong configuration or a misbehaving peer, and not to an
+    /// outage.
+    pub(crate) fn is_rejection(&self) -> bool {
+        matches!(
+            self,
+            Self::Tls(_) | Self::Decode(_) | Self::Refused(_) | Self::RefusedByPeer(_)
+        )
+    }
+}

@@ -1,0 +1,192 @@
+//! Queueing, scheduling and pacing of outgoing frames.
+
+use std::time::{Duration, Instant};
+
+use super::Mesh;
+use crate::error::SendError;
+use crate::frame::{Frame, Priority};
+use crate::hooks::FilterOutput;
+use crate::token_bucket::TokenBucket;
+
+/// Bytes written to one peer before the next peer is served.
+const WRITE_QUANTUM_BYTES: usize = 256 << 10;
+const PACED_WRITE_QUANTUM_BYTES: usize = 64 << 10;
+/// The longest burst that pacing allows, and so the queueing delay that it can cause.
+const EGRESS_BURST_MS: u64 = 5;
+
+impl Mesh {
+    /// Queues `frame` for the next [`Mesh::flush`]. Peers are served in the order of their first
+    /// queued frame.
+    pub fn send(&mut self, peer: usize, priority: Priority, frame: Frame) -> Result<(), SendError> {
+        self.filter_frame(peer, priority, frame, None)
+    }
+
+    /// Queues `frame` without causing a write before `deadline`. It leaves earlier if anything else
+    /// is written to the peer.
+    pub fn send_lazily(
+        &mut self,
+        peer: usize,
+        priority: Priority,
+        frame: Frame,
+        deadline: Instant,
+    ) -> Result<(), SendError> {
+        self.filter_frame(peer, priority, frame, Some(deadline))
+    }
+
+    /// Writes queued frames, with one system call per peer. What exceeds the socket, the write
+    /// quantum or the egress rate is written by later calls, which [`Mesh::poll_events`] makes.
+    pub fn flush(&mut self) {
+        if self.write_queue.is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        if self.egress_budget.is_some() {
+            return self.flush_paced(now);
+        }
+        for _ in 0..self.write_queue.get_length() {
+            let Some(peer) = self.write_queue.pop_index() else {
+                break;
+            };
+            self.write_to_peer(peer, now, Priority::CatchUp, WRITE_QUANTUM_BYTES);
+        }
+    }
+
+    /// Paces the sum of all outgoing frames, or removes the pacing.
+    pub fn set_egress_rate(&mut self, bytes_per_second: Option<u64>) {
+        let limit = bytes_per_second.map(|rate| (rate, rate / 1000 * EGRESS_BURST_MS));
+        TokenBucket::reconfigure(&mut self.egress_budget, limit, Instant::now());
+    }
+
+    /// Returns the frame bytes that wait in all of the peer's send queues.
+    pub fn get_queued_bytes(&self, peer: usize) -> usize {
+        Priority::ALL
+            .into_iter()
+            .map(|priority| self.get_queued_bytes_at(peer, priority))
+            .sum()
+    }
+
+    /// Returns the frame bytes that wait in the peer's send queue of `priority`.
+    pub fn get_queued_bytes_at(&self, peer: usize, priority: Priority) -> usize {
+        self.get_connection(peer)
+            .map_or(0, |entry| entry.send_queue.get_queued_bytes(priority))
+    }
+
+    fn filter_frame(
+        &mut self,
+        peer: usize,
+        priority: Priority,
+        frame: Frame,
+        deadline: Option<Instant>,
+    ) -> Result<(), SendError> {
+        let Some(filter) = &mut self.frame_filter else {
+            return self.enqueue_frame(peer, priority, frame, deadline);
+        };
+        let mut output = FilterOutput::default();
+        filter.filter_outbound(Instant::now(), peer, priority, frame, &mut output);
+        let mut result = Ok(());
+        for (_, priority, frame) in output.outbound.extract_if(.., |entry| entry.0 == peer) {
+            result = result.and(self.enqueue_frame(peer, priority, frame, deadline));
+        }
+        self.apply_filter_output(output);
+        result
+    }
+
+    pub(super) fn enqueue_frame(
+        &mut self,
+        peer: usize,
+        priority: Priority,
+        frame: Frame,
+        deadline: Option<Instant>,
+    ) -> Result<(), SendError> {
+        if frame.get_size_bytes() > self.shared.config.max_frame_bytes {
+            return Err(SendError::TooLarge);
+        }
+        let state = &mut self.peers[peer];
+        let connection = state.connection.as_mut().ok_or(SendError::NotConnected)?;
+        connection.send_queue.push_frame(priority, frame)?;
+        match deadline {
+            Some(deadline) => {
+                for earliest in [&mut state.write_deadline, &mut self.deadlines[peer]] {
+                    *earliest = Some(earliest.map_or(deadline, |time| time.min(deadline)));
+                }
+            }
+            None if connection.write_blocked_since.is_none() => self.write_queue.push_index(peer),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Spends the egress budget on the highest priority first, round robin among its peers.
+    fn flush_paced(&mut self, now: Instant) {
+        for priority in Priority::ALL {
+            loop {
+                let Some(budget) = &mut self.egress_budget else {
+                    return;
+                };
+                if budget.refill_tokens(now) == 0 {
+                    return;
+                }
+                let peers = &self.peers;
+                let is_eligible = |peer: usize| {
+                    let connection = peers[peer].connection.as_ref();
+                    let next = connection.and_then(|entry| entry.send_queue.get_next_priority());
+                    next.is_none_or(|next_priority| next_priority <= priority)
+                };
+                let Some(peer) = self.write_queue.remove_first(is_eligible) else {
+                    break;
+                };
+                self.write_to_peer(peer, now, priority, PACED_WRITE_QUANTUM_BYTES);
+            }
+        }
+    }
+
+    pub(super) fn write_to_peer(
+        &mut self,
+        peer: usize,
+        now: Instant,
+        lowest_priority: Priority,
+        budget_bytes: usize,
+    ) {
+        let state = &mut self.peers[peer];
+        let Some(connection) = &mut state.connection else {
+            return;
+        };
+        match connection.write_frames(now, lowest_priority, budget_bytes, &mut self.shared) {
+            Ok(byte_count) => {
+                if let Some(budget) = &mut self.egress_budget {
+                    budget.consume_tokens(byte_count);
+                }
+                if connection.write_blocked_since.is_none()
+                    && connection.send_queue.get_next_priority().is_some()
+                {
+                    self.write_queue.push_index(peer);
+                }
+                state.write_deadline = None;
+                self.deadlines[peer] = state.get_next_deadline(now);
+            }
+            Err(error) => self.close_connection(peer, error.into()),
+        }
+    }
+
+    /// Retries a blocked socket, and answers a probe that needs an immediate reply.
+    pub(super) fn resume_writes(&mut self, peer: usize, now: Instant) {
+        if let Some(connection) = self.get_connection(peer)
+            && (connection.write_blocked_since.is_some()
+                || connection.prober.is_due(now, self.get_max_probe_interval()))
+        {
+            self.write_to_peer(peer, now, Priority::Live, 0);
+        }
+    }
+
+    /// Returns how long a probe may wait for other output before it is written alone.
+    fn get_max_probe_interval(&self) -> Duration {
+        2 * self.shared.config.probe_interval
+    }
+
+    /// Returns when [`Mesh::flush`] can next make progress.
+    pub(super) fn get_next_write_time(&self) -> Option<Instant> {
+        let budget = self.egress_budget.as_ref();
+        (!self.write_queue.is_empty())
+            .then(|| budget.map_or_else(Instant::now, TokenBucket::get_ready_time))
+    }
+}

@@ -1,0 +1,308 @@
+//! The connections of one plane, and the event loop over them.
+
+mod egress;
+mod index_queue;
+mod lifecycle;
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::{Events, Poll, Token};
+
+use self::index_queue::IndexQueue;
+use crate::config::{MeshConfig, ReceiveLimit};
+use crate::connection::{Connection, SharedState};
+use crate::connector::Connector;
+use crate::error::BindError;
+use crate::frame::MAX_WIRE_FRAME_BYTES;
+use crate::hooks::{FilterOutput, FrameFilter, MeshHooks};
+use crate::peer::{Peer, PeerStatistics};
+use crate::token_bucket::TokenBucket;
+
+const WAKER_TOKEN: Token = Token(usize::MAX);
+/// Period of dialing and of timeout checks. One timer for all peers keeps wake-ups few.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What [`Mesh::poll_events`] reports. For each peer, `Connected` and `Disconnected` alternate, and
+/// messages come between them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Connected(usize),
+    Disconnected(usize),
+    Message(usize, Bytes),
+}
+
+/// Interrupts [`Mesh::poll_events`] from another thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    /// Makes the current or next poll return. Each call is a system call.
+    pub fn wake(&self) {
+        self.0
+            .wake()
+            .expect("a write to an open event descriptor succeeds");
+    }
+}
+
+/// Authenticated connections to a fixed list of peers, driven by one thread.
+///
+/// Methods that take a peer index panic if it is outside the configured list.
+pub struct Mesh {
+    shared: SharedState,
+    poll: Poll,
+    readiness_events: Events,
+    waker: Waker,
+    connector: Connector,
+    peers: Vec<Peer>,
+    /// [`Peer::get_next_deadline`] of each peer, apart from the peers so that a scan is cheap.
+    deadlines: Vec<Option<Instant>>,
+    /// Peers that may have input.
+    read_queue: IndexQueue,
+    /// Peers that have output and whose socket is not known to be full.
+    write_queue: IndexQueue,
+    egress_budget: Option<TokenBucket>,
+    next_maintenance_at: Instant,
+    pending_events: Vec<Event>,
+    frame_filter: Option<Box<dyn FrameFilter>>,
+}
+
+impl Mesh {
+    /// Binds the listener. Dialing starts with the first [`Mesh::poll_events`].
+    pub fn bind(config: MeshConfig, hooks: MeshHooks) -> Result<Self, BindError> {
+        if config.max_frame_bytes > MAX_WIRE_FRAME_BYTES {
+            return Err(BindError::FrameLimit(config.max_frame_bytes));
+        }
+        let mut key_indexes = HashMap::new();
+        for (second_index, peer) in config.peers.iter().enumerate() {
+            if let Some(first_index) = key_indexes.insert(peer.key.0, second_index) {
+                return Err(BindError::DuplicateKey {
+                    first_index,
+                    second_index,
+                });
+            }
+        }
+        let now = Instant::now();
+        let poll = Poll::new()?;
+        let peer_count = config.peers.len();
+        let create_peer = |_| {
+            let mut peer = Peer::default();
+            peer.set_receive_limit(config.receive_limit, now);
+            peer
+        };
+        let mut mesh = Self {
+            readiness_events: Events::with_capacity(2 * peer_count + 1024),
+            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
+            connector: Connector::bind(&config, hooks.link_layer, poll.registry(), now)?,
+            peers: (0..peer_count).map(create_peer).collect(),
+            deadlines: vec![None; peer_count],
+            read_queue: IndexQueue::new(peer_count),
+            write_queue: IndexQueue::new(peer_count),
+            egress_budget: None,
+            next_maintenance_at: now,
+            pending_events: Vec::new(),
+            frame_filter: hooks.frame_filter,
+            shared: SharedState::new(config, now),
+            poll,
+        };
+        mesh.set_egress_rate(mesh.shared.config.egress_bytes_per_second);
+        Ok(mesh)
+    }
+
+    pub fn get_waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Returns the listener's address, which is useful after binding port 0.
+    pub fn get_local_address(&self) -> Option<SocketAddr> {
+        self.connector.get_local_address()
+    }
+
+    pub fn get_peer_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn is_connected(&self, peer: usize) -> bool {
+        self.get_connection(peer).is_some()
+    }
+
+    /// Returns the latest round trip between the two meshes. It includes the time in socket buffers
+    /// and until each owner polled, but not the time in send queues.
+    pub fn get_round_trip(&self, peer: usize) -> Option<Duration> {
+        self.get_connection(peer)?.prober.get_round_trip()
+    }
+
+    /// Returns `time` on the clock of this mesh, for [`Mesh::get_one_way_delay`] at a peer.
+    pub fn get_timestamp_us(&self, time: Instant) -> u64 {
+        self.shared.clock.get_time_us(time)
+    }
+
+    /// Returns the time from the peer's [`Mesh::get_timestamp_us`] to `now`, or `None` during the
+    /// connection's first round trip. The error is at most half the minimum round trip.
+    pub fn get_one_way_delay(
+        &self,
+        peer: usize,
+        timestamp_us: u64,
+        now: Instant,
+    ) -> Option<Duration> {
+        let offset_us = self.get_connection(peer)?.prober.get_offset_us()?;
+        let peer_time_us = self.get_timestamp_us(now).saturating_add_signed(offset_us);
+        Some(Duration::from_micros(
+            peer_time_us.saturating_sub(timestamp_us),
+        ))
+    }
+
+    pub fn get_statistics(&self, peer: usize) -> PeerStatistics {
+        self.peers[peer].get_statistics()
+    }
+
+    /// Returns the TCP payload bytes sent to all peers.
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.peers
+            .iter()
+            .map(|peer| peer.get_statistics().sent_bytes)
+            .sum()
+    }
+
+    pub fn set_receive_limit(&mut self, peer: usize, limit: Option<ReceiveLimit>) {
+        self.peers[peer].set_receive_limit(limit, Instant::now());
+        self.read_queue.push_index(peer);
+    }
+
+    /// Stops or resumes reading from `peer`, so that TCP flow control pushes back on it. The
+    /// setting outlives connections.
+    pub fn set_receive_paused(&mut self, peer: usize, is_paused: bool) {
+        if std::mem::replace(&mut self.peers[peer].is_receive_paused, is_paused) != is_paused {
+            self.read_queue.push_index(peer);
+        }
+    }
+
+    /// Flushes, waits up to `timeout` for input or a [`Waker`], and appends what happened to
+    /// `events`. It may return earlier with no event.
+    ///
+    /// Every peer gets one read budget per call, so each frame that reached the kernel before the
+    /// call is returned unless its sender is over budget.
+    pub fn poll_events(&mut self, timeout: Duration, events: &mut Vec<Event>) {
+        self.flush();
+        self.wait_for_readiness(timeout);
+        let now = Instant::now();
+        self.handle_deadlines(now);
+        self.read_from_peers(now);
+        // Timeouts are checked after reading, so that a stall of this process closes nothing.
+        let is_maintenance_due = now >= self.next_maintenance_at;
+        if is_maintenance_due {
+            self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+            self.maintain_connections(now);
+        }
+        self.advance_handshakes(now, is_maintenance_due);
+        events.append(&mut self.pending_events);
+    }
+
+    fn get_connection(&self, peer: usize) -> Option<&Connection> {
+        self.peers[peer].connection.as_ref()
+    }
+
+    fn wait_for_readiness(&mut self, timeout: Duration) {
+        let mut timeout = timeout;
+        if !self.pending_events.is_empty() || !self.read_queue.is_empty() {
+            timeout = Duration::ZERO;
+        } else if !timeout.is_zero() {
+            let filter_deadline = self
+                .frame_filter
+                .as_ref()
+                .and_then(|filter| filter.get_next_deadline());
+            let deadlines = [
+                filter_deadline,
+                self.connector.get_next_deadline(),
+                self.get_next_write_time(),
+            ];
+            let deadline = (self.deadlines.iter().chain(&deadlines).flatten())
+                .fold(self.next_maintenance_at, |earliest, deadline| {
+                    earliest.min(*deadline)
+                });
+            timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
+        }
+        // SIGCONT interrupts the wait. The retry finds the input that arrived during the stop.
+        while let Err(error) = self.poll.poll(&mut self.readiness_events, Some(timeout)) {
+            assert_eq!(
+                error.kind(),
+                ErrorKind::Interrupted,
+                "cannot poll sockets: {error}"
+            );
+            timeout = Duration::ZERO;
+        }
+        for event in &self.readiness_events {
+            let Token(index) = event.token();
+            match self.peers.get_mut(index) {
+                Some(Peer {
+                    connection: Some(connection),
+                    ..
+                }) => {
+                    connection.transport.handle_readiness(event);
+                    self.read_queue.push_index(index);
+                }
+                Some(_) => {}
+                None => self.connector.handle_readiness(event),
+            }
+        }
+    }
+
+    fn handle_deadlines(&mut self, now: Instant) {
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|time| time <= now);
+        for (peer, &deadline) in self.deadlines.iter().enumerate() {
+            if is_due(deadline) {
+                self.read_queue.push_index(peer);
+                if self.peers[peer]
+                    .write_deadline
+                    .take_if(|time| *time <= now)
+                    .is_some()
+                {
+                    self.write_queue.push_index(peer);
+                }
+            }
+        }
+        if let Some(filter) = &mut self.frame_filter
+            && is_due(filter.get_next_deadline())
+        {
+            let mut output = FilterOutput::default();
+            filter.handle_timeout(now, &mut output);
+            self.apply_filter_output(output);
+        }
+    }
+
+    fn read_from_peers(&mut self, now: Instant) {
+        let mut filter_output = FilterOutput::default();
+        for _ in 0..self.read_queue.get_length() {
+            let Some(peer) = self.read_queue.pop_index() else {
+                break;
+            };
+            let deliver = |message| match &mut self.frame_filter {
+                Some(filter) => filter.filter_inbound(now, peer, message, &mut filter_output),
+                None => self.pending_events.push(Event::Message(peer, message)),
+            };
+            let result = self.peers[peer].receive_frames(now, &mut self.shared, deliver);
+            self.apply_filter_output(std::mem::take(&mut filter_output));
+            match result {
+                Ok(true) => self.read_queue.push_index(peer),
+                Ok(false) => {}
+                Err(error) => self.close_connection(peer, error),
+            }
+            self.resume_writes(peer, now);
+            self.deadlines[peer] = self.peers[peer].get_next_deadline(now);
+        }
+    }
+
+    fn apply_filter_output(&mut self, output: FilterOutput) {
+        let to_event = |(peer, message)| Event::Message(peer, message);
+        self.pending_events
+            .extend(output.inbound.into_iter().map(to_event));
+        for (peer, priority, frame) in output.outbound {
+            // `FilterOutput::send` documents that an undeliverable frame is dropped.
+            let _ = self.enqueue_frame(peer, priority, frame, None);
+        }
+    }
+}

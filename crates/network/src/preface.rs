@@ -1,0 +1,98 @@
+//! The plaintext that precedes TLS, so that a refusal can name its cause.
+//!
+//! The dialer sends magic (7 bytes), wire version (1), plane (1), chain id (32) and its key (32).
+//! The acceptor answers with one verdict byte. The preface is not trusted: TLS proves the key, and
+//! the other fields are authenticated as the ALPN protocol name.
+
+use thiserror::Error;
+use vatrena_types::PublicKey;
+
+use crate::config::MeshConfig;
+
+const MAGIC: &[u8; 7] = b"VATRENA";
+/// Version of the preface and of the chunk format.
+const WIRE_VERSION: u8 = 1;
+const PROTOCOL_NAME_BYTES: usize = MAGIC.len() + 2 + 32;
+pub(crate) const PREFACE_BYTES: usize = PROTOCOL_NAME_BYTES + 32;
+/// The verdict byte that accepts a connection. Any other value is a [`Refusal`].
+pub(crate) const ACCEPTED: u8 = 0;
+
+#[derive(Clone, Copy, Debug, Error, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    #[error("one side does not speak the Vatrena peer protocol")]
+    WrongProtocol = 1,
+    #[error("the wire versions differ; this node has version {WIRE_VERSION}")]
+    WrongVersion = 2,
+    #[error("the control and bulk addresses are swapped")]
+    WrongPlane = 3,
+    #[error("the chain ids differ, so the genesis files differ")]
+    WrongChain = 4,
+    #[error("the dialer's key is not among the peers that may dial the acceptor")]
+    UnknownKey = 5,
+    #[error("another live connection uses the dialer's key")]
+    DuplicateKey = 6,
+}
+
+/// Interprets a verdict byte.
+pub(crate) fn decode_verdict(verdict: u8) -> Result<(), Refusal> {
+    use Refusal::*;
+    if verdict == ACCEPTED {
+        return Ok(());
+    }
+    let refusals = [
+        WrongVersion,
+        WrongPlane,
+        WrongChain,
+        UnknownKey,
+        DuplicateKey,
+    ];
+    Err(refusals
+        .into_iter()
+        .find(|&refusal| refusal as u8 == verdict)
+        .unwrap_or(WrongProtocol))
+}
+
+/// Returns the preface without the key, which is also the ALPN protocol name.
+pub(crate) fn encode_protocol_name(config: &MeshConfig) -> Vec<u8> {
+    [
+        &MAGIC[..],
+        &[WIRE_VERSION, config.plane as u8],
+        &config.chain_id.0,
+    ]
+    .concat()
+}
+
+pub(crate) fn encode_preface(config: &MeshConfig) -> Vec<u8> {
+    [
+        &encode_protocol_name(config)[..],
+        &config.identity.get_public_key().0,
+    ]
+    .concat()
+}
+
+/// Returns the index of the peer that `preface` claims to come from.
+pub(crate) fn check_preface(
+    config: &MeshConfig,
+    preface: &[u8; PREFACE_BYTES],
+) -> Result<usize, Refusal> {
+    let expected_name = encode_protocol_name(config);
+    match expected_name
+        .iter()
+        .zip(preface)
+        .position(|(expected, actual)| expected != actual)
+    {
+        None => {}
+        Some(offset) if offset < MAGIC.len() => return Err(Refusal::WrongProtocol),
+        Some(offset) if offset == MAGIC.len() => return Err(Refusal::WrongVersion),
+        Some(offset) if offset == MAGIC.len() + 1 => return Err(Refusal::WrongPlane),
+        Some(_) => return Err(Refusal::WrongChain),
+    }
+    let key = PublicKey(*preface.last_chunk().expect("the preface ends with a key"));
+    let index = config
+        .peers
+        .iter()
+        .position(|peer| peer.key == key && peer.dial_address.is_none());
+    index
+        .filter(|_| key != config.identity.get_public_key())
+        .ok_or(Refusal::UnknownKey)
+}

@@ -1,0 +1,204 @@
+//! Non-blocking TCP sockets that remember their readiness.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use mio::event::Event;
+use mio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Type};
+
+use crate::hooks::Link;
+
+const LISTEN_BACKLOG: i32 = 1024;
+/// Unsent bytes that the kernel accepts. The rest stays in the send queue, where a higher priority
+/// can overtake it.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+/// A TCP stream that returns `WouldBlock` without a system call while it is known not to be ready.
+pub struct Socket {
+    stream: TcpStream,
+    is_readable: bool,
+    is_writable: bool,
+    /// The peer has closed or reset the stream, so no further readiness event will come.
+    is_closing: bool,
+    pub(crate) sent_bytes: u64,
+    pub(crate) received_bytes: u64,
+}
+
+impl Socket {
+    fn new(stream: TcpStream, remote_address: SocketAddr, dscp: u8) -> io::Result<Self> {
+        let options = SockRef::from(&stream);
+        options.set_tcp_nodelay(true)?;
+        let traffic_class = u32::from(dscp) << 2;
+        match remote_address.ip().to_canonical().is_ipv4() {
+            true => options.set_tos_v4(traffic_class)?,
+            false => options.set_tclass_v6(traffic_class)?,
+        }
+        #[cfg(target_os = "linux")]
+        options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        Ok(Self {
+            stream,
+            is_readable: false,
+            is_writable: false,
+            is_closing: false,
+            sent_bytes: 0,
+            received_bytes: 0,
+        })
+    }
+}
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.is_readable {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let result = self.stream.read(buffer);
+        match &result {
+            Ok(byte_count) => {
+                // A short read has drained a stream socket (epoll(7)), so the read that would
+                // return `WouldBlock` is not needed.
+                self.is_readable = *byte_count == buffer.len() || self.is_closing;
+                self.received_bytes += *byte_count as u64;
+            }
+            Err(error) => self.is_readable = error.kind() != ErrorKind::WouldBlock,
+        }
+        result
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(buffer)])
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        if !self.is_writable {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let result =
+            SockRef::from(&self.stream).send_vectored_with_flags(buffers, libc::MSG_NOSIGNAL);
+        match &result {
+            Ok(byte_count) => self.sent_bytes += *byte_count as u64,
+            Err(error) => self.is_writable = error.kind() != ErrorKind::WouldBlock,
+        }
+        result
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A socket with its optional [`Link`]: the byte stream that TLS runs on.
+pub(crate) struct Transport {
+    pub(crate) socket: Socket,
+    pub(crate) link: Option<Box<dyn Link>>,
+    pub(crate) remote_address: SocketAddr,
+    has_become_writable: bool,
+}
+
+impl Transport {
+    pub(crate) fn new(stream: TcpStream, remote_address: SocketAddr, dscp: u8) -> io::Result<Self> {
+        let socket = Socket::new(stream, remote_address, dscp)?;
+        Ok(Self {
+            socket,
+            link: None,
+            remote_address,
+            has_become_writable: false,
+        })
+    }
+
+    pub(crate) fn get_stream(&mut self) -> &mut TcpStream {
+        &mut self.socket.stream
+    }
+
+    pub(crate) fn handle_readiness(&mut self, event: &Event) {
+        let socket = &mut self.socket;
+        socket.is_closing |= event.is_read_closed() || event.is_error();
+        socket.is_readable |= event.is_readable() || socket.is_closing;
+        if !socket.is_writable && (event.is_writable() || socket.is_closing) {
+            socket.is_writable = true;
+            self.has_become_writable = true;
+        }
+    }
+
+    /// Whether an outgoing connection attempt has ended, with or without success.
+    pub(crate) fn is_writable(&self) -> bool {
+        self.socket.is_writable
+    }
+
+    pub(crate) fn get_link_deadline(&self) -> Option<Instant> {
+        self.link.as_ref()?.get_next_deadline()
+    }
+
+    /// Runs the link if its deadline has passed or the socket has become writable.
+    pub(crate) fn advance_link(&mut self, now: Instant) -> io::Result<()> {
+        let has_become_writable = std::mem::take(&mut self.has_become_writable);
+        let Some(link) = &mut self.link else {
+            return Ok(());
+        };
+        if has_become_writable
+            || link
+                .get_next_deadline()
+                .is_some_and(|deadline| deadline <= now)
+        {
+            ignore_would_block(link.advance(now, &mut self.socket))?;
+        }
+        Ok(())
+    }
+
+    /// Writes the pending TLS records. Returns whether all of them were accepted.
+    pub(crate) fn write_records(&mut self, tls: &mut rustls::Connection) -> io::Result<bool> {
+        while tls.wants_write() {
+            if ignore_would_block(tls.write_tls(self))?.is_none_or(|byte_count| byte_count == 0) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Read for Transport {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.link {
+            Some(link) => link.read(Instant::now(), &mut self.socket, buffer),
+            None => self.socket.read(buffer),
+        }
+    }
+}
+
+impl Write for Transport {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(buffer)])
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        match &mut self.link {
+            Some(link) => link.write(Instant::now(), &mut self.socket, buffers),
+            None => self.socket.write_vectored(buffers),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Maps `WouldBlock` to `None`.
+pub(crate) fn ignore_would_block<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
