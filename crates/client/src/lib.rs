@@ -1,1 +1,43 @@
-//! Verifying client library and gRPC definitions of the Vatrena ledger.
+//! The verifying client library of the Vatrena ledger, and its gRPC definitions.
+//!
+//! The library trusts only the genesis file. It verifies every answer, never returns a state older
+//! than one that it has returned before, and moves to another validator when one is down, slow or
+//! lying. It needs a Tokio runtime. `docs/api.md` describes the protocol and the failover rules.
+//!
+//! ```no_run
+//! # use vatrena_client::{ClientGroup, ClientOptions};
+//! # use vatrena_types::{Genesis, Transaction};
+//! # async fn pay(genesis: &Genesis, payment: Transaction) -> Result<(), vatrena_client::SubmitError> {
+//! let client = ClientGroup::new(genesis).create_client(ClientOptions::default());
+//! let mut submission = client.submit(payment);
+//! let committed = submission.wait_for_commit().await?;
+//! println!("in the log at height {}, not yet paid", committed.get_height());
+//! let settled = submission.wait_for_settlement().await?;
+//! println!("outcome: {}", settled.get_outcome());
+//! # Ok(())
+//! # }
+//! ```
+
+mod certificates;
+mod client;
+mod connection;
+mod context;
+mod error;
+mod failover;
+mod group;
+mod log_reader;
+mod probe;
+pub mod proto;
+mod reads;
+mod receipts;
+mod submission;
+pub mod transport;
+
+pub use client::{Client, ClientOptions};
+pub use error::{NodeError, ReadError, SubmitError};
+pub use failover::ValidatorHealth;
+pub use group::{ClientGroup, GroupStatistics};
+pub use log_reader::{LogReader, VerifiedBlock};
+pub use proto::LogContent;
+pub use receipts::{Committed, Settled};
+pub use submission::Submission;

@@ -1,0 +1,12 @@
+//! Generates the gRPC code with `protox`, so that building needs no `protoc`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let descriptors = protox::compile(["vatrena/v1/ledger.proto"], ["proto"])?;
+    tonic_prost_build::configure()
+        .build_transport(false)
+        .bytes(".")
+        .codec_path("crate::proto::SmallBufferCodec")
+        .compile_fds(descriptors)?;
+    Ok(())
+}

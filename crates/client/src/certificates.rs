@@ -1,0 +1,113 @@
+//! Recently verified certificates, so that a group verifies each one once.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::BorshDeserialize;
+use parking_lot::RwLock;
+use tokio::sync::{Mutex, Notify};
+use vatrena_types::{
+    Certificate, CommitVote, Committee, ProofError, ResultHeader, StateHeader, Statement, decode,
+};
+
+use crate::NodeError;
+
+/// The number of heights kept: about 1 MB per kind of certificate at 64 validators.
+const MAX_CACHED_HEIGHTS: usize = 512;
+
+/// A statement of which at most one per height is ever certified.
+pub(crate) trait HeightStatement: Statement + BorshDeserialize + PartialEq {
+    fn get_height(&self) -> u64;
+}
+
+impl HeightStatement for CommitVote {
+    fn get_height(&self) -> u64 {
+        self.0.height
+    }
+}
+
+impl HeightStatement for ResultHeader {
+    fn get_height(&self) -> u64 {
+        self.height
+    }
+}
+
+impl HeightStatement for StateHeader {
+    fn get_height(&self) -> u64 {
+        self.height
+    }
+}
+
+pub(crate) struct CertificateCache<T> {
+    committee: Arc<Committee>,
+    by_height: RwLock<BTreeMap<u64, Arc<Certificate<T>>>>,
+    /// Held while verifying, since every validator sends the same certificate at the same time.
+    verification_lock: Mutex<()>,
+    inserted: Notify,
+}
+
+impl<T: HeightStatement> CertificateCache<T> {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self {
+            committee,
+            by_height: RwLock::default(),
+            verification_lock: Mutex::new(()),
+            inserted: Notify::new(),
+        }
+    }
+
+    pub fn get_certificate(&self, statement: &T) -> Option<Arc<Certificate<T>>> {
+        let by_height = self.by_height.read();
+        by_height
+            .get(&statement.get_height())
+            .filter(|certificate| certificate.statement == *statement)
+            .cloned()
+    }
+
+    /// Waits until any connection has delivered a valid certificate on `statement`.
+    pub async fn wait_for_certificate(&self, statement: &T) -> Arc<Certificate<T>> {
+        loop {
+            let inserted = self.inserted.notified();
+            if let Some(certificate) = self.get_certificate(statement) {
+                return certificate;
+            }
+            inserted.await;
+        }
+    }
+
+    /// Returns a valid certificate on the statement of `candidate`. Callers must keep the returned
+    /// one: if the statement is already certified, the candidate's signatures are not checked.
+    pub async fn verify_certificate(
+        &self,
+        candidate: Arc<Certificate<T>>,
+    ) -> Result<Arc<Certificate<T>>, NodeError> {
+        if let Some(certificate) = self.get_certificate(&candidate.statement) {
+            return Ok(certificate);
+        }
+        let _guard = self.verification_lock.lock().await;
+        if let Some(certificate) = self.get_certificate(&candidate.statement) {
+            return Ok(certificate);
+        }
+        candidate.verify_quorum(&self.committee)?;
+        let mut by_height = self.by_height.write();
+        by_height.insert(candidate.statement.get_height(), candidate.clone());
+        if by_height.len() > MAX_CACHED_HEIGHTS {
+            by_height.pop_first();
+        }
+        drop(by_height);
+        self.inserted.notify_waiters();
+        Ok(candidate)
+    }
+
+    /// Like [`Self::verify_certificate`], for an encoded candidate that must be on `statement`.
+    pub async fn verify_encoded(
+        &self,
+        statement: &T,
+        encoded: &[u8],
+    ) -> Result<Arc<Certificate<T>>, NodeError> {
+        let candidate: Certificate<T> = decode(encoded)?;
+        if candidate.statement != *statement {
+            return Err(ProofError::StatementMismatch.into());
+        }
+        self.verify_certificate(Arc::new(candidate)).await
+    }
+}

@@ -1,0 +1,151 @@
+//! A client: one connection, one high-water mark.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vatrena_types::{Transaction, ValidatorIndex};
+
+use crate::{ClientGroup, LogContent, LogReader, Submission, connection::Connection, probe};
+
+/// A displaced client uses the group's shared connection for a random time in this range before it
+/// moves its own. A short displacement thus costs no handshake, and a mass failure causes no burst.
+const MIGRATION_DELAY_MS: Range<u64> = 2_000..10_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientOptions {
+    /// The validator to use while it is healthy. Default: a random one.
+    pub preferred_validator: Option<ValidatorIndex>,
+    /// The time limit of each read and each submission. Default: 30 s.
+    pub timeout: Duration,
+    /// The value of [`Client::get_high_water_mark`] from an earlier run. Default: 0.
+    pub high_water_mark: u64,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            preferred_validator: None,
+            timeout: Duration::from_secs(30),
+            high_water_mark: 0,
+        }
+    }
+}
+
+/// Submits transactions and reads the ledger. Clones are cheap, and are the same client.
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    group: ClientGroup,
+    timeout: Duration,
+    preferred_validator: ValidatorIndex,
+    high_water_mark: AtomicU64,
+    route: Mutex<Route>,
+}
+
+#[derive(Default)]
+struct Route {
+    /// The validator in use while the preferred one is not usable.
+    substitute: Option<ValidatorIndex>,
+    own_connection: Option<Arc<Connection>>,
+    migrate_at: Option<Instant>,
+}
+
+impl Client {
+    pub(crate) fn new(group: ClientGroup, options: ClientOptions) -> Self {
+        let validators = group.get_committee().iter_validators();
+        let preferred_validator = options
+            .preferred_validator
+            .unwrap_or_else(|| rand::random_range(validators.clone()));
+        assert!(
+            validators.contains(&preferred_validator),
+            "preferred_validator is {preferred_validator}, expected {validators:?}"
+        );
+        Self(Arc::new(ClientState {
+            group,
+            timeout: options.timeout,
+            preferred_validator,
+            high_water_mark: AtomicU64::new(options.high_water_mark),
+            route: Mutex::default(),
+        }))
+    }
+
+    pub fn get_group(&self) -> &ClientGroup {
+        &self.0.group
+    }
+
+    /// Returns the highest height that this client has verified. No read returns an older state.
+    pub fn get_high_water_mark(&self) -> u64 {
+        self.0.high_water_mark.load(Ordering::Acquire)
+    }
+
+    pub fn raise_high_water_mark(&self, height: u64) {
+        self.0.high_water_mark.fetch_max(height, Ordering::AcqRel);
+    }
+
+    /// Sends a transaction. The returned handle retries and hedges while it is awaited.
+    pub fn submit(&self, transaction: Transaction) -> Submission {
+        let now = Instant::now();
+        probe::start_due_probe(self.get_group(), &transaction, now);
+        Submission::start(self.clone(), transaction, now)
+    }
+
+    /// Returns a reader of the finalized log from `from_height`. The first block has height 1.
+    pub fn read_log(&self, from_height: u64, content: LogContent) -> LogReader {
+        LogReader::new(self.clone(), from_height.max(1), content)
+    }
+
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.0.timeout
+    }
+
+    pub(crate) fn get_preferred_validator(&self) -> ValidatorIndex {
+        self.0.preferred_validator
+    }
+
+    /// Returns the connection for a first attempt, or `None` while all good validators are busy.
+    pub(crate) fn select_connection(&self, now: Instant) -> Option<Arc<Connection>> {
+        let group = self.get_group();
+        let mut route = self.0.route.lock();
+        let validator_index = {
+            let scoreboard = group.context.scoreboard.lock();
+            let mut choices = std::iter::once(self.0.preferred_validator).chain(route.substitute);
+            match choices.find(|index| scoreboard.is_usable(*index, now)) {
+                Some(index) => index,
+                None => *route
+                    .substitute
+                    .insert(scoreboard.choose_validator(now, |_| false)?),
+            }
+        };
+        if let Some(connection) = route.own_connection.clone() {
+            if connection.validator_index == validator_index && !connection.has_failed() {
+                route.migrate_at = None;
+                return Some(connection);
+            }
+            let draw_time = || now + Duration::from_millis(rand::random_range(MIGRATION_DELAY_MS));
+            if now < *route.migrate_at.get_or_insert_with(draw_time) {
+                return Some(group.get_shared_connection(validator_index, now));
+            }
+        }
+        route.migrate_at = None;
+        Some(
+            route
+                .own_connection
+                .insert(Connection::open(&group.context, validator_index))
+                .clone(),
+        )
+    }
+
+    /// Makes the next [`Self::select_connection`] replace an own connection that is of no use.
+    pub(crate) fn migrate_immediately(&self, now: Instant) {
+        self.0.route.lock().migrate_at = Some(now);
+    }
+}

@@ -1,0 +1,251 @@
+//! Verification of the responses on a `Submit` stream.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use vatrena_types::{
+    Certificate, CommitProof, CommitReceipt, Outcome, SettlementReceipt, Transaction,
+    ValidatorIndex, decode,
+};
+
+use super::{CopyTable, Event};
+use crate::{
+    Committed, NodeError, Settled,
+    certificates::{CertificateCache, HeightStatement},
+    context::GroupContext,
+    failover::Stage,
+    proto::{self, CertificateKind, GetCertificateRequest, SubmitResponse, submit_response},
+    receipts::check_settlement,
+    transport::RpcClient,
+};
+
+/// How long an omitted certificate may take to arrive on another connection before it is fetched.
+const CERTIFICATE_FETCH_DELAY: Duration = Duration::from_millis(30);
+const CERTIFICATE_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct ResponseHandler<'a> {
+    pub context: &'a GroupContext,
+    pub validator_index: ValidatorIndex,
+    pub copies: &'a Mutex<CopyTable>,
+    pub rpc_client: RpcClient,
+}
+
+impl ResponseHandler<'_> {
+    /// Verifies a response and delivers its event. An error ends the connection.
+    pub async fn handle_response(&self, response: SubmitResponse) -> Result<(), NodeError> {
+        // An empty event is one that a later version of the API has added.
+        let Some(event) = response.event else {
+            return Ok(());
+        };
+        let inbox = self
+            .copies
+            .lock()
+            .pending
+            .get(&response.tag)
+            .map(|copy| copy.inbox.clone());
+        let event = match (event, &inbox) {
+            (submit_response::Event::ExpectedDelayMs(delay_ms), _) => {
+                let delay = Duration::from_millis(delay_ms.into());
+                self.context.scoreboard.lock().record_expected_delay(
+                    self.validator_index,
+                    delay,
+                    Instant::now(),
+                );
+                return Ok(());
+            }
+            (event, None) => return self.keep_certificate(event).await,
+            (submit_response::Event::Commit(commit), Some(inbox)) => Event::Committed(Box::new(
+                self.verify_commit(commit, &inbox.transaction).await?,
+            )),
+            (submit_response::Event::Settlement(settlement), Some(inbox)) => {
+                Event::Settled(Box::new(
+                    self.verify_settlement(settlement, &inbox.transaction)
+                        .await?,
+                ))
+            }
+            (submit_response::Event::NonFinalOutcome(code), Some(_)) => {
+                Event::NotFinal(decode_non_final_outcome(code)?)
+            }
+            (submit_response::Event::Refusal(refusal), Some(_)) => {
+                Event::Failed(NodeError::Refused(refusal))
+            }
+        };
+        self.advance_copy(response.tag, &event)?;
+        if let Some(inbox) = inbox {
+            inbox.push_event(self.validator_index, event);
+        }
+        Ok(())
+    }
+
+    /// Moves the copy to its next stage or removes it, and records the latency of the ended stage.
+    fn advance_copy(&self, tag: u64, event: &Event) -> Result<(), NodeError> {
+        let now = Instant::now();
+        let mut copies = self.copies.lock();
+        let Some(copy) = copies.pending.get_mut(&tag) else {
+            return Ok(());
+        };
+        let started_at = std::mem::replace(&mut copy.stage_started_at, now);
+        let completed_stage = match (event, std::mem::replace(&mut copy.is_committed, true)) {
+            (Event::Committed(_), true) => {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "second commit for tag {tag}"
+                )));
+            }
+            (Event::Committed(_), false) => Some(Stage::Commit),
+            (Event::Settled(_), true) => Some(Stage::Settlement),
+            _ => None,
+        };
+        if completed_stage != Some(Stage::Commit) {
+            copies.pending.remove(&tag);
+        }
+        drop(copies);
+        if let Some(stage) = completed_stage {
+            self.context
+                .hedge_policy
+                .lock()
+                .record_completion(stage, started_at, now);
+        }
+        Ok(())
+    }
+
+    /// An answer that nobody waits for may still carry the group's only copy of a certificate.
+    async fn keep_certificate(&self, event: submit_response::Event) -> Result<(), NodeError> {
+        match event {
+            submit_response::Event::Commit(commit) if !commit.certificate.is_empty() => {
+                self.context
+                    .commit_certificates
+                    .verify_certificate(decode(&commit.certificate)?)
+                    .await?;
+            }
+            submit_response::Event::Settlement(settlement)
+                if !settlement.certificate.is_empty() =>
+            {
+                self.context
+                    .result_certificates
+                    .verify_certificate(decode(&settlement.certificate)?)
+                    .await?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn verify_commit(
+        &self,
+        commit: proto::Commit,
+        transaction: &Transaction,
+    ) -> Result<Committed, NodeError> {
+        let proof: CommitProof = decode(&commit.proof)?;
+        let statement = proof.compute_statement(transaction)?;
+        let cache = &self.context.commit_certificates;
+        let certificate = self
+            .obtain_certificate(
+                cache,
+                CertificateKind::Commit,
+                &statement,
+                &commit.certificate,
+            )
+            .await?;
+        let receipt = CommitReceipt {
+            transaction: transaction.clone(),
+            proof,
+            certificate,
+        };
+        Ok(Committed {
+            receipt,
+            validator_index: self.validator_index,
+        })
+    }
+
+    async fn verify_settlement(
+        &self,
+        settlement: proto::Settlement,
+        submitted: &Transaction,
+    ) -> Result<Settled, NodeError> {
+        let transaction = match settlement.transaction.is_empty() {
+            true => submitted.clone(),
+            false => self
+                .context
+                .decode_settled_transaction(&settlement.transaction)?,
+        };
+        let body = submitted.get_body();
+        let proof = check_settlement(&settlement.proof, &transaction, body.payer, body.sequence)?;
+        let cache = &self.context.result_certificates;
+        let certificate = self
+            .obtain_certificate(
+                cache,
+                CertificateKind::Result,
+                &proof.header,
+                &settlement.certificate,
+            )
+            .await?;
+        Ok(Settled {
+            is_other_transaction: transaction.get_id() != submitted.get_id(),
+            receipt: SettlementReceipt {
+                transaction,
+                proof,
+                certificate,
+            },
+            validator_index: self.validator_index,
+        })
+    }
+
+    /// Returns the certificate on `statement` from the cache, from `attached`, from another
+    /// connection, or from a fetch. Later responses wait meanwhile; they are for later blocks.
+    async fn obtain_certificate<T: HeightStatement>(
+        &self,
+        cache: &CertificateCache<T>,
+        kind: CertificateKind,
+        statement: &T,
+        attached: &[u8],
+    ) -> Result<Arc<Certificate<T>>, NodeError> {
+        if let Some(certificate) = cache.get_certificate(statement) {
+            return Ok(certificate);
+        }
+        if !attached.is_empty() {
+            return cache.verify_encoded(statement, attached).await;
+        }
+        let fetch = async {
+            sleep(CERTIFICATE_FETCH_DELAY).await;
+            self.context
+                .counters
+                .certificate_fetches
+                .fetch_add(1, Ordering::Relaxed);
+            let request = GetCertificateRequest {
+                kind: kind.into(),
+                height: statement.get_height(),
+            };
+            let mut rpc_client = self.rpc_client.clone();
+            let call = timeout(
+                CERTIFICATE_FETCH_TIMEOUT,
+                Box::pin(rpc_client.get_certificate(request)),
+            );
+            let response = call.await.map_err(|_| NodeError::NoAnswer)??;
+            cache
+                .verify_encoded(statement, &response.get_ref().certificate)
+                .await
+        };
+        tokio::select! {
+            biased;
+            certificate = cache.wait_for_certificate(statement) => Ok(certificate),
+            result = fetch => result,
+        }
+    }
+}
+
+fn decode_non_final_outcome(code: u32) -> Result<Outcome, NodeError> {
+    let outcome = u8::try_from(code)
+        .ok()
+        .and_then(|code| decode::<Outcome>(&[code]).ok());
+    outcome
+        .filter(|outcome| !outcome.consumes_sequence())
+        .ok_or_else(|| {
+            NodeError::create_invalid_answer(format!(
+                "{code} is not the code of a non-final outcome"
+            ))
+        })
+}

@@ -1,0 +1,84 @@
+//! The state that all clients and connections of one group share.
+
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vatrena_types::{
+    CommitVote, Committee, Genesis, ResultHeader, StateHeader, Transaction, ValidatorIndex,
+};
+
+use crate::{
+    NodeError,
+    certificates::CertificateCache,
+    failover::{HedgePolicy, Scoreboard},
+    transport::Endpoint,
+};
+
+pub(crate) struct GroupContext {
+    pub committee: Arc<Committee>,
+    pub endpoints: Vec<Endpoint>,
+    pub commit_certificates: CertificateCache<CommitVote>,
+    pub result_certificates: CertificateCache<ResultHeader>,
+    pub state_certificates: CertificateCache<StateHeader>,
+    pub scoreboard: Mutex<Scoreboard>,
+    pub hedge_policy: Mutex<HedgePolicy>,
+    pub counters: Counters,
+}
+
+/// The sources of [`crate::GroupStatistics`].
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub connections: AtomicU64,
+    pub hedges: AtomicU64,
+    pub retries: AtomicU64,
+    pub refusals: AtomicU64,
+    pub probes: AtomicU64,
+    pub settlement_lookups: AtomicU64,
+    pub certificate_fetches: AtomicU64,
+}
+
+impl GroupContext {
+    pub fn new(genesis: &Genesis) -> Self {
+        let committee = Arc::new(genesis.build_committee());
+        let hedge_policy = HedgePolicy::new(
+            Duration::from_millis(genesis.parameters.block_interval_ms),
+            Duration::from_millis(genesis.parameters.delta_ms),
+            Instant::now(),
+        );
+        let validators = genesis.validators.iter();
+        Self {
+            endpoints: validators
+                .map(|validator| Endpoint::new(validator.key, &validator.api_address))
+                .collect(),
+            commit_certificates: CertificateCache::new(committee.clone()),
+            result_certificates: CertificateCache::new(committee.clone()),
+            state_certificates: CertificateCache::new(committee.clone()),
+            scoreboard: Mutex::new(Scoreboard::new(committee.get_size())),
+            hedge_policy: Mutex::new(hedge_policy),
+            counters: Counters::default(),
+            committee,
+        }
+    }
+
+    /// Decodes a transaction that a node supplies with a settlement. The proof covers only its id,
+    /// so a receipt with an unchecked signature could fail a later offline verification.
+    pub fn decode_settled_transaction(&self, encoded: &Bytes) -> Result<Transaction, NodeError> {
+        let transaction = Transaction::decode(encoded.clone())?;
+        transaction.verify_signature(self.committee.get_chain_id())?;
+        Ok(transaction)
+    }
+
+    /// Demotes the validator if `error` shows that it is faulty.
+    pub fn record_error(&self, validator_index: ValidatorIndex, error: &NodeError) {
+        if error.is_protocol_violation() {
+            self.scoreboard
+                .lock()
+                .record_fault(validator_index, Instant::now());
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! When to send another copy of a request.
+//!
+//! A timeout alone cannot tell a bad validator from a network that has paused for a view change,
+//! and hedging every payment during a pause multiplies the load just when it hurts. So a request
+//! is hedged freely only once it is *overtaken*: a request of the same group that started later has
+//! completed. Without that evidence, hedges draw on a small fixed rate. That rate covers a client
+//! that is alone, and in a large group those few hedges produce the evidence for all the others.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Latency samples are averaged over this interval, since receipts arrive in bursts.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A request is overdue after 5/4 of the typical latency plus this margin.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(20);
+/// Added to the block interval for the time that an overtaken request may still take.
+const GRACE_MARGIN: Duration = Duration::from_millis(15);
+/// Rate and burst of the hedges that need no evidence.
+const SPECULATIVE_HEDGES_PER_SECOND: f64 = 20.0;
+const MAX_SPECULATIVE_HEDGES: f64 = 32.0;
+/// Each completed request pays for this many hedges of overtaken ones, which bounds the extra load.
+const HEDGES_PER_COMPLETION: f64 = 0.5;
+const MAX_EARNED_HEDGES: f64 = 100_000.0;
+/// The number of validators that each successive round adds.
+const FAN_OUT_BY_ROUND: [usize; 4] = [1, 2, 4, 8];
+
+/// The answer that a submission is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Commit,
+    Settlement,
+}
+
+/// A decision to contact further validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Hedge {
+    pub fan_out: usize,
+    /// Whether the validators contacted so far are demonstrably late.
+    pub is_overtaken: bool,
+}
+
+/// The hedging state of one request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HedgeTimer {
+    stage: Stage,
+    round: usize,
+    round_started_at: Instant,
+    is_overtaken: bool,
+    /// When to call [`HedgePolicy::poll_hedge`] next.
+    pub deadline: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct Progress {
+    typical_latency: Duration,
+    has_measurement: bool,
+    interval_end: Instant,
+    latency_sum: Duration,
+    sample_count: u32,
+    latest_completed_start: Option<Instant>,
+}
+
+pub(crate) struct HedgePolicy {
+    progress: [Progress; 2],
+    grace_period: Duration,
+    earned_hedges: f64,
+    speculative_hedges: f64,
+    refilled_at: Instant,
+}
+
+impl HedgePolicy {
+    pub fn new(block_interval: Duration, delta: Duration, now: Instant) -> Self {
+        let progress = Progress {
+            typical_latency: block_interval + 3 * delta,
+            has_measurement: false,
+            interval_end: now,
+            latency_sum: Duration::ZERO,
+            sample_count: 0,
+            latest_completed_start: None,
+        };
+        Self {
+            progress: [progress.clone(), progress],
+            grace_period: block_interval + GRACE_MARGIN,
+            earned_hedges: 0.0,
+            speculative_hedges: MAX_SPECULATIVE_HEDGES,
+            refilled_at: now,
+        }
+    }
+
+    /// The longest time that a correct validator is expected to take for `stage`.
+    pub fn get_latency_limit(&self, stage: Stage) -> Duration {
+        self.get_overdue_delay(stage) + self.grace_period
+    }
+
+    pub fn start_timer(&self, stage: Stage, now: Instant) -> HedgeTimer {
+        let deadline = now + self.get_overdue_delay(stage);
+        HedgeTimer {
+            stage,
+            round: 0,
+            round_started_at: now,
+            is_overtaken: false,
+            deadline,
+        }
+    }
+
+    /// Records that a validator completed `stage` of a request that it was given at `started_at`.
+    pub fn record_completion(&mut self, stage: Stage, started_at: Instant, now: Instant) {
+        self.earned_hedges = (self.earned_hedges + HEDGES_PER_COMPLETION).min(MAX_EARNED_HEDGES);
+        let progress = &mut self.progress[stage as usize];
+        progress.latest_completed_start = progress.latest_completed_start.max(Some(started_at));
+        progress.latency_sum += now.saturating_duration_since(started_at);
+        progress.sample_count += 1;
+        if now < progress.interval_end {
+            return;
+        }
+        // The estimate rises slowly and falls fast, so that one outage does not delay later hedges.
+        let typical = progress.typical_latency;
+        let mean = (progress.latency_sum / progress.sample_count).min(4 * typical + OVERDUE_MARGIN);
+        progress.typical_latency = match progress.has_measurement && mean > typical {
+            true => (3 * typical + mean) / 4,
+            false => (typical + mean) / 2,
+        };
+        progress.has_measurement = true;
+        progress.interval_end = now + SAMPLE_INTERVAL;
+        (progress.latency_sum, progress.sample_count) = (Duration::ZERO, 0);
+    }
+
+    /// Decides whether to hedge at the timer's deadline, and sets its next deadline.
+    pub fn poll_hedge(&mut self, timer: &mut HedgeTimer, now: Instant) -> Option<Hedge> {
+        let latest_completed_start = self.progress[timer.stage as usize].latest_completed_start;
+        if !timer.is_overtaken && latest_completed_start > Some(timer.round_started_at) {
+            // After a pause, the first block overtakes requests that the next block completes.
+            timer.is_overtaken = true;
+            timer.deadline = now + self.grace_period;
+            return None;
+        }
+        let age = now.saturating_duration_since(timer.round_started_at);
+        let fan_out = FAN_OUT_BY_ROUND[timer.round.min(FAN_OUT_BY_ROUND.len() - 1)];
+        let is_permitted = match timer.is_overtaken {
+            true => self.take_earned_hedges(fan_out) || self.take_speculative_hedges(fan_out, now),
+            false => {
+                age >= self.get_latency_limit(timer.stage)
+                    && self.take_speculative_hedges(fan_out, now)
+            }
+        };
+        if !is_permitted {
+            timer.deadline = now + self.grace_period.max(age / 8);
+            return None;
+        }
+        let hedge = Hedge {
+            fan_out,
+            is_overtaken: timer.is_overtaken,
+        };
+        *timer = HedgeTimer {
+            round: timer.round + 1,
+            ..self.start_timer(timer.stage, now)
+        };
+        Some(hedge)
+    }
+
+    fn get_overdue_delay(&self, stage: Stage) -> Duration {
+        self.progress[stage as usize].typical_latency * 5 / 4 + OVERDUE_MARGIN
+    }
+
+    fn take_earned_hedges(&mut self, count: usize) -> bool {
+        take_tokens(&mut self.earned_hedges, count)
+    }
+
+    fn take_speculative_hedges(&mut self, count: usize, now: Instant) -> bool {
+        let refill = now
+            .saturating_duration_since(self.refilled_at)
+            .as_secs_f64()
+            * SPECULATIVE_HEDGES_PER_SECOND;
+        self.speculative_hedges = (self.speculative_hedges + refill).min(MAX_SPECULATIVE_HEDGES);
+        self.refilled_at = self.refilled_at.max(now);
+        take_tokens(&mut self.speculative_hedges, count)
+    }
+}
+
+fn take_tokens(available: &mut f64, count: usize) -> bool {
+    let is_sufficient = *available >= count as f64;
+    if is_sufficient {
+        *available -= count as f64;
+    }
+    is_sufficient
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATENCY: Duration = Duration::from_millis(100);
+
+    /// A policy that has seen 10,000 commits of `LATENCY`, and the time of the last one.
+    fn create_trained_policy() -> (HedgePolicy, Instant) {
+        let mut now = Instant::now();
+        let mut policy =
+            HedgePolicy::new(Duration::from_millis(25), Duration::from_millis(50), now);
+        now += LATENCY;
+        for _ in 0..10_000 {
+            now += Duration::from_micros(200);
+            policy.record_completion(Stage::Commit, now - LATENCY, now);
+        }
+        (policy, now)
+    }
+
+    fn poll_until(policy: &mut HedgePolicy, timer: &mut HedgeTimer, end: Instant) -> Vec<Hedge> {
+        let mut hedges = Vec::new();
+        while timer.deadline <= end {
+            hedges.extend(policy.poll_hedge(timer, timer.deadline));
+        }
+        hedges
+    }
+
+    #[test]
+    fn grows_fan_out_for_a_lone_request() {
+        let (mut policy, now) = create_trained_policy();
+        let mut timer = policy.start_timer(Stage::Commit, now);
+        assert_eq!(
+            poll_until(&mut policy, &mut timer, now + Duration::from_millis(180)),
+            []
+        );
+        let hedges = poll_until(&mut policy, &mut timer, now + Duration::from_millis(1000));
+        assert_eq!(
+            hedges.iter().map(|hedge| hedge.fan_out).collect::<Vec<_>>(),
+            [1, 2, 4, 8, 8]
+        );
+    }
+
+    #[test]
+    fn limits_hedges_while_the_whole_network_pauses() {
+        let (mut policy, now) = create_trained_policy();
+        let end = now + Duration::from_secs(1);
+        let mut copy_count = 0;
+        for _ in 0..2000 {
+            let mut timer = policy.start_timer(Stage::Commit, now);
+            copy_count += poll_until(&mut policy, &mut timer, end)
+                .iter()
+                .map(|hedge| hedge.fan_out)
+                .sum::<usize>();
+        }
+        assert!(copy_count <= 52, "{copy_count} copies");
+    }
+
+    #[test]
+    fn hedges_every_overtaken_request() {
+        let (mut policy, now) = create_trained_policy();
+        let timers = vec![policy.start_timer(Stage::Commit, now); 2000];
+        let later = now + Duration::from_millis(1);
+        policy.record_completion(Stage::Commit, later, later + LATENCY);
+        for mut timer in timers {
+            let hedges = poll_until(&mut policy, &mut timer, now + Duration::from_millis(200));
+            assert_eq!(
+                hedges,
+                [Hedge {
+                    fan_out: 1,
+                    is_overtaken: true
+                }]
+            );
+        }
+    }
+
+    #[test]
+    fn recovers_latency_limit_after_an_outage() {
+        let (mut policy, now) = create_trained_policy();
+        policy.record_completion(Stage::Commit, now, now + Duration::from_secs(600));
+        assert!(policy.get_latency_limit(Stage::Commit) < 3 * LATENCY);
+    }
+}

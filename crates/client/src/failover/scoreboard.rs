@@ -1,0 +1,376 @@
+//! What a client group knows about each validator.
+//!
+//! A validator is demoted when its connection fails, when it lies, when it advertises slow links,
+//! or when too many of its receipts are late. Demoted validators get no payment's only copy. They
+//! get duplicates as probes, and are promoted again after enough consecutive timely ones.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::time::Instant;
+use vatrena_types::ValidatorIndex;
+
+/// A validator is demoted when this fraction of its recent receipts was late.
+const MAX_LATE_FRACTION: f32 = 0.15;
+/// The number of receipts that the late fraction averages over.
+const LATE_FRACTION_WINDOW: u32 = 32;
+/// An advertised delay is slow if it exceeds twice the committee's median by this much.
+const SLOW_DELAY_MARGIN: Duration = Duration::from_millis(200);
+/// Time from a demotion or a failed probe to the next probe.
+const PROBE_INTERVAL_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// Time from a timely probe to the next one.
+const PROBE_INTERVAL_AFTER_SUCCESS: Duration = Duration::from_millis(100);
+/// Timely probes needed after a first demotion. Each further demotion doubles the number, so a
+/// validator that passes probes and then censors gets few chances.
+const MIN_REQUIRED_PROBES: u32 = 3;
+const MAX_REQUIRED_PROBES: u32 = 96;
+/// A demotion after this long in good health counts as a first one.
+const DEMOTION_MEMORY: Duration = Duration::from_secs(30);
+/// Upper bound on a validator's retry hint.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
+
+/// A client group's judgment of one validator, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ValidatorHealth {
+    /// Nothing is known against it.
+    Healthy,
+    /// It accepts connections, but was slow, unavailable or wrong.
+    Suspect,
+    /// Its last connection failed.
+    Unreachable,
+}
+
+#[derive(Clone, Debug)]
+struct Score {
+    health: ValidatorHealth,
+    late_fraction: f32,
+    sample_count: u32,
+    expected_delay: Duration,
+    busy_until: Option<Instant>,
+    promoted_at: Option<Instant>,
+    required_probe_count: u32,
+    timely_probe_count: u32,
+    /// `None` while the validator is healthy or a probe is in flight.
+    probe_at: Option<Instant>,
+}
+
+impl Score {
+    fn is_busy(&self, now: Instant) -> bool {
+        self.busy_until.is_some_and(|until| now < until)
+    }
+
+    fn promote(&mut self, now: Instant) {
+        self.health = ValidatorHealth::Healthy;
+        self.late_fraction = 0.0;
+        self.promoted_at = Some(now);
+        self.probe_at = None;
+    }
+}
+
+pub(crate) struct Scoreboard {
+    scores: Vec<Score>,
+    /// No probe is due before this time.
+    earliest_probe_at: Option<Instant>,
+}
+
+impl Scoreboard {
+    pub fn new(validator_count: usize) -> Self {
+        let score = Score {
+            health: ValidatorHealth::Healthy,
+            late_fraction: 0.0,
+            sample_count: 0,
+            expected_delay: Duration::ZERO,
+            busy_until: None,
+            promoted_at: None,
+            required_probe_count: MIN_REQUIRED_PROBES,
+            timely_probe_count: 0,
+            probe_at: None,
+        };
+        Self {
+            scores: vec![score; validator_count],
+            earliest_probe_at: None,
+        }
+    }
+
+    pub fn get_health(&self, validator_index: ValidatorIndex) -> ValidatorHealth {
+        self.scores[usize::from(validator_index)].health
+    }
+
+    /// Whether the validator should get a payment's only copy now.
+    pub fn is_usable(&self, validator_index: ValidatorIndex, now: Instant) -> bool {
+        let score = &self.scores[usize::from(validator_index)];
+        score.health == ValidatorHealth::Healthy && !score.is_busy(now)
+    }
+
+    /// Draws uniformly from the validators of the best health that are neither excluded nor busy.
+    ///
+    /// While a healthy validator is merely busy, waiting for it is better than a demoted one.
+    pub fn choose_validator(
+        &self,
+        now: Instant,
+        is_excluded: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        self.iter_best_candidates(is_excluded)
+            .filter(|index| !self.scores[usize::from(*index)].is_busy(now))
+            .choose(&mut rand::rng())
+    }
+
+    /// Like [`Self::choose_validator`], for a read, which a full lane does not prevent.
+    pub fn choose_reader(
+        &self,
+        is_excluded: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        self.iter_best_candidates(is_excluded)
+            .choose(&mut rand::rng())
+    }
+
+    fn iter_best_candidates(
+        &self,
+        is_excluded: impl Fn(ValidatorIndex) -> bool,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        let validators = 0..self.scores.len() as ValidatorIndex;
+        let best_health = validators
+            .clone()
+            .filter(|index| !is_excluded(*index))
+            .map(|index| self.get_health(index))
+            .min();
+        validators.filter(move |index| {
+            Some(self.get_health(*index)) == best_health && !is_excluded(*index)
+        })
+    }
+
+    /// Records whether a receipt arrived before a copy sent later was committed elsewhere.
+    pub fn record_receipt(&mut self, validator_index: ValidatorIndex, is_late: bool, now: Instant) {
+        let score = &mut self.scores[usize::from(validator_index)];
+        score.sample_count = (score.sample_count + 1).min(LATE_FRACTION_WINDOW);
+        score.late_fraction +=
+            (f32::from(is_late) - score.late_fraction) / score.sample_count as f32;
+        if is_late && score.late_fraction > MAX_LATE_FRACTION {
+            self.record_fault(validator_index, now);
+        }
+    }
+
+    /// Records an invalid answer or a report of being unavailable.
+    pub fn record_fault(&mut self, validator_index: ValidatorIndex, now: Instant) {
+        if self.get_health(validator_index) != ValidatorHealth::Unreachable {
+            self.demote(validator_index, ValidatorHealth::Suspect, now);
+        }
+    }
+
+    /// Records a retry hint.
+    pub fn record_busy(
+        &mut self,
+        validator_index: ValidatorIndex,
+        retry_after: Duration,
+        now: Instant,
+    ) {
+        self.scores[usize::from(validator_index)].busy_until =
+            Some(now + retry_after.min(MAX_RETRY_AFTER));
+    }
+
+    pub fn record_connection_failure(&mut self, validator_index: ValidatorIndex, now: Instant) {
+        self.demote(validator_index, ValidatorHealth::Unreachable, now);
+    }
+
+    /// Records the delay that a validator advertises, which also shows that it is reachable.
+    pub fn record_expected_delay(
+        &mut self,
+        validator_index: ValidatorIndex,
+        delay: Duration,
+        now: Instant,
+    ) {
+        self.scores[usize::from(validator_index)].expected_delay = delay;
+        let is_slow =
+            delay > SLOW_DELAY_MARGIN && delay > 2 * self.get_median_delay() + SLOW_DELAY_MARGIN;
+        if is_slow || self.get_health(validator_index) == ValidatorHealth::Unreachable {
+            self.demote(validator_index, ValidatorHealth::Suspect, now);
+        }
+    }
+
+    /// Returns a demoted validator that should get a duplicate now. The caller must report the
+    /// result with [`Self::record_probe`].
+    pub fn take_due_probe(&mut self, now: Instant) -> Option<ValidatorIndex> {
+        if self.earliest_probe_at? > now {
+            return None;
+        }
+        let due_index = self
+            .scores
+            .iter()
+            .position(|score| score.probe_at.is_some_and(|time| time <= now));
+        if let Some(index) = due_index {
+            self.scores[index].probe_at = None;
+        }
+        self.earliest_probe_at = self.scores.iter().filter_map(|score| score.probe_at).min();
+        due_index.map(|index| index as ValidatorIndex)
+    }
+
+    pub fn record_probe(&mut self, validator_index: ValidatorIndex, is_timely: bool, now: Instant) {
+        let score = &mut self.scores[usize::from(validator_index)];
+        if score.health == ValidatorHealth::Healthy {
+            return;
+        }
+        score.timely_probe_count = if is_timely {
+            score.timely_probe_count + 1
+        } else {
+            0
+        };
+        if score.timely_probe_count >= score.required_probe_count {
+            score.promote(now);
+        } else if is_timely {
+            self.schedule_probe(validator_index, now + PROBE_INTERVAL_AFTER_SUCCESS);
+        } else {
+            self.schedule_probe(validator_index, now + PROBE_INTERVAL_AFTER_FAILURE);
+        }
+    }
+
+    fn get_median_delay(&self) -> Duration {
+        let mut delays: Vec<_> = self
+            .scores
+            .iter()
+            .map(|score| score.expected_delay)
+            .collect();
+        let median_index = (delays.len() - 1) / 2;
+        *delays.select_nth_unstable(median_index).1
+    }
+
+    fn schedule_probe(&mut self, validator_index: ValidatorIndex, time: Instant) {
+        self.scores[usize::from(validator_index)].probe_at = Some(time);
+        self.earliest_probe_at = Some(
+            self.earliest_probe_at
+                .map_or(time, |earliest| earliest.min(time)),
+        );
+    }
+
+    fn demote(&mut self, validator_index: ValidatorIndex, health: ValidatorHealth, now: Instant) {
+        let score = &mut self.scores[usize::from(validator_index)];
+        let previous_health = std::mem::replace(&mut score.health, health);
+        score.timely_probe_count = 0;
+        if previous_health == ValidatorHealth::Healthy {
+            let is_repeated = score
+                .promoted_at
+                .is_some_and(|time| now < time + DEMOTION_MEMORY);
+            score.required_probe_count = match is_repeated {
+                true => (2 * score.required_probe_count).min(MAX_REQUIRED_PROBES),
+                false => MIN_REQUIRED_PROBES,
+            };
+            self.schedule_probe(validator_index, now + PROBE_INTERVAL_AFTER_FAILURE);
+        }
+        if previous_health != health {
+            self.reset_suspects_if_too_few_healthy(now);
+        }
+    }
+
+    /// More than half of the committee is correct. With under a quarter left healthy, the cause is
+    /// the network or this client, and sending everything to the remainder would overload it.
+    fn reset_suspects_if_too_few_healthy(&mut self, now: Instant) {
+        let healthy_count = self
+            .scores
+            .iter()
+            .filter(|score| score.health == ValidatorHealth::Healthy)
+            .count();
+        if 4 * healthy_count >= self.scores.len() {
+            return;
+        }
+        for score in self
+            .scores
+            .iter_mut()
+            .filter(|score| score.health == ValidatorHealth::Suspect)
+        {
+            score.promote(now);
+            score.promoted_at = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_probes_until_promotion(scoreboard: &mut Scoreboard, now: &mut Instant) -> u32 {
+        let mut probe_count = 0;
+        while scoreboard.get_health(0) != ValidatorHealth::Healthy {
+            *now += Duration::from_millis(50);
+            if let Some(index) = scoreboard.take_due_probe(*now) {
+                assert_eq!(
+                    scoreboard.take_due_probe(*now),
+                    None,
+                    "one probe per validator is in flight"
+                );
+                scoreboard.record_probe(index, true, *now);
+                probe_count += 1;
+            }
+        }
+        probe_count
+    }
+
+    #[test]
+    fn tolerates_one_late_receipt_but_not_a_series() {
+        let (mut scoreboard, now) = (Scoreboard::new(4), Instant::now());
+        (0..100).for_each(|_| scoreboard.record_receipt(0, false, now));
+        scoreboard.record_receipt(0, true, now);
+        assert!(scoreboard.is_usable(0, now));
+        (0..5).for_each(|_| scoreboard.record_receipt(0, true, now));
+        assert_eq!(scoreboard.get_health(0), ValidatorHealth::Suspect);
+    }
+
+    #[test]
+    fn doubles_required_probes_after_repeated_demotion() {
+        let (mut scoreboard, mut now) = (Scoreboard::new(4), Instant::now());
+        for expected_probe_count in [3, 6, 12] {
+            scoreboard.record_fault(0, now);
+            assert_eq!(
+                count_probes_until_promotion(&mut scoreboard, &mut now),
+                expected_probe_count
+            );
+        }
+        now += DEMOTION_MEMORY;
+        scoreboard.record_fault(0, now);
+        assert_eq!(count_probes_until_promotion(&mut scoreboard, &mut now), 3);
+    }
+
+    #[test]
+    fn spreads_choices_over_healthy_validators_only() {
+        let (mut scoreboard, now) = (Scoreboard::new(8), Instant::now());
+        scoreboard.record_fault(0, now);
+        scoreboard.record_connection_failure(1, now);
+        scoreboard.record_busy(2, Duration::from_millis(50), now);
+        let mut choice_counts = [0; 8];
+        for _ in 0..4000 {
+            choice_counts[scoreboard
+                .choose_validator(now, |index| index == 3)
+                .unwrap() as usize] += 1;
+        }
+        assert_eq!(choice_counts[..4], [0; 4]);
+        assert!(
+            choice_counts[4..].iter().all(|count| *count > 700),
+            "{choice_counts:?}"
+        );
+        assert_eq!(
+            scoreboard.choose_validator(now, |index| index >= 3),
+            None,
+            "validator 2 is only busy"
+        );
+        assert_eq!(
+            scoreboard.choose_validator(now, |index| index >= 2),
+            Some(0)
+        );
+    }
+
+    #[test]
+    fn demotes_slow_validator_only_while_the_majority_is_fast() {
+        let (mut scoreboard, now) = (Scoreboard::new(8), Instant::now());
+        (0..8)
+            .for_each(|index| scoreboard.record_expected_delay(index, Duration::from_secs(6), now));
+        assert_eq!(scoreboard.get_health(0), ValidatorHealth::Suspect);
+        assert_eq!(scoreboard.get_health(7), ValidatorHealth::Healthy);
+    }
+
+    #[test]
+    fn resets_suspects_when_nearly_all_are_demoted() {
+        let (mut scoreboard, now) = (Scoreboard::new(8), Instant::now());
+        scoreboard.record_connection_failure(0, now);
+        (1..7).for_each(|index| scoreboard.record_fault(index, now));
+        assert_eq!(scoreboard.get_health(0), ValidatorHealth::Unreachable);
+        assert!((1..8).all(|index| scoreboard.is_usable(index, now)));
+    }
+}

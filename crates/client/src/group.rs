@@ -1,0 +1,106 @@
+//! The clients of one process.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vatrena_types::{Committee, Genesis, ValidatorIndex};
+
+use crate::{
+    Client, ClientOptions, ValidatorHealth, connection::Connection, context::GroupContext,
+};
+
+/// A failed shared connection is not replaced until it is this old, which bounds the rate of
+/// connection attempts to a validator that is down.
+const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Clients that share verified certificates, knowledge of the validators' health, and one spare
+/// connection per validator for hedges and failover. Cloning is cheap.
+#[derive(Clone)]
+pub struct ClientGroup {
+    pub(crate) context: Arc<GroupContext>,
+    shared_connections: Arc<[Mutex<Option<Arc<Connection>>>]>,
+}
+
+/// What the clients of a group have done beyond one copy per transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct GroupStatistics {
+    pub connection_count: u64,
+    /// Copies sent because a commit was overdue.
+    pub hedge_count: u64,
+    /// Copies sent because another one was refused or its connection failed.
+    pub retry_count: u64,
+    pub refusal_count: u64,
+    /// Duplicates sent to demoted validators.
+    pub probe_count: u64,
+    /// Settlements that were looked up because they were overdue or their connection failed.
+    pub settlement_lookup_count: u64,
+    /// Omitted certificates that no other connection delivered in time.
+    pub certificate_fetch_count: u64,
+}
+
+impl ClientGroup {
+    /// Creates a group for the network of `genesis`, whose `api_address` fields locate the
+    /// validators. Those addresses are not trusted, and changing them keeps the chain id.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            context: Arc::new(GroupContext::new(genesis)),
+            shared_connections: genesis
+                .validators
+                .iter()
+                .map(|_| Mutex::new(None))
+                .collect(),
+        }
+    }
+
+    /// Creates a client, which connects on first use.
+    ///
+    /// # Panics
+    ///
+    /// If `options.preferred_validator` is not in the committee.
+    pub fn create_client(&self, options: ClientOptions) -> Client {
+        Client::new(self.clone(), options)
+    }
+
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.context.committee
+    }
+
+    /// Returns the group's judgment of each validator, in committee order.
+    pub fn get_validator_health(&self) -> Vec<ValidatorHealth> {
+        let scoreboard = self.context.scoreboard.lock();
+        self.get_committee()
+            .iter_validators()
+            .map(|index| scoreboard.get_health(index))
+            .collect()
+    }
+
+    pub fn get_statistics(&self) -> GroupStatistics {
+        let counters = &self.context.counters;
+        GroupStatistics {
+            connection_count: counters.connections.load(Ordering::Relaxed),
+            hedge_count: counters.hedges.load(Ordering::Relaxed),
+            retry_count: counters.retries.load(Ordering::Relaxed),
+            refusal_count: counters.refusals.load(Ordering::Relaxed),
+            probe_count: counters.probes.load(Ordering::Relaxed),
+            settlement_lookup_count: counters.settlement_lookups.load(Ordering::Relaxed),
+            certificate_fetch_count: counters.certificate_fetches.load(Ordering::Relaxed),
+        }
+    }
+
+    pub(crate) fn get_shared_connection(
+        &self,
+        validator_index: ValidatorIndex,
+        now: Instant,
+    ) -> Arc<Connection> {
+        let mut slot = self.shared_connections[usize::from(validator_index)].lock();
+        slot.take_if(|connection| {
+            now >= connection.opened_at + MIN_RECONNECT_INTERVAL && connection.has_failed()
+        });
+        slot.get_or_insert_with(|| Connection::open(&self.context, validator_index))
+            .clone()
+    }
+}

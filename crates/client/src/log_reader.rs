@@ -1,0 +1,326 @@
+//! A verified, gap-free reader of the finalized log.
+//!
+//! Headers are verified against a commit certificate before any of their bodies is read, so a lying
+//! node can make the reader buffer only a bounded run of headers.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep, timeout};
+use tonic::Streaming;
+use vatrena_types::{
+    Batch, BlockHeader, CommitVote, FinalizedBlock, Outcome, ProofError, ResultHeader, Transaction,
+    ValidatorIndex, decode, hash_batch_results, hash_result, merkle,
+};
+
+use crate::{
+    Client, LogContent, NodeError, ReadError,
+    connection::Connection,
+    context::GroupContext,
+    proto::{BlockOutcomes, ReadLogRequest, ReadLogResponse, read_log_response::Item},
+};
+
+/// The most consecutive headers without a certificate: 50 MB at 64 validators.
+const MAX_UNCERTIFIED_HEADERS: usize = 16_384;
+/// An idle network finalizes a block each second, so a node that is silent for longer is left.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// A finalized block, with as much content as its reader asked for.
+#[derive(Debug, Clone)]
+pub struct VerifiedBlock {
+    pub header: BlockHeader,
+    /// In execution order.
+    pub batches: Vec<Batch>,
+    /// One per transaction, in execution order.
+    pub outcomes: Vec<Outcome>,
+    /// The validator that delivered the block.
+    pub validator_index: ValidatorIndex,
+}
+
+impl VerifiedBlock {
+    /// Iterates over the transactions in execution order.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &Transaction> {
+        self.batches.iter().flat_map(Batch::get_transactions)
+    }
+}
+
+/// Returns consecutive blocks, and resumes at another validator when one fails, stalls or lies.
+pub struct LogReader {
+    client: Client,
+    content: LogContent,
+    next_height: u64,
+    source: Option<Source>,
+    /// The validator of the latest source, which the next one avoids.
+    previous_validator: Option<ValidatorIndex>,
+}
+
+struct Source {
+    connection: Arc<Connection>,
+    stream: Streaming<ReadLogResponse>,
+    /// Verified headers whose content comes next on the stream.
+    headers: VecDeque<BlockHeader>,
+}
+
+impl LogReader {
+    pub(crate) fn new(client: Client, next_height: u64, content: LogContent) -> Self {
+        Self {
+            client,
+            content,
+            next_height,
+            source: None,
+            previous_validator: None,
+        }
+    }
+
+    /// Returns the height of the block that [`Self::read_block`] returns next.
+    pub fn get_next_height(&self) -> u64 {
+        self.next_height
+    }
+
+    /// Continues at another validator.
+    pub fn switch_validator(&mut self) {
+        self.source = None;
+    }
+
+    /// Waits for the next block. After an error or a cancellation, the reader resumes at that block.
+    pub async fn read_block(&mut self) -> Result<VerifiedBlock, ReadError> {
+        let time_limit = self.client.get_timeout();
+        let mut last_error = (self.client.get_preferred_validator(), NodeError::NoAnswer);
+        let attempts = async {
+            loop {
+                match self.read_from_source().await {
+                    Ok(block) => return block,
+                    Err(error) => {
+                        let validator_index = self.previous_validator.unwrap_or(last_error.0);
+                        self.client
+                            .get_group()
+                            .context
+                            .record_error(validator_index, &error);
+                        last_error = (validator_index, error);
+                        sleep(RETRY_PAUSE).await;
+                    }
+                }
+            }
+        };
+        let result = timeout(time_limit, attempts).await;
+        let (validator_index, last_error) = last_error;
+        let block = result.map_err(|_| ReadError {
+            timeout: time_limit,
+            validator_index,
+            last_error,
+        })?;
+        self.client.raise_high_water_mark(self.next_height);
+        self.next_height += 1;
+        Ok(block)
+    }
+
+    /// The source is put back only after a whole block, so that no partly read stream is resumed.
+    async fn read_from_source(&mut self) -> Result<VerifiedBlock, NodeError> {
+        let mut source = match self.source.take() {
+            Some(source) => source,
+            None => timeout(STALL_TIMEOUT, Box::pin(self.open_source()))
+                .await
+                .map_err(|_| NodeError::NoAnswer)??,
+        };
+        let block = source
+            .read_block(
+                &self.client.get_group().context,
+                self.next_height,
+                self.content,
+            )
+            .await?;
+        self.source = Some(source);
+        Ok(block)
+    }
+
+    async fn open_source(&mut self) -> Result<Source, NodeError> {
+        let (group, now) = (self.client.get_group(), Instant::now());
+        let first_choice = self
+            .previous_validator
+            .is_none()
+            .then(|| self.client.select_connection(now));
+        let connection = first_choice.flatten().unwrap_or_else(|| {
+            let choice = group
+                .context
+                .scoreboard
+                .lock()
+                .choose_reader(|index| Some(index) == self.previous_validator);
+            group
+                .get_shared_connection(choice.unwrap_or(self.client.get_preferred_validator()), now)
+        });
+        self.previous_validator = Some(connection.validator_index);
+        let request = ReadLogRequest {
+            from_height: self.next_height,
+            content: self.content.into(),
+        };
+        let stream = connection
+            .get_rpc_client()
+            .await?
+            .read_log(request)
+            .await?
+            .into_inner();
+        Ok(Source {
+            connection,
+            stream,
+            headers: VecDeque::new(),
+        })
+    }
+}
+
+impl Source {
+    async fn read_block(
+        &mut self,
+        context: &GroupContext,
+        height: u64,
+        content: LogContent,
+    ) -> Result<VerifiedBlock, NodeError> {
+        if self.headers.is_empty() {
+            self.read_headers(context, height).await?;
+        }
+        let header = self
+            .headers
+            .pop_front()
+            .expect("a run has at least one header");
+        let validator_index = self.connection.validator_index;
+        let mut block = VerifiedBlock {
+            header,
+            batches: Vec::new(),
+            outcomes: Vec::new(),
+            validator_index,
+        };
+        if content != LogContent::Headers {
+            block.batches = self.read_batches(&block.header).await?;
+        }
+        if content == LogContent::Outcomes {
+            let Item::Outcomes(outcomes) = self.read_item().await? else {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "expected the outcomes of block {height}"
+                )));
+            };
+            block.outcomes = verify_outcomes(context, &block, outcomes).await?;
+        }
+        Ok(block)
+    }
+
+    /// Reads headers from `first_height` up to one with a certificate, which proves them all.
+    async fn read_headers(
+        &mut self,
+        context: &GroupContext,
+        first_height: u64,
+    ) -> Result<(), NodeError> {
+        for height in (first_height..=u64::MAX).take(MAX_UNCERTIFIED_HEADERS) {
+            let Item::Block(encoded) = self.read_item().await? else {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "expected the header of block {height}"
+                )));
+            };
+            let FinalizedBlock {
+                header,
+                certificate,
+            } = decode(&encoded)?;
+            if header.height != height
+                || self
+                    .headers
+                    .back()
+                    .is_some_and(|parent| !header.extends_header(parent))
+            {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "block {} does not continue the chain at height {height}",
+                    header.height
+                )));
+            }
+            let statement = CommitVote(header.get_ref());
+            self.headers.push_back(header);
+            if let Some(certificate) = certificate {
+                if certificate.statement != statement {
+                    return Err(ProofError::StatementMismatch.into());
+                }
+                return context
+                    .commit_certificates
+                    .verify_certificate(certificate)
+                    .await
+                    .map(drop);
+            }
+        }
+        Err(NodeError::create_invalid_answer(format!(
+            "{MAX_UNCERTIFIED_HEADERS} headers without a certificate"
+        )))
+    }
+
+    async fn read_batches(&mut self, header: &BlockHeader) -> Result<Vec<Batch>, NodeError> {
+        let mut batches = Vec::new();
+        for (lane, entry) in header.iter_advanced_lanes() {
+            let describe_mismatch = || {
+                NodeError::create_invalid_answer(format!(
+                    "the batches of lane {lane} are not those that block {} orders",
+                    header.height
+                ))
+            };
+            let mut previous_id = None;
+            for _ in entry.get_heights() {
+                let Item::Batch(encoded) = self.read_item().await? else {
+                    return Err(describe_mismatch());
+                };
+                let batch = Batch::decode(encoded)?;
+                if previous_id
+                    .replace(batch.get_id())
+                    .is_some_and(|parent| parent != batch.get_header().get_parent_id())
+                {
+                    return Err(describe_mismatch());
+                }
+                batches.push(batch);
+            }
+            if previous_id != Some(entry.get_tip_id(lane)) {
+                return Err(describe_mismatch());
+            }
+        }
+        Ok(batches)
+    }
+
+    async fn read_item(&mut self) -> Result<Item, NodeError> {
+        let response = timeout(STALL_TIMEOUT, self.stream.message())
+            .await
+            .map_err(|_| NodeError::NoAnswer)??;
+        response
+            .and_then(|response| response.item)
+            .ok_or_else(|| NodeError::Connection("the node ended the stream".to_owned()))
+    }
+}
+
+async fn verify_outcomes(
+    context: &GroupContext,
+    block: &VerifiedBlock,
+    message: BlockOutcomes,
+) -> Result<Vec<Outcome>, NodeError> {
+    let outcomes = message
+        .outcomes
+        .chunks(1)
+        .map(decode)
+        .collect::<Result<Vec<Outcome>, _>>()?;
+    let transaction_count = block.iter_transactions().count();
+    if outcomes.len() != transaction_count {
+        return Err(NodeError::create_invalid_answer(format!(
+            "{} outcomes for {transaction_count} transactions",
+            outcomes.len()
+        )));
+    }
+    let mut remaining_outcomes = outcomes.iter();
+    let results_root = merkle::compute_root(block.batches.iter().map(|batch| {
+        let results = batch.get_transactions().iter().zip(&mut remaining_outcomes);
+        hash_batch_results(&merkle::compute_root(results.map(
+            |(transaction, outcome)| hash_result(&transaction.get_id(), *outcome),
+        )))
+    }));
+    let header = &block.header;
+    let statement = ResultHeader {
+        height: header.height,
+        block_hash: header.get_hash(),
+        timestamp_ms: header.timestamp_ms,
+        results_root,
+    };
+    context
+        .result_certificates
+        .verify_encoded(&statement, &message.certificate)
+        .await?;
+    Ok(outcomes)
+}

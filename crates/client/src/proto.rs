@@ -1,0 +1,50 @@
+//! The messages, client and server generated from `proto/vatrena/v1/ledger.proto`.
+
+use std::marker::PhantomData;
+
+use prost::Message;
+use tonic::codec::{BufferSettings, Codec};
+use tonic_prost::{ProstDecoder, ProstEncoder};
+
+tonic::include_proto!("vatrena.v1");
+
+/// Metadata key of `Submit` that names the stream's certificate group.
+pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
+
+/// The value of [`CERTIFICATE_GROUP_KEY`].
+pub type CertificateGroupId = [u8; 16];
+
+/// Initial size of each stream's encode and decode buffer. With tonic's default of 8 KiB, 15,000
+/// connections would cycle through 240 MB of buffers.
+const CODEC_BUFFER_BYTES: usize = 1024;
+
+/// Ready messages are joined into one HTTP/2 data frame up to this size.
+const CODEC_FLUSH_BYTES: usize = 32 * 1024;
+
+/// The Protobuf codec, with buffers sized for many mostly idle streams.
+pub struct SmallBufferCodec<Sent, Received>(PhantomData<(Sent, Received)>);
+
+impl<Sent, Received> Default for SmallBufferCodec<Sent, Received> {
+    fn default() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<Sent, Received> Codec for SmallBufferCodec<Sent, Received>
+where
+    Sent: Message + Send + 'static,
+    Received: Message + Default + Send + 'static,
+{
+    type Encode = Sent;
+    type Decode = Received;
+    type Encoder = ProstEncoder<Sent>;
+    type Decoder = ProstDecoder<Received>;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(BufferSettings::new(CODEC_BUFFER_BYTES, CODEC_FLUSH_BYTES))
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        ProstDecoder::new(BufferSettings::new(CODEC_BUFFER_BYTES, CODEC_FLUSH_BYTES))
+    }
+}

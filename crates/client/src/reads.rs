@@ -1,0 +1,325 @@
+//! Verified reads, hedged over the validators.
+//!
+//! A read asks for a state at or above the client's high-water mark. One proof settles it. The
+//! absence of an account or a settlement has no proof, so it takes the word of f + 1 validators.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until, timeout};
+use vatrena_types::{
+    AccountId, AccountProof, CommitCertificate, SettlementReceipt, ValidatorIndex, ValidatorSet,
+    decode,
+};
+
+use crate::{
+    Client, NodeError, ReadError, Settled,
+    connection::Connection,
+    failover::Stage,
+    proto::{
+        Absence, GetAccountRequest, GetHeadRequest, GetSettlementRequest, GetStatusRequest,
+        GetStatusResponse, get_account_response, get_settlement_response,
+    },
+    receipts::check_settlement,
+    transport::RpcClient,
+};
+
+/// A correct validator may wait this long for its next certified state.
+const STATE_HEDGE_DELAY: Duration = Duration::from_millis(600);
+/// The pause after as many failures as the committee has validators.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const MAX_FAN_OUT: usize = 8;
+
+pub(crate) enum Answer<T> {
+    Proven(T),
+    /// Absent from every block up to one with this timestamp.
+    Absent {
+        timestamp_ms: u64,
+    },
+}
+
+impl<T> Answer<T> {
+    fn check_absence(absence: Absence, minimum_height: u64) -> Result<Self, NodeError> {
+        NodeError::check_height(absence.height, minimum_height)?;
+        Ok(Self::Absent {
+            timestamp_ms: absence.timestamp_ms,
+        })
+    }
+
+    fn into_option(self) -> Option<T> {
+        match self {
+            Self::Proven(value) => Some(value),
+            Self::Absent { .. } => None,
+        }
+    }
+}
+
+fn require_result<T>(result: Option<T>) -> Result<T, NodeError> {
+    result.ok_or_else(|| NodeError::create_invalid_answer("the response has no result"))
+}
+
+impl Client {
+    /// Connects ahead of the first call, to the preferred validator if it is usable.
+    pub async fn connect(&self) -> Result<(), ReadError> {
+        // The first connection may reveal that the validator is down or slow; the second avoids it.
+        for _ in 0..2 {
+            self.migrate_immediately(Instant::now());
+            self.read_hedged(STATE_HEDGE_DELAY, None, |_, _| async {
+                Ok(Answer::Proven(()))
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the outcome of the transaction that consumed `sequence` of `payer`, or `None` if none
+    /// has done so up to the high-water mark.
+    pub async fn get_settlement(
+        &self,
+        payer: AccountId,
+        sequence: u64,
+    ) -> Result<Option<Settled>, ReadError> {
+        Ok(self
+            .find_settlement(payer, sequence, self.get_high_water_mark(), None)
+            .await?
+            .into_option())
+    }
+
+    /// Returns the verified state of an account, or `None` if it does not exist.
+    pub async fn get_account(&self, name: AccountId) -> Result<Option<AccountProof>, ReadError> {
+        self.find_account(name, false).await
+    }
+
+    /// Like [`Self::get_account`], with the account's consumed sequences in the proof.
+    pub async fn get_account_with_sequences(
+        &self,
+        name: AccountId,
+    ) -> Result<Option<AccountProof>, ReadError> {
+        self.find_account(name, true).await
+    }
+
+    /// Returns a finalized height that is recent unless a validator lies, and in any case at or above
+    /// the high-water mark.
+    pub async fn get_head_height(&self) -> Result<u64, ReadError> {
+        let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
+        let hedge_delay = context.hedge_policy.lock().get_latency_limit(Stage::Commit);
+        let ask_validator = |_, mut rpc_client: RpcClient| async move {
+            let response = rpc_client
+                .get_head(GetHeadRequest { minimum_height })
+                .await?;
+            let certificate: Arc<CommitCertificate> = decode(&response.get_ref().certificate)?;
+            let height = certificate.statement.0.height;
+            NodeError::check_height(height, minimum_height)?;
+            context
+                .commit_certificates
+                .verify_certificate(certificate)
+                .await?;
+            self.raise_high_water_mark(height);
+            Ok(Answer::Proven(height))
+        };
+        Ok(self
+            .read_hedged(hedge_delay, None, ask_validator)
+            .await?
+            .into_option()
+            .unwrap_or(minimum_height))
+    }
+
+    /// Returns what one member of the committee reports about itself. Nothing in it is verified.
+    pub async fn get_status(
+        &self,
+        validator_index: ValidatorIndex,
+    ) -> Result<GetStatusResponse, NodeError> {
+        let connection = self
+            .get_group()
+            .get_shared_connection(validator_index, Instant::now());
+        let call = async {
+            Ok(connection
+                .get_rpc_client()
+                .await?
+                .get_status(GetStatusRequest {})
+                .await?
+                .into_inner())
+        };
+        timeout(self.get_timeout(), call)
+            .await
+            .unwrap_or(Err(NodeError::NoAnswer))
+    }
+
+    pub(crate) async fn find_settlement(
+        &self,
+        payer: AccountId,
+        sequence: u64,
+        minimum_height: u64,
+        late_validator: Option<ValidatorIndex>,
+    ) -> Result<Answer<Settled>, ReadError> {
+        let context = &self.get_group().context;
+        let hedge_delay = context
+            .hedge_policy
+            .lock()
+            .get_latency_limit(Stage::Settlement);
+        let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
+            let request = GetSettlementRequest {
+                payer: payer.to_string(),
+                sequence,
+                minimum_height,
+            };
+            let settlement = match require_result(
+                rpc_client
+                    .get_settlement(request)
+                    .await?
+                    .into_inner()
+                    .result,
+            )? {
+                get_settlement_response::Result::Settlement(settlement) => settlement,
+                get_settlement_response::Result::Absence(absence) => {
+                    return Answer::check_absence(absence, minimum_height);
+                }
+            };
+            let transaction = context.decode_settled_transaction(&settlement.transaction)?;
+            let proof = check_settlement(&settlement.proof, &transaction, payer, sequence)?;
+            let certificate = context
+                .result_certificates
+                .verify_encoded(&proof.header, &settlement.certificate)
+                .await?;
+            self.raise_high_water_mark(proof.header.height);
+            let receipt = SettlementReceipt {
+                transaction,
+                proof,
+                certificate,
+            };
+            Ok(Answer::Proven(Settled {
+                receipt,
+                is_other_transaction: false,
+                validator_index,
+            }))
+        };
+        self.read_hedged(hedge_delay, late_validator, ask_validator)
+            .await
+    }
+
+    async fn find_account(
+        &self,
+        name: AccountId,
+        with_sequences: bool,
+    ) -> Result<Option<AccountProof>, ReadError> {
+        let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
+        let ask_validator = |_, mut rpc_client: RpcClient| async move {
+            let request = GetAccountRequest {
+                name: name.to_string(),
+                minimum_height,
+                with_sequences,
+            };
+            let mut proof: AccountProof =
+                match require_result(rpc_client.get_account(request).await?.into_inner().result)? {
+                    get_account_response::Result::Proof(encoded) => decode(&encoded)?,
+                    get_account_response::Result::Absence(absence) => {
+                        return Answer::check_absence(absence, minimum_height);
+                    }
+                };
+            if proof.account.id != name {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "proof of account {}, expected {name}",
+                    proof.account.id
+                )));
+            }
+            let height = proof.certificate.statement.height;
+            NodeError::check_height(height, minimum_height)?;
+            proof.check_account()?;
+            proof.certificate = context
+                .state_certificates
+                .verify_certificate(proof.certificate)
+                .await?;
+            self.raise_high_water_mark(height);
+            Ok(Answer::Proven(proof))
+        };
+        Ok(self
+            .read_hedged(STATE_HEDGE_DELAY, None, ask_validator)
+            .await?
+            .into_option())
+    }
+
+    /// Asks validators until one proves an answer or f + 1 report absence. A failed call is replaced
+    /// at once, and each `hedge_delay` without a result adds more calls.
+    async fn read_hedged<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
+        &self,
+        hedge_delay: Duration,
+        avoided_validator: Option<ValidatorIndex>,
+        ask_validator: impl Fn(ValidatorIndex, RpcClient) -> Call,
+    ) -> Result<Answer<T>, ReadError> {
+        let (group, started_at) = (self.get_group(), Instant::now());
+        let committee = group.get_committee();
+        let deadline = started_at + self.get_timeout();
+        let ask_validator = &ask_validator;
+        let start_call = |connection: Arc<Connection>| async move {
+            let validator_index = connection.validator_index;
+            let call =
+                async { ask_validator(validator_index, connection.get_rpc_client().await?).await };
+            (validator_index, call.await)
+        };
+
+        let mut calls = FuturesUnordered::new();
+        // Validators whose call is in flight or reported absence, and those whose call has failed.
+        let (mut asked, mut failed) = (ValidatorSet::default(), ValidatorSet::default());
+        match self
+            .select_connection(started_at)
+            .filter(|connection| Some(connection.validator_index) != avoided_validator)
+        {
+            Some(connection) => {
+                asked.insert(connection.validator_index);
+                calls.push(start_call(connection));
+            }
+            None => avoided_validator
+                .into_iter()
+                .for_each(|index| _ = failed.insert(index)),
+        }
+        let (mut absence_count, mut absence_timestamp_ms) = (0, u64::MAX);
+        let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
+        let (mut hedge_count, mut hedge_at) = (0, started_at + hedge_delay);
+        loop {
+            let now = Instant::now();
+            let needed_count = if absence_count == 0 {
+                1
+            } else {
+                committee.get_fault_limit() + 1 - absence_count
+            };
+            while calls.len() < needed_count + hedge_count {
+                let is_excluded = |index| asked.contains(index) || failed.contains(index);
+                let Some(index) = group.context.scoreboard.lock().choose_reader(is_excluded) else {
+                    if calls.len() < needed_count {
+                        hedge_at = hedge_at.min(now + RETRY_PAUSE);
+                    }
+                    break;
+                };
+                asked.insert(index);
+                calls.push(start_call(group.get_shared_connection(index, now)));
+            }
+            tokio::select! {
+                Some((validator_index, result)) = calls.next() => match result {
+                    Ok(Answer::Proven(value)) => return Ok(Answer::Proven(value)),
+                    Ok(Answer::Absent { timestamp_ms }) => {
+                        absence_count += 1;
+                        absence_timestamp_ms = absence_timestamp_ms.min(timestamp_ms);
+                        if absence_count > committee.get_fault_limit() {
+                            return Ok(Answer::Absent { timestamp_ms: absence_timestamp_ms });
+                        }
+                    }
+                    Err(error) => {
+                        group.context.record_error(validator_index, &error);
+                        asked.remove(validator_index);
+                        failed.insert(validator_index);
+                        last_error = (validator_index, error);
+                    }
+                },
+                () = sleep_until(hedge_at.min(deadline)) => {
+                    if hedge_at >= deadline {
+                        let (validator_index, last_error) = last_error;
+                        return Err(ReadError { timeout: self.get_timeout(), validator_index, last_error });
+                    }
+                    failed = ValidatorSet::default();
+                    hedge_count += (hedge_count + 1).min(MAX_FAN_OUT);
+                    hedge_at = Instant::now() + hedge_delay;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,416 @@
+//! One transaction from its first copy to its settlement.
+//!
+//! Any number of copies is safe, because the ledger executes a (payer, sequence) at most once.
+
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures_util::future::{BoxFuture, OptionFuture};
+use tokio::time::{Instant, sleep_until};
+use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
+
+use crate::{
+    Client, Committed, NodeError, ReadError, Settled, SubmitError,
+    connection::{Connection, Event, Inbox, TransactionCopy},
+    context::GroupContext,
+    failover::{Hedge, HedgeTimer, Stage},
+    proto::{Refusal, RefusalCause},
+    reads::Answer,
+};
+
+/// This many failed copies are replaced at once. Later ones wait for an exponential back-off.
+const IMMEDIATE_RETRY_COUNT: u32 = 3;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+/// The back-off grows to this, or to a quarter of the submission's age if that is more.
+const BACKOFF_LIMIT: Duration = Duration::from_millis(250);
+
+/// A transaction on its way. Both waits are cancel-safe, and can be repeated after
+/// [`Submission::set_deadline`]. Dropping the handle stops the retries but revokes nothing.
+pub struct Submission {
+    client: Client,
+    inbox: Arc<Inbox>,
+    started_at: Instant,
+    deadline: Instant,
+    /// The copies that a validator may still answer, oldest first.
+    copies: Vec<LiveCopy>,
+    hedge_timer: HedgeTimer,
+    /// When to replace a failed copy.
+    retry_at: Option<Instant>,
+    failure_count: u32,
+    last_error: (ValidatorIndex, NodeError),
+    invalidity: Option<TransactionError>,
+    committed: Option<Box<Committed>>,
+    settled: Option<Box<Settled>>,
+    reported_outcome: Option<Outcome>,
+}
+
+struct LiveCopy {
+    copy: TransactionCopy,
+    /// The number of hedges that were sent while this copy was unanswered.
+    hedge_count: u32,
+    is_scored: bool,
+    is_committed: bool,
+}
+
+type Lookup = BoxFuture<'static, Result<Answer<Settled>, ReadError>>;
+
+impl Submission {
+    pub(crate) fn start(client: Client, transaction: Transaction, now: Instant) -> Self {
+        let context = &client.get_group().context;
+        let hedge_timer = context.hedge_policy.lock().start_timer(Stage::Commit, now);
+        let mut submission = Self {
+            invalidity: transaction
+                .check_network(context.committee.get_chain_id())
+                .err(),
+            inbox: Inbox::new(transaction),
+            started_at: now,
+            deadline: now + client.get_timeout(),
+            copies: Vec::with_capacity(1),
+            hedge_timer,
+            retry_at: None,
+            failure_count: 0,
+            last_error: (client.get_preferred_validator(), NodeError::NoAnswer),
+            committed: None,
+            settled: None,
+            reported_outcome: None,
+            client,
+        };
+        if submission.invalidity.is_none() {
+            match submission.client.select_connection(now) {
+                Some(connection) => submission.send_copy(connection, now),
+                None => submission.schedule_retry(now),
+            }
+        }
+        submission
+    }
+
+    pub fn get_transaction(&self) -> &Transaction {
+        &self.inbox.transaction
+    }
+
+    /// Replaces the time at which the waits end with [`SubmitError::Unknown`].
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        self.deadline = deadline;
+    }
+
+    /// Sends a further copy to a member of the committee, unless it has one already.
+    pub fn send_copy_to(&mut self, validator_index: ValidatorIndex) {
+        if self.invalidity.is_none() && self.find_copy(validator_index).is_none() {
+            let now = Instant::now();
+            self.send_copy(
+                self.client
+                    .get_group()
+                    .get_shared_connection(validator_index, now),
+                now,
+            );
+        }
+    }
+
+    /// Waits for a verified proof that the transaction is in the finalized log.
+    pub async fn wait_for_commit(&mut self) -> Result<&Committed, SubmitError> {
+        self.run_until(|submission| submission.committed.is_some())
+            .await?;
+        Ok(self
+            .committed
+            .as_deref()
+            .expect("the wait ends with a commit"))
+    }
+
+    /// Waits for the verified, final outcome of the transaction's (payer, sequence).
+    pub async fn wait_for_settlement(&mut self) -> Result<&Settled, SubmitError> {
+        self.run_until(|submission| submission.settled.is_some())
+            .await?;
+        Ok(self
+            .settled
+            .as_deref()
+            .expect("the wait ends with a settlement"))
+    }
+
+    async fn run_until(&mut self, is_done: fn(&Self) -> bool) -> Result<(), SubmitError> {
+        let mut lookup: Option<Lookup> = None;
+        let mut timer = pin!(sleep_until(self.deadline));
+        while !is_done(self) {
+            if let Some(error) = &self.invalidity {
+                return Err(error.clone().into());
+            }
+            if self.committed.is_some()
+                && lookup.is_none()
+                && !self.copies.iter().any(|live| live.is_committed)
+            {
+                lookup = Some(self.start_lookup());
+            }
+            let hedge_at =
+                (lookup.is_none() && !self.copies.is_empty()).then_some(self.hedge_timer.deadline);
+            let wake_at = [hedge_at, self.retry_at]
+                .into_iter()
+                .flatten()
+                .fold(self.deadline, Instant::min);
+            tokio::select! {
+                biased;
+                (validator_index, event) = self.inbox.receive_event() => self.handle_event(validator_index, event),
+                Some(result) = OptionFuture::from(lookup.as_mut()) => {
+                    lookup = None;
+                    self.handle_lookup(result)?;
+                }
+                () = async { timer.as_mut().reset(wake_at); timer.as_mut().await } => {
+                    if self.handle_timer(hedge_at)? {
+                        lookup = Some(self.start_lookup());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the settlement is overdue, and should be looked up.
+    fn handle_timer(&mut self, hedge_at: Option<Instant>) -> Result<bool, SubmitError> {
+        let now = Instant::now();
+        if now >= self.deadline {
+            let (validator_index, last_error) = self.last_error.clone();
+            return Err(SubmitError::Unknown {
+                elapsed: now - self.started_at,
+                validator_index,
+                last_error,
+            });
+        }
+        if self.retry_at.take_if(|time| *time <= now).is_some() {
+            self.replace_failed_copy(now);
+        } else if hedge_at.is_some_and(|time| time <= now) {
+            let hedge = self
+                .client
+                .get_group()
+                .context
+                .hedge_policy
+                .lock()
+                .poll_hedge(&mut self.hedge_timer, now);
+            match hedge {
+                Some(hedge) if self.committed.is_some() => {
+                    self.score_copies(now, |live| {
+                        (hedge.is_overtaken && live.is_committed).then_some(true)
+                    });
+                    return Ok(true);
+                }
+                Some(hedge) => self.send_hedge(hedge, now),
+                None => {}
+            }
+        }
+        Ok(false)
+    }
+
+    fn handle_event(&mut self, validator_index: ValidatorIndex, event: Event) {
+        let now = Instant::now();
+        let Some(copy_index) = self.find_copy(validator_index) else {
+            return;
+        };
+        match event {
+            Event::Committed(committed) => return self.handle_commit(copy_index, committed, now),
+            Event::Settled(settled) => self.accept_settlement(settled),
+            Event::NotFinal(outcome) => self.reported_outcome = Some(outcome),
+            Event::Failed(error) => {
+                if let NodeError::Refused(refusal) = &error {
+                    self.handle_refusal(validator_index, refusal, now);
+                }
+                self.last_error = (validator_index, error);
+            }
+        }
+        self.copies.remove(copy_index);
+        if self.committed.is_none() && self.invalidity.is_none() && self.retry_at.is_none() {
+            self.schedule_retry(now);
+        }
+    }
+
+    fn handle_commit(&mut self, copy_index: usize, committed: Box<Committed>, now: Instant) {
+        self.copies[copy_index].is_committed = true;
+        if self.committed.is_some() {
+            return;
+        }
+        // A copy that loses to one sent in a later round is late, even if nothing else showed it.
+        let winner_hedge_count = self.copies[copy_index].hedge_count;
+        self.score_copies(now, |live| match live.is_committed {
+            true => Some(false),
+            false => (live.hedge_count > winner_hedge_count).then_some(true),
+        });
+        self.copies[copy_index].is_scored = false;
+        self.client.raise_high_water_mark(committed.get_height());
+        self.committed = Some(committed);
+        self.retry_at = None;
+        let hedge_timer = self
+            .get_context()
+            .hedge_policy
+            .lock()
+            .start_timer(Stage::Settlement, now);
+        self.hedge_timer = hedge_timer;
+    }
+
+    /// A refusal is final only if the client can confirm its cause.
+    fn handle_refusal(&mut self, validator_index: ValidatorIndex, refusal: &Refusal, now: Instant) {
+        let context = &self.client.get_group().context;
+        context.counters.refusals.fetch_add(1, Ordering::Relaxed);
+        let cause = refusal.cause();
+        if !matches!(cause, RefusalCause::Overloaded | RefusalCause::Unavailable) {
+            self.invalidity = self
+                .inbox
+                .transaction
+                .verify_signature(context.committee.get_chain_id())
+                .err();
+        }
+        if self.invalidity.is_none() {
+            let mut scoreboard = context.scoreboard.lock();
+            scoreboard.record_busy(
+                validator_index,
+                Duration::from_millis(refusal.retry_after_ms.into()),
+                now,
+            );
+            if cause != RefusalCause::Overloaded {
+                scoreboard.record_fault(validator_index, now);
+            }
+        }
+    }
+
+    fn handle_lookup(
+        &mut self,
+        result: Result<Answer<Settled>, ReadError>,
+    ) -> Result<(), SubmitError> {
+        match result {
+            Ok(Answer::Proven(mut settled)) => {
+                settled.is_other_transaction =
+                    settled.get_transaction().get_id() != self.get_transaction().get_id();
+                self.accept_settlement(Box::new(settled));
+            }
+            Ok(Answer::Absent { timestamp_ms }) => {
+                let is_expired = timestamp_ms > self.get_transaction().get_body().expires_at_ms;
+                return Err(SubmitError::NoEffect {
+                    reported_outcome: self.reported_outcome,
+                    is_expired,
+                });
+            }
+            Err(error) => self.last_error = (error.validator_index, error.last_error),
+        }
+        Ok(())
+    }
+
+    fn accept_settlement(&mut self, settled: Box<Settled>) {
+        self.client.raise_high_water_mark(settled.get_height());
+        self.settled.get_or_insert(settled);
+    }
+
+    fn start_lookup(&self) -> Lookup {
+        self.get_context()
+            .counters
+            .settlement_lookups
+            .fetch_add(1, Ordering::Relaxed);
+        let (client, body) = (self.client.clone(), self.get_transaction().get_body());
+        let (payer, sequence) = (body.payer, body.sequence);
+        let minimum_height = self
+            .committed
+            .as_ref()
+            .map_or(0, |committed| committed.get_height());
+        let late_validator = self
+            .copies
+            .iter()
+            .find(|live| live.is_committed)
+            .map(|live| live.copy.get_validator_index());
+        Box::pin(async move {
+            client
+                .find_settlement(payer, sequence, minimum_height, late_validator)
+                .await
+        })
+    }
+
+    fn send_hedge(&mut self, hedge: Hedge, now: Instant) {
+        self.score_copies(now, |_| hedge.is_overtaken.then_some(true));
+        self.copies
+            .iter_mut()
+            .for_each(|live| live.hedge_count += 1);
+        let sent_count = (0..hedge.fan_out)
+            .take_while(|_| self.send_to_unused_validator(now))
+            .count();
+        self.get_context()
+            .counters
+            .hedges
+            .fetch_add(sent_count as u64, Ordering::Relaxed);
+    }
+
+    fn replace_failed_copy(&mut self, now: Instant) {
+        let was_last_copy = self.copies.is_empty();
+        if self.send_to_unused_validator(now) {
+            self.get_context()
+                .counters
+                .retries
+                .fetch_add(1, Ordering::Relaxed);
+        } else if was_last_copy {
+            self.schedule_retry(now);
+        }
+        if was_last_copy {
+            let hedge_timer = self
+                .get_context()
+                .hedge_policy
+                .lock()
+                .start_timer(Stage::Commit, now);
+            self.hedge_timer = hedge_timer;
+        }
+    }
+
+    fn schedule_retry(&mut self, now: Instant) {
+        self.failure_count += 1;
+        let backoff = match self.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1) {
+            None => Duration::ZERO,
+            Some(exponent) => INITIAL_BACKOFF.saturating_mul(2u32.saturating_pow(exponent)),
+        };
+        let limit = BACKOFF_LIMIT.max((now - self.started_at) / 4);
+        self.retry_at = Some(now + backoff.min(limit).mul_f32(rand::random_range(0.5..1.0)));
+    }
+
+    /// Returns whether there was a validator to send to.
+    fn send_to_unused_validator(&mut self, now: Instant) -> bool {
+        let choice = self
+            .get_context()
+            .scoreboard
+            .lock()
+            .choose_validator(now, |index| self.find_copy(index).is_some());
+        if let Some(validator_index) = choice {
+            self.send_copy(
+                self.client
+                    .get_group()
+                    .get_shared_connection(validator_index, now),
+                now,
+            );
+        }
+        choice.is_some()
+    }
+
+    fn send_copy(&mut self, connection: Arc<Connection>, now: Instant) {
+        let copy = connection.send_copy(&self.inbox, now);
+        self.copies.push(LiveCopy {
+            copy,
+            hedge_count: 0,
+            is_scored: false,
+            is_committed: false,
+        });
+    }
+
+    /// Reports each copy to the scoreboard at most once per stage, as late or timely, if
+    /// `judge_lateness` can tell.
+    fn score_copies(&mut self, now: Instant, judge_lateness: impl Fn(&LiveCopy) -> Option<bool>) {
+        let mut scoreboard = self.client.get_group().context.scoreboard.lock();
+        for live in self.copies.iter_mut().filter(|live| !live.is_scored) {
+            if let Some(is_late) = judge_lateness(live) {
+                live.is_scored = true;
+                scoreboard.record_receipt(live.copy.get_validator_index(), is_late, now);
+            }
+        }
+    }
+
+    fn find_copy(&self, validator_index: ValidatorIndex) -> Option<usize> {
+        self.copies
+            .iter()
+            .position(|live| live.copy.get_validator_index() == validator_index)
+    }
+
+    fn get_context(&self) -> &GroupContext {
+        &self.client.get_group().context
+    }
+}

@@ -1,0 +1,124 @@
+//! HTTP/2 over TLS 1.3, with the server pinned to its genesis key.
+
+use std::{
+    error::Error,
+    sync::{Arc, OnceLock},
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use hyper::{
+    body::Incoming,
+    client::conn::http2::{self, SendRequest},
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::{
+    body::Body,
+    codegen::{BoxFuture, Service, http},
+};
+use vatrena_network::tls;
+use vatrena_types::PublicKey;
+
+use crate::{
+    NodeError,
+    proto::{CertificateGroupId, ledger_client::LedgerClient},
+};
+
+/// The name in the X.509 certificate of every node. Nodes are identified by key, not by name.
+pub const SERVER_NAME: &str = "vatrena";
+
+/// The ALPN identifier of HTTP/2.
+pub const HTTP2_PROTOCOL: &[u8] = b"h2";
+
+/// Covers name resolution and the TCP, TLS and HTTP/2 handshakes.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection fails when the peer's kernel acknowledges nothing for this long.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
+/// HTTP/2 receive windows. They are large so that window updates are rare, and a log reader that
+/// stalls leaves room for the connection's other streams.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+
+pub(crate) type RpcClient = LedgerClient<Http2Channel>;
+
+/// Sets the TCP options of both ends of an API connection.
+pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))
+}
+
+/// How to reach and authenticate one node.
+pub(crate) struct Endpoint {
+    key: PublicKey,
+    address: String,
+    /// Differs per node, so that no node can claim the certificates that another one sends.
+    pub certificate_group: CertificateGroupId,
+    connector: OnceLock<TlsConnector>,
+}
+
+impl Endpoint {
+    pub fn new(key: PublicKey, address: &str) -> Self {
+        Self {
+            key,
+            address: address.to_owned(),
+            certificate_group: rand::random(),
+            connector: OnceLock::new(),
+        }
+    }
+
+    /// Opens a connection, which stays open until the client and all its calls are dropped.
+    pub async fn connect(&self) -> Result<RpcClient, NodeError> {
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, self.perform_handshakes()).await;
+        let result = result
+            .unwrap_or_else(|_| Err(format!("no handshake within {CONNECT_TIMEOUT:?}").into()));
+        result.map_err(|error| NodeError::Connection(format!("{}: {error}", self.address)))
+    }
+
+    async fn perform_handshakes(&self) -> Result<RpcClient, Box<dyn Error + Send + Sync>> {
+        let stream = TcpStream::connect(&self.address).await?;
+        configure_socket(&stream)?;
+        let connector = self.connector.get_or_init(|| {
+            let mut config = tls::build_client_config(&self.key);
+            config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+            Arc::new(config).into()
+        });
+        let stream = connector.connect(tls::get_server_name(), stream).await?;
+        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .handshake(TokioIo::new(stream))
+            .await?;
+        // A failure of the connection also fails every call on it, which reports the cause.
+        tokio::spawn(connection);
+        Ok(LedgerClient::with_origin(
+            Http2Channel(sender),
+            format!("https://{SERVER_NAME}").parse()?,
+        ))
+    }
+}
+
+/// One HTTP/2 connection. Unlike tonic's `Channel`, it never reconnects and adds no buffer task.
+#[derive(Clone)]
+pub(crate) struct Http2Channel(SendRequest<Body>);
+
+impl Service<http::Request<Body>> for Http2Channel {
+    type Response = http::Response<Incoming>;
+    type Error = hyper::Error;
+    type Future = BoxFuture<Self::Response, Self::Error>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.0.poll_ready(context)
+    }
+
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
+        Box::pin(self.0.send_request(request))
+    }
+}
