@@ -88,6 +88,8 @@ pub struct MeshConfig {
     pub receive_limit: Option<ReceiveLimit>,
     /// Pacing of the sum of all outgoing frames.
     pub egress_bytes_per_second: Option<u64>,
+    /// The rate that is divided among the peers as grants, to pace the sum of their output.
+    pub ingress_bytes_per_second: Option<u64>,
     /// Time from the TCP connection to the end of authentication.
     pub handshake_timeout: Duration,
     /// A probe accompanies the first write after this interval, or is sent alone after twice
@@ -126,6 +128,7 @@ impl MeshConfig {
             read_budget_frames: 1024,
             receive_limit: None,
             egress_bytes_per_second: None,
+            ingress_bytes_per_second: None,
             handshake_timeout: Duration::from_secs(30),
             probe_interval: Duration::from_millis(500),
             idle_timeout: Duration::from_secs(15),

@@ -10,6 +10,7 @@ use crate::config::MeshConfig;
 use crate::decoder::{Decoded, Decoder};
 use crate::error::ConnectionError;
 use crate::frame::{ChunkHeader, Priority};
+use crate::grant::{IssuedGrant, ReceivedGrant};
 use crate::handshake::{Authenticated, check_read};
 use crate::probe::{Clock, Prober};
 use crate::send_queue::SendQueue;
@@ -46,6 +47,10 @@ pub(crate) struct Connection {
     /// Decoded frames that await delivery. The socket is read only while this is empty.
     pub(crate) received_frames: VecDeque<Bytes>,
     pub(crate) prober: Prober,
+    pub(crate) issued_grant: IssuedGrant,
+    pub(crate) received_grant: ReceivedGrant,
+    /// Bytes read since the handshake.
+    pub(crate) received_bytes: u64,
     pub(crate) last_received_at: Instant,
     /// Set while encrypted bytes wait for the socket.
     pub(crate) write_blocked_since: Option<Instant>,
@@ -74,6 +79,9 @@ impl Connection {
             decoder: Decoder::new(shared.config.max_frame_bytes),
             received_frames: VecDeque::new(),
             prober: Prober::default(),
+            issued_grant: IssuedGrant::default(),
+            received_grant: ReceivedGrant::default(),
+            received_bytes: 0,
             last_received_at: now,
             write_blocked_since: None,
         };
@@ -94,6 +102,7 @@ impl Connection {
             return Ok(None);
         };
         self.last_received_at = now;
+        self.received_bytes += byte_count as u64;
         let mut records = &shared.read_buffer[..byte_count];
         while !records.is_empty() {
             check_read(self.tls.read_tls(&mut records))?;
@@ -113,7 +122,11 @@ impl Connection {
             while let Some(decoded) = self.decoder.decode_next(&mut plaintext)? {
                 match decoded {
                     Decoded::Frame(message) => self.received_frames.push_back(message),
-                    Decoded::Probe(probe) => self.prober.handle_probe(probe, Instant::now(), clock),
+                    Decoded::Probe(probe) => {
+                        let now = Instant::now();
+                        self.prober.handle_probe(probe, now, clock);
+                        self.received_grant.set_rate(probe.grant, now);
+                    }
                 }
             }
             reader.consume(byte_count);
@@ -129,7 +142,8 @@ impl Connection {
     }
 
     /// Encrypts a probe if one is due, and about `budget_bytes` of frames of `lowest_priority` or
-    /// higher, and writes them with one system call. Returns the frame bytes consumed.
+    /// higher within the peer's grant, and writes them with one system call. Returns the frame
+    /// bytes consumed.
     pub(crate) fn write_frames(
         &mut self,
         now: Instant,
@@ -142,32 +156,45 @@ impl Connection {
         }
         let buffer = &mut shared.write_buffer;
         buffer.clear();
-        if self.prober.is_due(now, shared.config.probe_interval) {
+        if self.prober.is_due(now, shared.config.probe_interval) || self.issued_grant.has_changed()
+        {
+            let grant = self.issued_grant.announce_rate();
             buffer.extend(ChunkHeader::Probe.encode());
             buffer.extend(
                 self.prober
-                    .create_probe(Instant::now(), shared.clock)
+                    .create_probe(Instant::now(), shared.clock, grant)
                     .encode(),
             );
         }
         let mut writer = self.tls.writer();
         let mut result = Ok(());
-        let byte_count = self
-            .send_queue
-            .encode_chunks(lowest_priority, budget_bytes, |piece| {
-                if piece.len() < MAX_COPIED_BYTES {
-                    buffer.extend_from_slice(piece);
-                } else if result.is_ok() {
-                    // Without a buffer limit, rustls accepts all bytes or fails.
-                    result = writer
-                        .write_vectored(&[buffer, piece].map(IoSlice::new))
-                        .map(drop);
-                    buffer.clear();
-                }
-            });
+        let mut write_piece = |piece: &[u8]| {
+            if piece.len() < MAX_COPIED_BYTES {
+                buffer.extend_from_slice(piece);
+            } else if result.is_ok() {
+                // Without a buffer limit, rustls accepts all bytes or fails.
+                result = writer
+                    .write_vectored(&[buffer, piece].map(IoSlice::new))
+                    .map(drop);
+                buffer.clear();
+            }
+        };
+        let mut total_bytes = 0;
+        for priority in Priority::ALL
+            .into_iter()
+            .filter(|&priority| priority <= lowest_priority)
+        {
+            let granted_bytes = self.received_grant.get_available_bytes(priority, now);
+            let max_bytes = granted_bytes.min(budget_bytes.saturating_sub(total_bytes));
+            let byte_count = self
+                .send_queue
+                .encode_chunks(priority, max_bytes, &mut write_piece);
+            self.received_grant.consume_bytes(byte_count);
+            total_bytes += byte_count;
+        }
         result?;
         writer.write_all(buffer)?;
         self.write_records(now)?;
-        Ok(byte_count)
+        Ok(total_bytes)
     }
 }

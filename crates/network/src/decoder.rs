@@ -214,6 +214,7 @@ mod tests {
             .unwrap();
         queue.encode_chunks(Priority::CatchUp, 1, |part| stream.extend_from_slice(part));
         queue.push_frame(Priority::Live, Frame::default()).unwrap();
+        queue.encode_chunks(Priority::Live, 1, |part| stream.extend_from_slice(part));
         queue.encode_chunks(Priority::CatchUp, usize::MAX, |part| {
             stream.extend_from_slice(part)
         });
@@ -275,9 +276,11 @@ mod tests {
                 let frame = build_frame(priority, size_bytes, head_bytes);
                 expected.push(frame.to_bytes());
                 queue.push_frame(priority, frame).unwrap();
-                queue.encode_chunks(Priority::CatchUp, budget_bytes, |part| stream.extend(part));
+                queue.encode_chunks(priority, budget_bytes, |part| stream.extend(part));
             }
-            queue.encode_chunks(Priority::CatchUp, usize::MAX, |part| stream.extend(part));
+            for priority in Priority::ALL {
+                queue.encode_chunks(priority, usize::MAX, |part| stream.extend(part));
+            }
             let mut received = decode_stream(&stream, read_bytes).unwrap();
             received.sort_by_key(|message| message[0]);
             expected.sort_by_key(|message| message[0]);

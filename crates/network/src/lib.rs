@@ -15,12 +15,14 @@
 //! connection closes are lost; [`Event::Connected`] is the signal to send current state again.
 
 mod address;
+mod backoff;
 mod config;
 mod connection;
 mod connector;
 mod decoder;
 mod error;
 mod frame;
+mod grant;
 mod handshake;
 mod hooks;
 mod mesh;
@@ -32,10 +34,12 @@ mod socket;
 pub mod tls;
 mod token_bucket;
 
+pub use backoff::{BulkBackoff, BulkShares};
 pub use config::{MeshConfig, PeerConfig, Plane, ReceiveLimit};
 pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
 pub use mesh::{Event, Mesh, Waker};
 pub use peer::PeerStatistics;
+pub use probe::QueueingDelay;
 pub use socket::Socket;

@@ -35,7 +35,7 @@ pub(crate) struct Peer {
     /// Whether the last read stopped because `receive_budget` was empty.
     is_throttled: bool,
     pub(crate) is_receive_paused: bool,
-    /// When lazily sent frames must be written.
+    /// When lazily sent frames must be written, or the peer's grant allows the next write.
     pub(crate) write_deadline: Option<Instant>,
 }
 

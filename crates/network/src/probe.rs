@@ -1,17 +1,16 @@
-//! Round-trip and clock-offset estimation.
+//! Estimation of round trips, clock offsets and queueing delays.
 //!
 //! A probe carries the sender's clock, and repeats the send and receive times of the last probe in
 //! the other direction. That gives the four timestamps of NTP without an immediate reply, so a
 //! probe can wait for a packet that is sent anyway.
 
-use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
-pub(crate) const PROBE_BYTES: usize = 24;
+pub(crate) const PROBE_BYTES: usize = 32;
 
-/// Samples over which the minimum transit times are taken. The window is short enough that clock
-/// drift within it stays below a millisecond.
-const SAMPLE_WINDOW: usize = 32;
+/// The rate at which a minimum transit time rises, so that it follows the drift between two clocks.
+const MAX_DRIFT_PPM: i128 = 200;
 /// Probes that are answered at once, so that a new connection has an estimate after one round trip.
 const IMMEDIATE_REPLY_COUNT: u32 = 2;
 
@@ -29,6 +28,7 @@ impl Clock {
     }
 }
 
+/// Four little-endian 64-bit fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Probe {
     sent_at_us: u64,
@@ -36,14 +36,18 @@ pub(crate) struct Probe {
     echo_sent_at_us: u64,
     /// When the sender received that probe, on its own clock.
     echo_received_at_us: u64,
+    /// The bytes per second that the sender accepts from the receiver. 0 on the wire is no limit.
+    pub(crate) grant: Option<NonZeroU64>,
 }
 
 impl Probe {
     pub(crate) fn encode(self) -> [u8; PROBE_BYTES] {
+        let grant = self.grant.map_or(0, NonZeroU64::get);
         let fields = [
             self.sent_at_us,
             self.echo_sent_at_us,
             self.echo_received_at_us,
+            grant,
         ];
         std::array::from_fn(|index| fields[index / 8].to_le_bytes()[index % 8])
     }
@@ -54,16 +58,37 @@ impl Probe {
             sent_at_us: get_field(0),
             echo_sent_at_us: get_field(1),
             echo_received_at_us: get_field(2),
+            grant: NonZeroU64::new(get_field(3)),
         }
     }
 }
 
-/// Receive time minus send time in each direction. Each includes the clock offset, with opposite
-/// signs. The width of `i128` makes the arithmetic safe for any values that a peer reports.
+/// The latest delay of each direction of a connection above that direction's minimum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QueueingDelay {
+    pub outbound: Duration,
+    pub inbound: Duration,
+}
+
+/// Receive time minus send time in one direction, which includes the clock offset. The width of
+/// `i128` makes the arithmetic safe for any values that a peer reports.
 #[derive(Clone, Copy)]
-struct Sample {
-    outbound_us: i128,
-    inbound_us: i128,
+struct Transit {
+    latest_us: i128,
+    minimum_us: i128,
+}
+
+impl Transit {
+    fn get_excess(self) -> Duration {
+        convert_to_duration(self.latest_us - self.minimum_us)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    outbound: Transit,
+    inbound: Transit,
+    updated_at_us: u64,
 }
 
 /// The probe state of one connection.
@@ -73,8 +98,7 @@ pub(crate) struct Prober {
     /// Send and receive time of the last probe that is not yet answered.
     unanswered: Option<(u64, u64)>,
     received_count: u32,
-    samples: VecDeque<Sample>,
-    offset_us: Option<i64>,
+    estimate: Option<Estimate>,
 }
 
 impl Prober {
@@ -86,13 +110,19 @@ impl Prober {
                 .is_none_or(|sent_at| now >= sent_at + interval)
     }
 
-    pub(crate) fn create_probe(&mut self, now: Instant, clock: Clock) -> Probe {
+    pub(crate) fn create_probe(
+        &mut self,
+        now: Instant,
+        clock: Clock,
+        grant: Option<NonZeroU64>,
+    ) -> Probe {
         self.last_sent_at = Some(now);
         let (echo_sent_at_us, echo_received_at_us) = self.unanswered.take().unwrap_or_default();
         Probe {
             sent_at_us: clock.get_time_us(now),
             echo_sent_at_us,
             echo_received_at_us,
+            grant,
         }
     }
 
@@ -105,32 +135,58 @@ impl Prober {
         {
             return;
         }
-        if self.samples.len() == SAMPLE_WINDOW {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(Sample {
-            outbound_us: i128::from(probe.echo_received_at_us) - i128::from(probe.echo_sent_at_us),
-            inbound_us: i128::from(now_us) - i128::from(probe.sent_at_us),
+        let measure_transit =
+            |sent_at_us: u64, received_at_us: u64, select: fn(Estimate) -> Transit| {
+                let latest_us = i128::from(received_at_us) - i128::from(sent_at_us);
+                let aged_minimum_us = self.estimate.map_or(latest_us, |estimate| {
+                    let age_us = i128::from(now_us) - i128::from(estimate.updated_at_us);
+                    select(estimate).minimum_us + age_us * MAX_DRIFT_PPM / 1_000_000
+                });
+                Transit {
+                    latest_us,
+                    minimum_us: aged_minimum_us.min(latest_us),
+                }
+            };
+        self.estimate = Some(Estimate {
+            outbound: measure_transit(
+                probe.echo_sent_at_us,
+                probe.echo_received_at_us,
+                |estimate| estimate.outbound,
+            ),
+            inbound: measure_transit(probe.sent_at_us, now_us, |estimate| estimate.inbound),
+            updated_at_us: now_us,
         });
-        let outbound_us = self.samples.iter().map(|sample| sample.outbound_us).min();
-        let inbound_us = self.samples.iter().map(|sample| sample.inbound_us).min();
-        self.offset_us = outbound_us
-            .zip(inbound_us)
-            .map(|(outbound, inbound)| ((outbound - inbound) / 2) as i64);
     }
 
     /// Returns the latest round trip, without the time for which the peer held the probe.
     pub(crate) fn get_round_trip(&self) -> Option<Duration> {
-        let sample = self.samples.back()?;
-        Some(Duration::from_micros(
-            (sample.outbound_us + sample.inbound_us).max(0) as u64,
-        ))
+        let Estimate {
+            outbound, inbound, ..
+        } = self.estimate?;
+        Some(convert_to_duration(outbound.latest_us + inbound.latest_us))
     }
 
     /// Returns the peer's clock minus the own clock, assuming equal minimum delays both ways.
     pub(crate) fn get_offset_us(&self) -> Option<i64> {
-        self.offset_us
+        let Estimate {
+            outbound, inbound, ..
+        } = self.estimate?;
+        Some(((outbound.minimum_us - inbound.minimum_us) / 2) as i64)
     }
+
+    pub(crate) fn get_queueing_delay(&self) -> Option<QueueingDelay> {
+        let Estimate {
+            outbound, inbound, ..
+        } = self.estimate?;
+        Some(QueueingDelay {
+            outbound: outbound.get_excess(),
+            inbound: inbound.get_excess(),
+        })
+    }
+}
+
+fn convert_to_duration(microseconds: i128) -> Duration {
+    Duration::from_micros(microseconds.clamp(0, u64::MAX.into()) as u64)
 }
 
 #[cfg(test)]
@@ -144,16 +200,21 @@ mod tests {
         let (own_clock, peer_clock) = (Clock(origin), Clock(origin + Duration::from_secs(7)));
         let (mut own, mut peer) = (Prober::default(), Prober::default());
         for (outbound_ms, inbound_ms) in [(2, 40), (30, 2), (9, 5)] {
-            let probe = Probe::decode(own.create_probe(now, own_clock).encode());
+            let probe = Probe::decode(own.create_probe(now, own_clock, None).encode());
             now += Duration::from_millis(outbound_ms);
             peer.handle_probe(probe, now, peer_clock);
             now += Duration::from_millis(200);
-            let reply = peer.create_probe(now, peer_clock);
+            let reply = peer.create_probe(now, peer_clock, None);
             now += Duration::from_millis(inbound_ms);
             own.handle_probe(reply, now, own_clock);
         }
-        assert_eq!(own.get_offset_us(), Some(-7_000_000));
+        assert!(own.get_offset_us().unwrap().abs_diff(-7_000_000) < 100);
         assert_eq!(own.get_round_trip(), Some(Duration::from_millis(14)));
+        let QueueingDelay { outbound, inbound } = own.get_queueing_delay().unwrap();
+        assert_eq!(
+            [outbound, inbound].map(|delay| delay.as_micros().div_ceil(1000)),
+            [7, 3]
+        );
     }
 
     #[test]
@@ -165,9 +226,11 @@ mod tests {
                 sent_at_us,
                 echo_sent_at_us: 1,
                 echo_received_at_us,
+                grant: None,
             };
             prober.handle_probe(probe, now, Clock(now));
             assert_eq!(prober.get_round_trip(), Some(Duration::ZERO));
+            assert!(prober.get_offset_us().is_some() && prober.get_queueing_delay().is_some());
         }
     }
 }

@@ -55,21 +55,19 @@ impl SendQueue {
             .find(|&priority| !self.queues[priority as usize].frames.is_empty())
     }
 
-    /// Passes chunks of `lowest_priority` or higher to `write`, highest priority first, until
-    /// `budget_bytes` is reached. The last chunk may exceed it. Returns the encoded byte count.
+    /// Passes chunks of `priority` to `write` until `budget_bytes` is reached. The last chunk may
+    /// exceed it. Returns the encoded byte count.
     pub(crate) fn encode_chunks(
         &mut self,
-        lowest_priority: Priority,
+        priority: Priority,
         budget_bytes: usize,
         mut write: impl FnMut(&[u8]),
     ) -> usize {
+        let queue = &mut self.queues[priority as usize];
         let mut total_bytes = 0;
         while total_bytes < budget_bytes
-            && let Some(priority) = self.get_next_priority()
-            && priority <= lowest_priority
+            && let Some(frame) = queue.frames.front()
         {
-            let queue = &mut self.queues[priority as usize];
-            let frame = &queue.frames[0];
             let frame_bytes = frame.get_size_bytes();
             let start = queue.encoded_bytes;
             let end = frame_bytes.min(start + MAX_CHUNK_BYTES);

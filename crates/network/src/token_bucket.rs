@@ -2,6 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+/// The longest burst that pacing allows, and so the queueing delay that it can cause.
+const PACING_BURST_MS: u64 = 5;
+
 pub(crate) struct TokenBucket {
     tokens_per_second: f64,
     capacity: f64,
@@ -32,6 +35,21 @@ impl TokenBucket {
             }
             replacement
         });
+    }
+
+    /// Reconfigures `bucket` to pace at `tokens_per_second` with a short burst.
+    pub(crate) fn set_pacing_rate(
+        bucket: &mut Option<Self>,
+        tokens_per_second: Option<u64>,
+        now: Instant,
+    ) {
+        let limit = tokens_per_second.map(|rate| (rate, rate / 1000 * PACING_BURST_MS));
+        Self::reconfigure(bucket, limit, now);
+    }
+
+    /// Returns the balance plus the tokens of the next `duration`, or 0 if that is negative.
+    pub(crate) fn get_tokens_after(&self, duration: Duration) -> usize {
+        (self.tokens + duration.as_secs_f64() * self.tokens_per_second) as usize
     }
 
     /// Returns the whole tokens available at `now`.

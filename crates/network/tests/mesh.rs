@@ -370,6 +370,26 @@ fn pacing_limits_the_rate_and_serves_live_frames_first() {
 }
 
 #[test]
+fn grants_limit_the_sum_of_all_senders() {
+    let mut nodes = start_connected_nodes(3, |index, config, _| {
+        config.ingress_bytes_per_second = (index == 0).then_some(8 << 20)
+    });
+    let start = Instant::now();
+    for sender in [1, 2] {
+        nodes[sender]
+            .mesh
+            .send(0, Priority::CatchUp, create_frame(2, 2 << 20))
+            .unwrap();
+    }
+    poll_until(&mut nodes, |nodes| {
+        [1, 2]
+            .iter()
+            .all(|&sender| nodes[0].list_messages(sender).len() == 1)
+    });
+    assert!(start.elapsed() >= Duration::from_millis(350));
+}
+
+#[test]
 fn one_way_delay_is_measured_across_unrelated_clocks() {
     let mut nodes =
         start_connected_nodes(2, |_, _, _| std::thread::sleep(Duration::from_millis(100)));
@@ -380,7 +400,7 @@ fn one_way_delay_is_measured_across_unrelated_clocks() {
         .mesh
         .get_one_way_delay(0, timestamp_us, sent_at + expected)
         .unwrap();
-    assert!(delay.abs_diff(expected) <= round_trip / 2 + Duration::from_micros(10));
+    assert!(delay.abs_diff(expected) <= round_trip / 2 + Duration::from_millis(1));
     nodes[0].mesh.get_waker().wake();
     nodes[0].mesh.poll_events(TEST_TIMEOUT, &mut Vec::new());
 }

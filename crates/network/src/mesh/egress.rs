@@ -11,8 +11,6 @@ use crate::token_bucket::TokenBucket;
 /// Bytes written to one peer before the next peer is served.
 const WRITE_QUANTUM_BYTES: usize = 256 << 10;
 const PACED_WRITE_QUANTUM_BYTES: usize = 64 << 10;
-/// The longest burst that pacing allows, and so the queueing delay that it can cause.
-const EGRESS_BURST_MS: u64 = 5;
 
 impl Mesh {
     /// Queues `frame` for the next [`Mesh::flush`]. Peers are served in the order of their first
@@ -53,8 +51,7 @@ impl Mesh {
 
     /// Paces the sum of all outgoing frames, or removes the pacing.
     pub fn set_egress_rate(&mut self, bytes_per_second: Option<u64>) {
-        let limit = bytes_per_second.map(|rate| (rate, rate / 1000 * EGRESS_BURST_MS));
-        TokenBucket::reconfigure(&mut self.egress_budget, limit, Instant::now());
+        TokenBucket::set_pacing_rate(&mut self.egress_budget, bytes_per_second, Instant::now());
     }
 
     /// Returns the frame bytes that wait in all of the peer's send queues.
@@ -156,22 +153,26 @@ impl Mesh {
                 if let Some(budget) = &mut self.egress_budget {
                     budget.consume_tokens(byte_count);
                 }
-                if connection.write_blocked_since.is_none()
-                    && connection.send_queue.get_next_priority().is_some()
-                {
-                    self.write_queue.push_index(peer);
-                }
                 state.write_deadline = None;
+                if connection.write_blocked_since.is_none()
+                    && let Some(priority) = connection.send_queue.get_next_priority()
+                {
+                    state.write_deadline = connection.received_grant.get_resume_time(priority, now);
+                    if state.write_deadline.is_none() {
+                        self.write_queue.push_index(peer);
+                    }
+                }
                 self.deadlines[peer] = state.get_next_deadline(now);
             }
             Err(error) => self.close_connection(peer, error.into()),
         }
     }
 
-    /// Retries a blocked socket, and answers a probe that needs an immediate reply.
+    /// Retries a blocked socket, and sends a probe that cannot wait for other output.
     pub(super) fn resume_writes(&mut self, peer: usize, now: Instant) {
         if let Some(connection) = self.get_connection(peer)
             && (connection.write_blocked_since.is_some()
+                || connection.issued_grant.is_urgent()
                 || connection.prober.is_due(now, self.get_max_probe_interval()))
         {
             self.write_to_peer(peer, now, Priority::Live, 0);

@@ -95,7 +95,9 @@ impl Mesh {
         self.poll
             .registry()
             .reregister(socket, Token(peer), SOCKET_INTEREST)?;
-        self.peers[peer].connection = Some(Connection::new(stream, now, &self.shared)?);
+        let mut connection = Connection::new(stream, now, &self.shared)?;
+        connection.issued_grant.set_rate(self.get_initial_grant());
+        self.peers[peer].connection = Some(connection);
         self.peers[peer].statistics.connection_count += 1;
         self.pending_events.push(Event::Connected(peer));
         self.read_queue.push_index(peer);

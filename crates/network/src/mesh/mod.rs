@@ -2,6 +2,7 @@
 
 mod egress;
 mod index_queue;
+mod ingress;
 mod lifecycle;
 
 use std::collections::HashMap;
@@ -21,6 +22,7 @@ use crate::error::BindError;
 use crate::frame::MAX_WIRE_FRAME_BYTES;
 use crate::hooks::{FilterOutput, FrameFilter, MeshHooks};
 use crate::peer::{Peer, PeerStatistics};
+use crate::probe::QueueingDelay;
 use crate::token_bucket::TokenBucket;
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -66,6 +68,7 @@ pub struct Mesh {
     /// Peers that have output and whose socket is not known to be full.
     write_queue: IndexQueue,
     egress_budget: Option<TokenBucket>,
+    grants_updated_at: Instant,
     next_maintenance_at: Instant,
     pending_events: Vec<Event>,
     frame_filter: Option<Box<dyn FrameFilter>>,
@@ -103,6 +106,7 @@ impl Mesh {
             read_queue: IndexQueue::new(peer_count),
             write_queue: IndexQueue::new(peer_count),
             egress_budget: None,
+            grants_updated_at: now,
             next_maintenance_at: now,
             pending_events: Vec::new(),
             frame_filter: hooks.frame_filter,
@@ -134,6 +138,10 @@ impl Mesh {
     /// and until each owner polled, but not the time in send queues.
     pub fn get_round_trip(&self, peer: usize) -> Option<Duration> {
         self.get_connection(peer)?.prober.get_round_trip()
+    }
+
+    pub fn get_queueing_delay(&self, peer: usize) -> Option<QueueingDelay> {
+        self.get_connection(peer)?.prober.get_queueing_delay()
     }
 
     /// Returns `time` on the clock of this mesh, for [`Mesh::get_one_way_delay`] at a peer.
@@ -196,6 +204,7 @@ impl Mesh {
         let is_maintenance_due = now >= self.next_maintenance_at;
         if is_maintenance_due {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+            self.update_grants(now);
             self.maintain_connections(now);
         }
         self.advance_handshakes(now, is_maintenance_due);
