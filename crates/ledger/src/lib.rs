@@ -1,1 +1,22 @@
-//! Accounts and deterministic execution of the Vatrena ledger.
+//! Accounts and deterministic execution. This crate performs no IO and reads no clock.
+//!
+//! - [`Ledger`] applies transactions in log order; `docs/ledger.md` states the rules.
+//! - [`CheckpointSchedule`] selects the blocks after which the state is hashed and signed.
+//! - [`StateTree`] updates the Merkle root from the accounts that changed since the last checkpoint.
+//! - [`accounts_file`] reads and writes the opening accounts.
+
+mod account_state;
+pub mod accounts_file;
+mod checkpoint;
+mod ledger;
+mod operations;
+mod results;
+mod state_tree;
+
+pub use account_state::{AccountIndex, AccountState};
+pub use checkpoint::{CHECKPOINT_WINDOW_MS, CheckpointSchedule};
+pub use ledger::{Execution, Ledger, LedgerError};
+pub use results::{
+    build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,
+};
+pub use state_tree::{StateTree, TreeUpdate};

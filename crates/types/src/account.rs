@@ -162,7 +162,7 @@ pub struct Account {
     pub balance: i64,
     pub credit_limit: u64,
     pub is_frozen: bool,
-    /// Commits to the consumed sequences.
+    /// The digest of the account's [`SequenceSet`](crate::SequenceSet).
     pub sequences_digest: Digest,
 }
 

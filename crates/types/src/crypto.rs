@@ -152,6 +152,35 @@ impl fmt::Debug for SecretKey {
     }
 }
 
+/// Every encoding, without the sign bit, of the eight points of small order. A comparison is three
+/// orders of magnitude faster than curve arithmetic, which matters for a million opening accounts.
+const SMALL_ORDER_Y_COORDINATES: [[u8; 32]; 7] = {
+    const fn fill_bytes(first: u8, middle: u8, last: u8) -> [u8; 32] {
+        let mut bytes = [middle; 32];
+        (bytes[0], bytes[31]) = (first, last);
+        bytes
+    }
+    [
+        // 0, 1, p - 1, and the non-canonical p and p + 1.
+        fill_bytes(0, 0, 0),
+        fill_bytes(1, 0, 0),
+        fill_bytes(0xec, 0xff, 0x7f),
+        fill_bytes(0xed, 0xff, 0x7f),
+        fill_bytes(0xee, 0xff, 0x7f),
+        // The points of order 8.
+        [
+            0x26, 0xe8, 0x95, 0x8f, 0xc2, 0xb2, 0x27, 0xb0, 0x45, 0xc3, 0xf4, 0x89, 0xf2, 0xef,
+            0x98, 0xf0, 0xd5, 0xdf, 0xac, 0x05, 0xd3, 0xc6, 0x33, 0x39, 0xb1, 0x38, 0x02, 0x88,
+            0x6d, 0x53, 0xfc, 0x05,
+        ],
+        [
+            0xc7, 0x17, 0x6a, 0x70, 0x3d, 0x4d, 0xd8, 0x4f, 0xba, 0x3c, 0x0b, 0x76, 0x0d, 0x10,
+            0x67, 0x0f, 0x2a, 0x20, 0x53, 0xfa, 0x2c, 0x39, 0xcc, 0xc6, 0x4e, 0xc7, 0xfd, 0x77,
+            0x92, 0xac, 0x03, 0x7a,
+        ],
+    ]
+};
+
 impl PublicKey {
     /// Verifies a signature made by [`SecretKey::sign_message`].
     #[must_use]
@@ -162,10 +191,9 @@ impl PublicKey {
 
     /// Returns whether the key is a point of small order, for which anyone can sign.
     pub fn has_small_order(&self) -> bool {
-        // With R = identity and s = 0, the cofactored equation reduces to [8][h]A = identity.
-        let mut forgery = [0; 64];
-        forgery[0] = 1;
-        self.verify_message("vatrena/1/small-order", &[], &Signature(forgery))
+        let mut y_coordinate = self.0;
+        y_coordinate[31] &= 0x7f;
+        SMALL_ORDER_Y_COORDINATES.contains(&y_coordinate)
     }
 }
 
@@ -243,4 +271,28 @@ pub fn find_invalid_signatures(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
 /// Converts bytes to a library type that accepts every byte string of that length.
 fn convert_bytes<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
     T::decode(Copying(bytes)).expect("the length is fixed and no validation happens here")
+}
+
+#[cfg(test)]
+mod small_order_tests {
+    use super::*;
+
+    /// With R = identity and s = 0, the cofactored equation reduces to [8][h]A = identity.
+    fn accepts_forgery(key: PublicKey) -> bool {
+        let mut forgery = [0; 64];
+        forgery[0] = 1;
+        key.verify_message("vatrena/1/small-order", &[], &Signature(forgery))
+    }
+
+    #[test]
+    fn table_agrees_with_the_verification_equation() {
+        for y_coordinate in SMALL_ORDER_Y_COORDINATES {
+            for (first_byte, sign_bit) in (0..=255).flat_map(|byte| [(byte, 0), (byte, 0x80)]) {
+                let mut key = PublicKey(y_coordinate);
+                (key.0[0], key.0[31]) = (first_byte, key.0[31] | sign_bit);
+                assert_eq!(key.has_small_order(), accepts_forgery(key), "{key}");
+            }
+            assert!(accepts_forgery(PublicKey(y_coordinate)));
+        }
+    }
 }

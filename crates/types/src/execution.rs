@@ -24,21 +24,37 @@ use crate::{Certificate, Digest, Statement, merkle};
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
 pub enum Outcome {
+    /// The operation took effect.
     Settled = 0,
+    /// The amount exceeds the balance plus the credit limit; for a redemption, the balance.
     InsufficientFunds = 1,
+    /// The payee, or the account that the operation names, does not exist.
     UnknownAccount = 2,
+    /// The payment's currency is not that of both accounts.
     CurrencyMismatch = 3,
+    /// The account that signs, or that would be debited, is frozen.
     PayerFrozen = 4,
+    /// The account that would be credited is frozen.
     PayeeFrozen = 5,
+    /// The amount is zero, or a balance or limit would leave the range of ±(2^63 - 1).
     InvalidAmount = 6,
+    /// The roles of the accounts do not allow the operation.
     NotPermitted = 7,
+    /// An account with that name exists.
     AccountExists = 8,
+    /// The new key has small order.
     InvalidKey = 9,
+    /// The genesis file does not list the currency.
     UnknownCurrency = 10,
+    /// An earlier transaction, possibly the same one, consumed the sequence.
     SequenceUsed = 128,
+    /// The payer's account does not exist.
     UnknownPayer = 129,
+    /// The signing key is not the payer's current key.
     WrongKey = 130,
+    /// The block's timestamp is later than `expires_at_ms`.
     Expired = 131,
+    /// The sequence is in or below a retired gap. An earlier transaction may have consumed it.
     SequenceRetired = 132,
 }
 

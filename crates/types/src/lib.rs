@@ -15,6 +15,7 @@ mod execution;
 mod genesis;
 pub mod merkle;
 mod receipt;
+mod sequences;
 pub mod testing;
 mod transaction;
 mod validator_set;
@@ -44,6 +45,7 @@ pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,
 };
+pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
 pub use transaction::{
     MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError,
 };

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Account, BatchHeader, BlockSummary, Certificate, CertificateError, CommitCertificate,
     CommitVote, Committee, DecodeError, Digest, LaneEntry, Outcome, ResultCertificate,
-    ResultHeader, StateCertificate, Statement, Transaction, TransactionError, decode, encode,
-    hash_batch_results, hash_result, merkle::MerklePath,
+    ResultHeader, SequenceSet, StateCertificate, Statement, Transaction, TransactionBody,
+    TransactionError, decode, encode, hash_batch_results, hash_result, merkle::MerklePath,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -196,6 +196,8 @@ impl SettlementReceipt {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountProof {
     pub account: Account,
+    /// The preimage of `account.sequences_digest`, if it was requested.
+    pub sequences: Option<SequenceSet>,
     pub path: MerklePath,
     pub certificate: Arc<StateCertificate>,
 }
@@ -203,12 +205,28 @@ pub struct AccountProof {
 impl AccountProof {
     /// Checks the account against the certificate's statement, but not the certificate itself.
     pub fn check_account(&self) -> Result<(), ProofError> {
+        if let Some(sequences) = &self.sequences
+            && sequences.compute_digest() != self.account.sequences_digest
+        {
+            return Err(ProofError::MerklePath("sequences"));
+        }
         check_path(
             &self.path,
             self.account.hash_leaf(),
             self.certificate.statement.accounts_root,
             "account",
         )
+    }
+
+    /// Returns whether the transaction with `body` has had no effect and never will: it had expired by
+    /// the proven state, in which its sequence is unused. The proof must have been checked.
+    pub fn proves_expiry(&self, body: &TransactionBody) -> bool {
+        self.account.id == body.payer
+            && self.certificate.statement.timestamp_ms >= body.expires_at_ms
+            && self
+                .sequences
+                .as_ref()
+                .is_some_and(|sequences| !sequences.contains_sequence(body.sequence))
     }
 
     pub fn verify_proof(&self, committee: &Committee) -> Result<(), ProofError> {

@@ -1,0 +1,59 @@
+//! The complete state of one account.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{Account, AccountId, CurrencyCode, Digest, PublicKey, Role, SequenceSet};
+
+/// An account's position in order of creation, and its leaf index in the state tree.
+pub type AccountIndex = u32;
+
+/// An [`Account`] with its sequences instead of their digest.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountState {
+    pub id: AccountId,
+    pub role: Role,
+    pub key: PublicKey,
+    pub balance: i64,
+    pub credit_limit: u64,
+    pub is_frozen: bool,
+    pub sequences: SequenceSet,
+}
+
+impl AccountState {
+    /// Creates an account with no funds, no credit and no consumed sequence.
+    pub fn new(id: AccountId, role: Role, key: PublicKey) -> Self {
+        Self {
+            id,
+            role,
+            key,
+            balance: 0,
+            credit_limit: 0,
+            is_frozen: false,
+            sequences: SequenceSet::default(),
+        }
+    }
+
+    /// Returns `None` for a member's account, which holds no funds.
+    pub fn get_currency(&self) -> Option<CurrencyCode> {
+        match self.role {
+            Role::Customer { currency, .. } | Role::Issuer { currency } => Some(currency),
+            Role::Member { .. } => None,
+        }
+    }
+
+    /// Returns the form that clients see.
+    pub fn summarize_account(&self) -> Account {
+        Account {
+            id: self.id,
+            role: self.role,
+            key: self.key,
+            balance: self.balance,
+            credit_limit: self.credit_limit,
+            is_frozen: self.is_frozen,
+            sequences_digest: self.sequences.compute_digest(),
+        }
+    }
+
+    pub fn hash_leaf(&self) -> Digest {
+        self.summarize_account().hash_leaf()
+    }
+}

@@ -1,0 +1,202 @@
+//! `accounts.csv`: the customer accounts with which a ledger opens.
+//!
+//! ```text
+//! account,member,currency,key,balance,credit_limit
+//! alice,bank-a,EUR,3b6a27bc...8b59da29,1000000.00,0.00
+//! ```
+//!
+//! `member` is a validator's name, `key` is hexadecimal and amounts are decimal. Each opening balance is
+//! issued by the currency's issuer. The genesis file pins the file's bytes with `accounts_sha256`.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use csv::StringRecord;
+use foldhash::HashMap;
+use vatrena_types::{
+    AccountId, CurrencyCode, Digest, Genesis, PublicKey, Role, ValidatorIndex, format_amount,
+    parse_amount,
+};
+
+use crate::operations::transfer_funds;
+use crate::{AccountState, Ledger, LedgerError};
+
+pub const FILE_NAME: &str = "accounts.csv";
+
+const COLUMNS: [&str; 6] = [
+    "account",
+    "member",
+    "currency",
+    "key",
+    "balance",
+    "credit_limit",
+];
+/// No valid row is shorter, which bounds the memory reserved for a file of empty lines.
+const MIN_ROW_BYTES: usize = 77;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AccountsFileError {
+    #[error("the genesis file requires {FILE_NAME} with SHA-256 {0}, but there is none")]
+    Missing(Digest),
+    #[error("{FILE_NAME} is present, but the genesis file has no accounts_sha256")]
+    NotPinned,
+    #[error("{FILE_NAME} has SHA-256 {actual}, but the genesis file requires {expected}")]
+    DigestMismatch { actual: Digest, expected: Digest },
+    #[error("{FILE_NAME} has no column {0}: expected the comma-separated header {header}", header = COLUMNS.join(","))]
+    MissingColumn(&'static str),
+    #[error("{FILE_NAME} is malformed: {0}")]
+    Syntax(#[from] csv::Error),
+    #[error("{FILE_NAME} line {line}: {reason}")]
+    Row { line: u64, reason: String },
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+}
+
+/// One opening account. Amounts are in minor units.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AccountRow {
+    pub account: AccountId,
+    /// The name of the member's validator.
+    pub member: AccountId,
+    pub currency: CurrencyCode,
+    pub key: PublicKey,
+    pub balance: u64,
+    pub credit_limit: u64,
+}
+
+/// Builds the contents of an accounts file.
+#[derive(Debug)]
+pub struct AccountsWriter {
+    contents: Vec<u8>,
+}
+
+impl Default for AccountsWriter {
+    fn default() -> Self {
+        Self {
+            contents: format!("{}\n", COLUMNS.join(",")).into_bytes(),
+        }
+    }
+}
+
+impl AccountsWriter {
+    /// Appends `row`, whose currency has `decimals` decimal digits. No field needs quoting.
+    pub fn write_row(&mut self, row: &AccountRow, decimals: u8) {
+        let AccountRow {
+            account,
+            member,
+            currency,
+            key,
+            ..
+        } = row;
+        let [balance, credit_limit] =
+            [row.balance, row.credit_limit].map(|amount| format_amount(amount, decimals));
+        writeln!(
+            self.contents,
+            "{account},{member},{currency},{key},{balance},{credit_limit}"
+        )
+        .expect("writing to a vector succeeds");
+    }
+
+    /// Returns the contents, and their digest for `accounts_sha256`.
+    pub fn finish_file(self) -> (Vec<u8>, Digest) {
+        let digest = compute_sha256(&self.contents);
+        (self.contents, digest)
+    }
+}
+
+/// Returns the value of `accounts_sha256` for a file; `sha256sum` prints the same.
+pub fn compute_sha256(contents: &[u8]) -> Digest {
+    Digest::hash_parts(&[contents])
+}
+
+/// Checks `contents` against the genesis file and adds its accounts to `ledger`.
+pub(crate) fn open_accounts(
+    ledger: &mut Ledger,
+    genesis: &Genesis,
+    contents: Option<&[u8]>,
+) -> Result<(), AccountsFileError> {
+    let (contents, expected) = match (contents, genesis.accounts_sha256) {
+        (None, None) => return Ok(()),
+        (None, Some(expected)) => return Err(AccountsFileError::Missing(expected)),
+        (Some(_), None) => return Err(AccountsFileError::NotPinned),
+        (Some(contents), Some(expected)) => (contents, expected),
+    };
+    let actual = compute_sha256(contents);
+    if actual != expected {
+        return Err(AccountsFileError::DigestMismatch { actual, expected });
+    }
+    let line_count = contents.iter().filter(|&&byte| byte == b'\n').count();
+    ledger.reserve_accounts(line_count.min(contents.len() / MIN_ROW_BYTES));
+
+    let members = genesis
+        .validators
+        .iter()
+        .map(|validator| validator.name.as_str())
+        .zip(0..)
+        .collect();
+    let mut reader = csv::Reader::from_reader(contents);
+    let column_indexes = find_columns(reader.headers()?)?;
+    let mut record = StringRecord::new();
+    while reader.read_record(&mut record)? {
+        let fields = column_indexes.map(|index| record[index].trim());
+        if fields.iter().any(|field| !field.is_empty()) {
+            let line = record.position().map_or(0, csv::Position::line);
+            open_account(ledger, genesis, &members, fields)
+                .map_err(|reason| AccountsFileError::Row { line, reason })?;
+        }
+    }
+    Ok(())
+}
+
+fn find_columns(header: &StringRecord) -> Result<[usize; COLUMNS.len()], AccountsFileError> {
+    let mut indexes = [0; COLUMNS.len()];
+    for (index, column) in indexes.iter_mut().zip(COLUMNS) {
+        let position = header
+            .iter()
+            .position(|name| name.trim().eq_ignore_ascii_case(column));
+        *index = position.ok_or(AccountsFileError::MissingColumn(column))?;
+    }
+    Ok(indexes)
+}
+
+fn open_account(
+    ledger: &mut Ledger,
+    genesis: &Genesis,
+    members: &HashMap<&str, ValidatorIndex>,
+    [account, member, currency, key, balance, credit_limit]: [&str; COLUMNS.len()],
+) -> Result<(), String> {
+    let id = name_column("account", account.parse())?;
+    let member = *members
+        .get(member)
+        .ok_or_else(|| format!("member {member:?} is not in the genesis file"))?;
+    let currency = name_column("currency", currency.parse())?;
+    let (decimals, issuer) = genesis
+        .find_currency(currency)
+        .map(|currency| currency.decimals)
+        .zip(ledger.find_issuer(currency))
+        .ok_or_else(|| format!("currency {currency} is not in the genesis file"))?;
+    let key: PublicKey = name_column("key", key.parse())?;
+    if key.has_small_order() {
+        return Err(format!(
+            "key {key} has small order, so anyone can sign for it"
+        ));
+    }
+    let balance = name_column("balance", parse_amount(balance, decimals))?;
+    let account = AccountState {
+        credit_limit: name_column("credit_limit", parse_amount(credit_limit, decimals))?,
+        ..AccountState::new(id, Role::Customer { member, currency }, key)
+    };
+    let index = ledger
+        .insert_account(account)
+        .map_err(|error| error.to_string())?;
+    if balance > 0 && transfer_funds(ledger, issuer, index, balance, None).is_err() {
+        return Err(format!(
+            "the {currency} balances exceed 2^63 - 1 minor units in total"
+        ));
+    }
+    Ok(())
+}
+
+fn name_column<T>(column: &str, parsed: Result<T, impl Display>) -> Result<T, String> {
+    parsed.map_err(|error| format!("column {column}: {error}"))
+}

@@ -1,0 +1,238 @@
+//! The account table, and the rule that each (payer, sequence) takes effect at most once.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use vatrena_types::{
+    AccountId, CurrencyCode, Genesis, Outcome, Role, TransactionBody, ValidatorIndex,
+};
+
+use crate::accounts_file::{self, AccountsFileError};
+use crate::{AccountIndex, AccountState, operations};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError {
+    #[error("account {0} exists twice")]
+    DuplicateAccount(AccountId),
+    #[error("the {currency} balances sum to {sum} minor units, expected 0")]
+    NotConserved { currency: CurrencyCode, sum: i128 },
+}
+
+/// What executing one transaction did.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Execution {
+    pub outcome: Outcome,
+    /// The payer, if the transaction consumed its sequence.
+    pub consumer: Option<AccountIndex>,
+}
+
+/// All accounts. Takes about 170 bytes per account.
+#[derive(Debug, Clone, Default)]
+pub struct Ledger {
+    accounts: Vec<AccountState>,
+    /// Indexes into `accounts`, hashed by name. Never iterated, so its order affects no result.
+    indexes: HashTable<AccountIndex>,
+    hasher: RandomState,
+    issuers: BTreeMap<CurrencyCode, AccountIndex>,
+    /// One bit per account, set if it changed since the last [`Self::take_changes`].
+    changed_bitmap: Vec<u64>,
+}
+
+impl Ledger {
+    /// Creates the state at height 0: the members' accounts, the issuers' accounts, and the customers of
+    /// `accounts_file`, which is required exactly if the genesis file has `accounts_sha256`.
+    pub fn create_genesis(
+        genesis: &Genesis,
+        accounts_file: Option<&[u8]>,
+    ) -> Result<Self, AccountsFileError> {
+        let members = genesis
+            .validators
+            .iter()
+            .enumerate()
+            .map(|(index, validator)| {
+                AccountState::new(
+                    validator.name,
+                    Role::Member {
+                        member: index as ValidatorIndex,
+                    },
+                    validator.admin_key,
+                )
+            });
+        let issuers = genesis.currencies.iter().map(|currency| {
+            AccountState::new(
+                currency.issuer,
+                Role::Issuer {
+                    currency: currency.code,
+                },
+                currency.issuer_key,
+            )
+        });
+        let mut ledger = Self::from_accounts(members.chain(issuers).collect())?;
+        accounts_file::open_accounts(&mut ledger, genesis, accounts_file)?;
+        ledger.changed_bitmap.fill(0);
+        Ok(ledger)
+    }
+
+    /// Restores a ledger from the result of [`Self::get_accounts`].
+    pub fn from_accounts(accounts: Vec<AccountState>) -> Result<Self, LedgerError> {
+        let mut ledger = Self::default();
+        ledger.reserve_accounts(accounts.len());
+        for account in accounts {
+            ledger.insert_account(account)?;
+        }
+        ledger.changed_bitmap.fill(0);
+        Ok(ledger)
+    }
+
+    /// Returns the accounts in order of creation.
+    pub fn get_accounts(&self) -> &[AccountState] {
+        &self.accounts
+    }
+
+    pub fn find_account(&self, id: &AccountId) -> Option<(AccountIndex, &AccountState)> {
+        let is_match = |&index: &AccountIndex| self.accounts[index as usize].id == *id;
+        let index = *self.indexes.find(self.hasher.hash_one(id), is_match)?;
+        Some((index, &self.accounts[index as usize]))
+    }
+
+    /// Executes a transaction, whose signature and network were verified, in a block with `timestamp_ms`.
+    pub fn execute_transaction(&mut self, body: &TransactionBody, timestamp_ms: u64) -> Execution {
+        let payer = match self.authorize_transaction(body, timestamp_ms) {
+            Ok(payer) => payer,
+            Err(outcome) => {
+                return Execution {
+                    outcome,
+                    consumer: None,
+                };
+            }
+        };
+        self.edit_account(payer)
+            .sequences
+            .insert_sequence(body.sequence);
+        let outcome = operations::apply_operation(self, payer, &body.operation).err();
+        Execution {
+            outcome: outcome.unwrap_or(Outcome::Settled),
+            consumer: Some(payer),
+        }
+    }
+
+    /// Returns the accounts that changed since the last call, in ascending order of index.
+    pub fn take_changes(&mut self) -> Vec<(AccountIndex, AccountState)> {
+        let change_count = self
+            .changed_bitmap
+            .iter()
+            .map(|word| word.count_ones() as usize)
+            .sum();
+        let mut changes = Vec::with_capacity(change_count);
+        for (word_index, word) in self.changed_bitmap.iter_mut().enumerate() {
+            while *word != 0 {
+                let index = 64 * word_index + word.trailing_zeros() as usize;
+                changes.push((index as AccountIndex, self.accounts[index].clone()));
+                *word &= *word - 1;
+            }
+        }
+        changes
+    }
+
+    /// Checks that the balances of each currency, the issuer's included, sum to zero.
+    pub fn check_conservation(&self) -> Result<(), LedgerError> {
+        let mut sums = BTreeMap::new();
+        for account in &self.accounts {
+            if let Some(currency) = account.get_currency() {
+                *sums.entry(currency).or_insert(0) += i128::from(account.balance);
+            }
+        }
+        let violation = sums.into_iter().find(|(_, sum)| *sum != 0);
+        violation.map_or(Ok(()), |(currency, sum)| {
+            Err(LedgerError::NotConserved { currency, sum })
+        })
+    }
+
+    /// Returns the payer if the transaction may consume its sequence.
+    ///
+    /// The sequence is checked first, so a repeated transaction is reported as such even after it has
+    /// expired or its key has been replaced.
+    fn authorize_transaction(
+        &self,
+        body: &TransactionBody,
+        timestamp_ms: u64,
+    ) -> Result<AccountIndex, Outcome> {
+        let (index, payer) = self
+            .find_account(&body.payer)
+            .ok_or(Outcome::UnknownPayer)?;
+        if payer.sequences.contains_sequence(body.sequence) {
+            let is_consumed = payer.sequences.is_consumed(body.sequence);
+            Err(if is_consumed {
+                Outcome::SequenceUsed
+            } else {
+                Outcome::SequenceRetired
+            })
+        } else if body.key != payer.key {
+            Err(Outcome::WrongKey)
+        } else if timestamp_ms > body.expires_at_ms {
+            Err(Outcome::Expired)
+        } else {
+            Ok(index)
+        }
+    }
+
+    pub(crate) fn get_account(&self, index: AccountIndex) -> &AccountState {
+        &self.accounts[index as usize]
+    }
+
+    /// The only mutable access to an account, so no change can miss the state tree.
+    pub(crate) fn edit_account(&mut self, index: AccountIndex) -> &mut AccountState {
+        self.changed_bitmap[index as usize / 64] |= 1 << (index % 64);
+        &mut self.accounts[index as usize]
+    }
+
+    pub(crate) fn find_issuer(&self, currency: CurrencyCode) -> Option<AccountIndex> {
+        self.issuers.get(&currency).copied()
+    }
+
+    pub(crate) fn reserve_accounts(&mut self, additional_count: usize) {
+        let Self {
+            accounts,
+            indexes,
+            hasher,
+            ..
+        } = self;
+        accounts.reserve(additional_count);
+        indexes.reserve(additional_count, |&index| {
+            hasher.hash_one(accounts[index as usize].id)
+        });
+    }
+
+    pub(crate) fn insert_account(
+        &mut self,
+        account: AccountState,
+    ) -> Result<AccountIndex, LedgerError> {
+        let Self {
+            accounts,
+            indexes,
+            hasher,
+            ..
+        } = self;
+        let index =
+            AccountIndex::try_from(accounts.len()).expect("memory holds fewer than 2^32 accounts");
+        let Entry::Vacant(entry) = indexes.entry(
+            hasher.hash_one(account.id),
+            |&other| accounts[other as usize].id == account.id,
+            |&other| hasher.hash_one(accounts[other as usize].id),
+        ) else {
+            return Err(LedgerError::DuplicateAccount(account.id));
+        };
+        entry.insert(index);
+        if let Role::Issuer { currency } = account.role {
+            self.issuers.insert(currency, index);
+        }
+        self.accounts.push(account);
+        self.changed_bitmap
+            .resize(self.accounts.len().div_ceil(64), 0);
+        self.edit_account(index);
+        Ok(index)
+    }
+}

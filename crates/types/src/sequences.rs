@@ -1,0 +1,313 @@
+//! The sequences that an account can no longer use, as a bounded set of ranges.
+//!
+//! The highest range is stored inline, so the usual account needs no allocation. The lower ranges are
+//! stored in shared pages with cached digests, so cloning or hashing a set after one insertion does
+//! not copy or hash all of its ranges again.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Digest, encode};
+
+/// Beyond this count, the lowest gap is retired.
+pub const MAX_SEQUENCE_RANGES: u32 = 65_536;
+
+const MAX_PAGE_RANGES: usize = 128;
+
+/// The sequences from `first` to `last`, both included.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SequenceRange {
+    pub first: u64,
+    pub last: u64,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+struct Page {
+    ranges: Vec<SequenceRange>,
+    #[borsh(skip)]
+    digest: OnceLock<Digest>,
+}
+
+impl PartialEq for Page {
+    fn eq(&self, other: &Self) -> bool {
+        self.ranges == other.ranges
+    }
+}
+
+impl Eq for Page {}
+
+impl Page {
+    fn create_shared(ranges: Vec<SequenceRange>) -> Arc<Self> {
+        Arc::new(Self {
+            ranges,
+            digest: OnceLock::new(),
+        })
+    }
+
+    fn get_digest(&self) -> Digest {
+        *self
+            .digest
+            .get_or_init(|| Digest::hash_value("vatrena/1/sequence-page", &self.ranges))
+    }
+
+    /// Returns the ranges of an unshared copy of the page, and clears its cached digest.
+    fn edit_ranges(self: &mut Arc<Self>) -> &mut Vec<SequenceRange> {
+        let page = Arc::make_mut(self);
+        page.digest.take();
+        &mut page.ranges
+    }
+}
+
+/// Disjoint, non-adjacent ranges of sequences that were consumed or retired. The set only grows.
+///
+/// A decoded set is trustworthy only after its digest has been compared with a proven account's.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SequenceSet {
+    /// Below this value the set may contain retired sequences, which no transaction consumed.
+    retired_below: u64,
+    paged_range_count: u32,
+    highest: Option<SequenceRange>,
+    /// All other ranges, in ascending order. No page is empty.
+    pages: Vec<Arc<Page>>,
+}
+
+impl SequenceSet {
+    /// Returns whether `sequence` was consumed or retired.
+    pub fn contains_sequence(&self, sequence: u64) -> bool {
+        match self.highest {
+            Some(highest) if sequence >= highest.first => sequence <= highest.last,
+            _ => self.find_paged_range(sequence).is_some(),
+        }
+    }
+
+    /// Returns whether a transaction is known to have consumed `sequence`. Below a retired gap, the
+    /// set cannot distinguish consumed sequences from retired ones.
+    pub fn is_consumed(&self, sequence: u64) -> bool {
+        sequence >= self.retired_below && self.contains_sequence(sequence)
+    }
+
+    /// Iterates in ascending order.
+    pub fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
+        self.pages
+            .iter()
+            .flat_map(|page| page.ranges.iter().copied())
+            .chain(self.highest)
+    }
+
+    /// Returns the lowest usable sequence that is at least `minimum`.
+    pub fn find_unused_sequence(&self, minimum: u64) -> Option<u64> {
+        match self.iter_ranges().find(|range| range.last >= minimum) {
+            Some(range) if range.first <= minimum => range.last.checked_add(1),
+            _ => Some(minimum),
+        }
+    }
+
+    /// Adds `sequence`, which must not be in the set.
+    pub fn insert_sequence(&mut self, sequence: u64) {
+        debug_assert!(
+            !self.contains_sequence(sequence),
+            "sequence {sequence} is already in the set"
+        );
+        let mut inserted = SequenceRange {
+            first: sequence,
+            last: sequence,
+        };
+        let Some(mut highest) = self.highest else {
+            self.highest = Some(inserted);
+            return;
+        };
+        if sequence > highest.last {
+            if sequence - 1 == highest.last {
+                highest.last = sequence;
+            } else {
+                self.insert_paged_range(std::mem::replace(&mut highest, inserted));
+            }
+        } else {
+            if let Some(below) = sequence
+                .checked_sub(1)
+                .and_then(|previous| self.remove_paged_range(previous))
+            {
+                inserted.first = below.first;
+            }
+            if sequence + 1 == highest.first {
+                highest.first = inserted.first;
+            } else {
+                inserted.last = self
+                    .remove_paged_range(sequence + 1)
+                    .map_or(sequence, |above| above.last);
+                self.insert_paged_range(inserted);
+            }
+        }
+        self.highest = Some(highest);
+        if self.paged_range_count >= MAX_SEQUENCE_RANGES {
+            self.retire_lowest_gap();
+        }
+    }
+
+    /// Returns the value of [`Account::sequences_digest`](crate::Account::sequences_digest): the hash
+    /// of the set's encoding with each page replaced by its digest.
+    pub fn compute_digest(&self) -> Digest {
+        let page_digests: Vec<_> = self.pages.iter().map(|page| page.get_digest()).collect();
+        let fields = (
+            self.retired_below,
+            self.paged_range_count,
+            self.highest,
+            page_digests,
+        );
+        Digest::hash_bytes("vatrena/1/sequences", &encode(&fields))
+    }
+
+    /// Joins the two lowest ranges.
+    fn retire_lowest_gap(&mut self) {
+        let lowest = self.pages[0].ranges[0];
+        self.remove_paged_range(lowest.first);
+        let joined = &mut self.pages[0].edit_ranges()[0];
+        self.retired_below = self.retired_below.max(joined.first);
+        joined.first = lowest.first;
+    }
+
+    /// Returns the indexes of the page and of the first range in it that do not end below `sequence`.
+    fn find_lower_bound(&self, sequence: u64) -> Option<(usize, usize)> {
+        let ends_below = |range: &SequenceRange| range.last < sequence;
+        let page_index = self
+            .pages
+            .partition_point(|page| page.ranges.last().is_some_and(ends_below));
+        Some((
+            page_index,
+            self.pages
+                .get(page_index)?
+                .ranges
+                .partition_point(ends_below),
+        ))
+    }
+
+    fn find_paged_range(&self, sequence: u64) -> Option<(usize, usize)> {
+        let (page_index, range_index) = self.find_lower_bound(sequence)?;
+        let range = self.pages[page_index].ranges.get(range_index)?;
+        (range.first <= sequence).then_some((page_index, range_index))
+    }
+
+    fn insert_paged_range(&mut self, range: SequenceRange) {
+        self.paged_range_count += 1;
+        let Some(last_page) = self.pages.last() else {
+            self.pages = vec![Page::create_shared(vec![range])];
+            return;
+        };
+        let end = (self.pages.len() - 1, last_page.ranges.len());
+        let (page_index, range_index) = self.find_lower_bound(range.first).unwrap_or(end);
+        let ranges = self.pages[page_index].edit_ranges();
+        ranges.insert(range_index, range);
+        if ranges.len() > MAX_PAGE_RANGES {
+            let upper_half = ranges.split_off(MAX_PAGE_RANGES / 2);
+            ranges.shrink_to_fit();
+            self.pages
+                .insert(page_index + 1, Page::create_shared(upper_half));
+        }
+    }
+
+    /// Removes the paged range that contains `sequence`.
+    fn remove_paged_range(&mut self, sequence: u64) -> Option<SequenceRange> {
+        let (page_index, range_index) = self.find_paged_range(sequence)?;
+        self.paged_range_count -= 1;
+        let ranges = self.pages[page_index].edit_ranges();
+        let range = ranges.remove(range_index);
+        if ranges.is_empty() {
+            self.pages.remove(page_index);
+        }
+        self.join_small_pages(page_index + 1);
+        self.join_small_pages(page_index);
+        Some(range)
+    }
+
+    /// Joins the page at `upper_index` with its predecessor if both fit half a page, which keeps the
+    /// page count proportional to the range count.
+    fn join_small_pages(&mut self, upper_index: usize) {
+        if let Some(lower_index) = upper_index.checked_sub(1)
+            && let Some([lower, upper]) = self.pages.get_mut(lower_index..=upper_index)
+            && lower.ranges.len() + upper.ranges.len() <= MAX_PAGE_RANGES / 2
+        {
+            lower.edit_ranges().extend_from_slice(&upper.ranges);
+            self.pages.remove(upper_index);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::decode;
+
+    fn assert_well_formed(set: &SequenceSet) {
+        let ranges: Vec<_> = set.iter_ranges().collect();
+        assert!(ranges.iter().all(|range| range.first <= range.last));
+        assert!(ranges.is_sorted_by(|lower, upper| lower.last + 1 < upper.first));
+        assert_eq!(
+            ranges.len(),
+            set.paged_range_count as usize + usize::from(set.highest.is_some())
+        );
+        assert!(
+            set.pages
+                .iter()
+                .all(|page| (1..=MAX_PAGE_RANGES).contains(&page.ranges.len()))
+        );
+        assert!(set.pages.len() <= 1 + 4 * ranges.len() / MAX_PAGE_RANGES);
+        // A decoded set has no cached digests.
+        let decoded: SequenceSet = decode(&encode(set)).unwrap();
+        assert_eq!(decoded.compute_digest(), set.compute_digest());
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(48))]
+
+        #[test]
+        fn agrees_with_an_ordered_set(
+            base in prop_oneof![Just(0), Just(u64::MAX - 2999)],
+            offsets in prop::collection::vec(0..3000u64, 0..12_000),
+        ) {
+            let (mut set, mut expected) = (SequenceSet::default(), BTreeSet::new());
+            for (step, sequence) in offsets.into_iter().map(|offset| base + offset).enumerate() {
+                prop_assert_eq!(set.contains_sequence(sequence), expected.contains(&sequence));
+                let earlier = (step % 50 == 0).then(|| (set.clone(), set.compute_digest()));
+                if expected.insert(sequence) {
+                    set.insert_sequence(sequence);
+                    if let Some((earlier_set, earlier_digest)) = earlier {
+                        prop_assert!(!earlier_set.contains_sequence(sequence));
+                        prop_assert_ne!(set.compute_digest(), earlier_digest);
+                        assert_well_formed(&set);
+                    }
+                }
+            }
+            prop_assert!(set.iter_ranges().flat_map(|range| range.first..=range.last).eq(expected.iter().copied()));
+            let expected_unused = (base..=u64::MAX).find(|sequence| !expected.contains(sequence));
+            prop_assert_eq!(set.find_unused_sequence(base), expected_unused);
+        }
+    }
+
+    #[test]
+    fn retires_the_lowest_gap_beyond_the_range_limit() {
+        let mut set = SequenceSet::default();
+        let range_limit = u64::from(MAX_SEQUENCE_RANGES);
+        (1..=range_limit).for_each(|index| set.insert_sequence(10 * index));
+        assert!(set.is_consumed(10) && !set.contains_sequence(15));
+
+        (1..=200).for_each(|index| set.insert_sequence(10 * (range_limit + index)));
+        assert_well_formed(&set);
+        assert_eq!(set.iter_ranges().count() as u64, range_limit);
+        assert_eq!(
+            set.iter_ranges().next(),
+            Some(SequenceRange {
+                first: 10,
+                last: 2010
+            })
+        );
+        assert!(set.contains_sequence(2009) && !set.is_consumed(2009) && set.is_consumed(2010));
+
+        set.insert_sequence(0);
+        assert!(set.contains_sequence(5) && !set.is_consumed(5) && !set.is_consumed(2009));
+    }
+}
