@@ -1,1 +1,17 @@
-//! Validator and follower of the Vatrena ledger.
+//! Validator and follower of the Vatrena ledger: threads, queues and their wiring.
+//!
+//! `docs/architecture.md` shows the threads and the path of one payment.
+
+pub mod bulk;
+pub mod config;
+pub mod context;
+mod hooks;
+pub mod key_file;
+pub mod log;
+mod node;
+pub mod queue;
+pub mod setup;
+pub mod status;
+
+pub use hooks::Hooks;
+pub use node::{Node, run_node};

@@ -1,0 +1,134 @@
+//! A node's directory and its `node.toml`.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use vatrena_types::{Genesis, PublicKey};
+
+/// The files of one node. Deleting the data directory is the same as replacing the disk.
+#[derive(Debug, Clone)]
+pub struct NodeDirectory(pub PathBuf);
+
+impl NodeDirectory {
+    pub fn get_config_path(&self) -> PathBuf {
+        self.0.join("node.toml")
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.0.join("genesis.toml")
+    }
+
+    pub fn get_accounts_path(&self) -> PathBuf {
+        self.0.join("accounts.csv")
+    }
+
+    pub fn get_key_path(&self) -> PathBuf {
+        self.0.join("node.key")
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    pub fn get_batches_directory(&self) -> PathBuf {
+        self.get_data_directory().join("batches")
+    }
+
+    pub fn get_blocks_directory(&self) -> PathBuf {
+        self.get_data_directory().join("blocks")
+    }
+
+    pub fn get_evidence_directory(&self) -> PathBuf {
+        self.get_data_directory().join("evidence")
+    }
+}
+
+/// A node that this follower reads from.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upstream {
+    pub key: PublicKey,
+    pub bulk_address: String,
+}
+
+/// How a lane is disseminated when the uplink cannot carry a copy for every validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dissemination {
+    /// Always send every copy directly.
+    Direct,
+}
+
+/// Local settings. None of them affects agreement. Unknown keys are errors.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct NodeConfig {
+    pub control_listen: SocketAddr,
+    pub bulk_listen: SocketAddr,
+    pub api_listen: SocketAddr,
+    /// Status, metrics and health checks, without authentication.
+    pub operator_listen: SocketAddr,
+    /// The rate of the link to the other validators, in each direction.
+    pub bulk_mbit_s: u64,
+    /// The maximum time for which a transaction waits for its batch to be sealed.
+    pub batch_interval_ms: u64,
+    /// The memory for recent batches. Execution that lags further behind reads them from disk.
+    pub batch_cache_mib: usize,
+    pub dissemination: Dissemination,
+    /// The keys of the followers that may read from this node.
+    pub followers: Vec<PublicKey>,
+    /// Required for a follower, that is, a node whose key is not in the genesis file.
+    pub upstreams: Vec<Upstream>,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            control_listen: ([0, 0, 0, 0], 7400).into(),
+            bulk_listen: ([0, 0, 0, 0], 7401).into(),
+            api_listen: ([0, 0, 0, 0], 7402).into(),
+            operator_listen: ([127, 0, 0, 1], 7403).into(),
+            bulk_mbit_s: 2_000,
+            batch_interval_ms: 20,
+            batch_cache_mib: 256,
+            dissemination: Dissemination::Direct,
+            followers: Vec::new(),
+            upstreams: Vec::new(),
+        }
+    }
+}
+
+impl NodeConfig {
+    pub fn read_file(path: &Path) -> Result<Self> {
+        parse_file(path, |text| {
+            let config: Self = toml::from_str(text)?;
+            config.validate_fields()?;
+            Ok(config)
+        })
+    }
+
+    fn validate_fields(&self) -> Result<()> {
+        for (name, value, maximum) in [
+            ("bulk_mbit_s", self.bulk_mbit_s, 1_000_000),
+            ("batch_interval_ms", self.batch_interval_ms, 1_000),
+            ("batch_cache_mib", self.batch_cache_mib as u64, 1 << 20),
+        ] {
+            ensure!((1..=maximum).contains(&value), "{name} is {value}, expected 1 to {maximum}");
+        }
+        Ok(())
+    }
+}
+
+/// Reads and validates a genesis file.
+pub fn read_genesis(path: &Path) -> Result<Genesis> {
+    parse_file(path, |text| Ok(Genesis::parse_toml(text)?))
+}
+
+fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse_text(&text).with_context(|| format!("cannot use {}", path.display()))
+}

@@ -1,0 +1,38 @@
+//! Secret key files: `vatrena-secret-key-1:` and the 32-byte Ed25519 seed in hexadecimal.
+
+use std::{
+    fs::{File, OpenOptions},
+    io::{Read, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use vatrena_types::{Digest, SecretKey};
+
+const PREFIX: &str = "vatrena-secret-key-1:";
+
+/// Creates a file that only its owner can read. Never overwrites an existing file.
+pub fn write_secret_key(path: &Path, key: &SecretKey) -> Result<()> {
+    let write_file = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{PREFIX}{}", Digest(key.get_seed()))?;
+        file.sync_all()
+    };
+    write_file().with_context(|| format!("cannot create key file {}", path.display()))
+}
+
+/// Reads a key file, and refuses one that other users can access. Errors never quote its content.
+pub fn read_secret_key(path: &Path) -> Result<SecretKey> {
+    let read_file = || {
+        let mut file = File::open(path)?;
+        let mode = file.metadata()?.permissions().mode() & 0o777;
+        ensure!(mode & 0o077 == 0, "its mode is {mode:o}, expected 600");
+        let mut text = String::new();
+        file.read_to_string(&mut text)?;
+        let seed = text.trim().strip_prefix(PREFIX).and_then(|digits| digits.parse::<Digest>().ok());
+        seed.with_context(|| format!("expected {PREFIX} and 64 hexadecimal digits"))
+    };
+    let seed = read_file().with_context(|| format!("cannot use key file {}", path.display()))?;
+    Ok(SecretKey::from_seed(seed.0))
+}

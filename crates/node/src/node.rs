@@ -1,0 +1,79 @@
+//! Start-up and shutdown of a node.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+use vatrena_storage::{BatchStore, BlockStore};
+
+use crate::{
+    Hooks,
+    config::{NodeConfig, NodeDirectory, read_genesis},
+    context::Context,
+    key_file::read_secret_key,
+    log::Log,
+};
+
+/// A running validator or follower.
+pub struct Node {
+    context: Arc<Context>,
+}
+
+impl Node {
+    /// Recovers the data in `directory` and starts every thread.
+    pub fn start_threads(directory: &Path, hooks: Hooks) -> Result<Self> {
+        let directory = NodeDirectory(directory.to_owned());
+        let config = NodeConfig::read_file(&directory.get_config_path())?;
+        let genesis = read_genesis(&directory.get_genesis_path())?;
+        let secret_key = read_secret_key(&directory.get_key_path())?;
+
+        let blocks = BlockStore::open(&directory.get_blocks_directory())?;
+        let (batch_writer, batch_reader, recovered) =
+            BatchStore::open(&directory.get_batches_directory(), genesis.validators.len())?;
+        let log = Log::new(blocks, batch_reader, recovered.assembled_height, config.batch_cache_mib << 20);
+        let context = Arc::new(Context::new(directory, config, genesis, secret_key, log)?);
+
+        let start_subsystems = || -> Result<()> {
+            // Each owner adds its start call here, in this order: chain, bulk, control, execution, api, operator.
+            let _ = (hooks, batch_writer, recovered);
+            Ok(())
+        };
+        if let Err(error) = start_subsystems() {
+            context.request_stop();
+            context.join_threads()?;
+            return Err(error);
+        }
+        Ok(Self { context })
+    }
+
+    pub fn get_context(&self) -> &Arc<Context> {
+        &self.context
+    }
+
+    /// Runs until SIGINT, SIGTERM, [`Context::request_stop`] or a failure, and then stops the node.
+    pub fn run_until_stopped(self) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+                () = self.context.wait_for_stop() => {}
+            }
+            anyhow::Ok(())
+        })?;
+        self.stop_threads()
+    }
+
+    /// Stops every thread, and returns the failure that stopped the node earlier, if any.
+    pub fn stop_threads(self) -> Result<()> {
+        self.context.request_stop();
+        self.context.join_threads()
+    }
+}
+
+/// Runs the node in `directory` until a signal or a failure.
+pub fn run_node(directory: &Path, hooks: Hooks) -> Result<()> {
+    Node::start_threads(directory, hooks)?.run_until_stopped()
+}

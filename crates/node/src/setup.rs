@@ -1,0 +1,71 @@
+//! Creation of node directories, for launches, local networks and benchmarks.
+
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use vatrena_types::{AccountId, Genesis, PublicKey, SecretKey, Validator};
+
+use crate::{
+    config::{NodeConfig, NodeDirectory},
+    key_file::write_secret_key,
+};
+
+/// The consecutive ports of one node: control, bulk, API and operator.
+#[derive(Debug, Clone, Copy)]
+pub struct PortBlock {
+    first_port: u16,
+}
+
+impl PortBlock {
+    pub const PORT_COUNT: u16 = 4;
+
+    /// Returns the ports of the node at `position` on a host whose first node starts at `base_port`.
+    pub fn select_block(base_port: u16, position: usize) -> Result<Self> {
+        let end = usize::from(base_port) + (position + 1) * usize::from(Self::PORT_COUNT);
+        let end = u16::try_from(end).with_context(|| format!("base port {base_port} leaves no ports for node {position}"))?;
+        Ok(Self { first_port: end - Self::PORT_COUNT })
+    }
+
+    /// Returns the genesis entry of a validator that is reachable at these ports of `host`.
+    pub fn describe_validator(self, host: &str, name: AccountId, key: PublicKey, admin_key: PublicKey) -> Validator {
+        let [control_address, bulk_address, api_address] = [0, 1, 2].map(|offset| format!("{host}:{}", self.first_port + offset));
+        Validator { name, key, admin_key, control_address, bulk_address, api_address }
+    }
+
+    /// Returns the default settings with these ports. The operator port stays on loopback.
+    pub fn create_config(self, listen_address: IpAddr) -> NodeConfig {
+        NodeConfig {
+            control_listen: (listen_address, self.first_port).into(),
+            bulk_listen: (listen_address, self.first_port + 1).into(),
+            api_listen: (listen_address, self.first_port + 2).into(),
+            operator_listen: (Ipv4Addr::LOCALHOST, self.first_port + 3).into(),
+            ..NodeConfig::default()
+        }
+    }
+}
+
+/// Writes everything that a node needs to start. `accounts_path` is the `accounts.csv` that the
+/// genesis file pins, if any; it is hard-linked where the file system allows, and copied otherwise.
+pub fn write_node_directory(
+    directory: &NodeDirectory,
+    genesis: &Genesis,
+    accounts_path: Option<&Path>,
+    config: &NodeConfig,
+    key: &SecretKey,
+) -> Result<()> {
+    let write_files = || -> Result<()> {
+        std::fs::create_dir_all(&directory.0)?;
+        write_secret_key(&directory.get_key_path(), key)?;
+        if let Some(source) = accounts_path {
+            let destination = directory.get_accounts_path();
+            std::fs::hard_link(source, &destination).or_else(|_| std::fs::copy(source, &destination).map(drop))?;
+            std::fs::File::open(destination)?.sync_all()?;
+        }
+        vatrena_storage::write_atomically(&directory.get_genesis_path(), genesis.format_toml().as_bytes())?;
+        Ok(vatrena_storage::write_atomically(&directory.get_config_path(), toml::to_string(config)?.as_bytes())?)
+    };
+    write_files().with_context(|| format!("cannot create node directory {}", directory.0.display()))
+}

@@ -1,0 +1,66 @@
+//! Gauges and counters that the threads of a node publish to each other and to operators.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+/// A value with no ordering relative to other memory.
+#[derive(Debug, Default)]
+pub struct Gauge(AtomicU64);
+
+impl Gauge {
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Ordering::Relaxed);
+    }
+
+    pub fn add(&self, increment: u64) {
+        self.0.fetch_add(increment, Ordering::Relaxed);
+    }
+}
+
+/// What the bulk thread knows about one lane and its owner.
+#[derive(Debug, Default)]
+pub struct LaneStatus {
+    pub is_connected: AtomicBool,
+    /// The round trip of the bulk connection; 0 until measured.
+    pub round_trip_us: Gauge,
+    pub held_height: Gauge,
+    pub finalized_height: Gauge,
+    pub assembled_height: Gauge,
+    pub fork_count: Gauge,
+}
+
+/// Each field is written by the thread named in its section.
+#[derive(Debug, Default)]
+pub struct Status {
+    // Control thread.
+    pub view: Gauge,
+    pub finalized_height: Gauge,
+    pub finalized_timestamp_ms: Gauge,
+
+    // Bulk thread.
+    pub lanes: Vec<LaneStatus>,
+    /// The height up to which the node stores every block with its body.
+    pub assembled_height: Gauge,
+    pub assembled_timestamp_ms: Gauge,
+    /// Counted since the process started.
+    pub assembled_transaction_count: Gauge,
+    pub assembled_bytes: Gauge,
+    pub bulk_bytes_sent: Gauge,
+    pub bulk_bytes_received: Gauge,
+    pub fetched_bytes: Gauge,
+    /// The median over the connected validators; 0 until measured.
+    pub median_bulk_round_trip_us: Gauge,
+
+    // Execution thread.
+    pub executed_height: Gauge,
+    pub executed_timestamp_ms: Gauge,
+}
+
+impl Status {
+    pub fn new(lane_count: usize) -> Self {
+        Self { lanes: (0..lane_count).map(|_| LaneStatus::default()).collect(), ..Self::default() }
+    }
+}
