@@ -117,7 +117,10 @@ impl NodeConfig {
             ("batch_interval_ms", self.batch_interval_ms, 1_000),
             ("batch_cache_mib", self.batch_cache_mib as u64, 1 << 20),
         ] {
-            ensure!((1..=maximum).contains(&value), "{name} is {value}, expected 1 to {maximum}");
+            ensure!(
+                (1..=maximum).contains(&value),
+                "{name} is {value}, expected 1 to {maximum}"
+            );
         }
         Ok(())
     }
@@ -129,6 +132,7 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
 }
 
 fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Result<T> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse_text(&text).with_context(|| format!("cannot use {}", path.display()))
 }

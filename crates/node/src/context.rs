@@ -11,7 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vatrena_types::{
-    BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, PublicKey, SecretKey, Signer, ValidatorIndex,
+    BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, PublicKey, SecretKey, Signer,
+    ValidatorIndex,
 };
 
 use crate::{
@@ -68,7 +69,9 @@ pub enum ChainInput {
     Finalized(FinalizedBlock),
     Header(BlockHeader),
     /// A read found the stored block at this height corrupt.
-    Repair { height: u64 },
+    Repair {
+        height: u64,
+    },
     Peer(PeerEvent),
 }
 
@@ -153,13 +156,24 @@ impl Context {
 
     /// Hands a block that consensus finalized to the threads that act on finality.
     pub fn publish_finalized(&self, block: &FinalizedBlock) {
-        let signature_bytes = block.certificate.as_ref().map_or(0, |certificate| size_of_val(&certificate.signatures[..]));
+        let signature_bytes = block
+            .certificate
+            .as_ref()
+            .map_or(0, |certificate| size_of_val(&certificate.signatures[..]));
         let heap_bytes = size_of_val(&block.header.lanes[..]) + signature_bytes;
         self.status.finalized_height.set(block.header.height);
-        self.status.finalized_timestamp_ms.set(block.header.timestamp_ms);
+        self.status
+            .finalized_timestamp_ms
+            .set(block.header.timestamp_ms);
         _ = self.queues.receipts.try_push(block.clone(), heap_bytes);
-        _ = self.queues.chain.try_push(ChainInput::Finalized(block.clone()), heap_bytes);
-        _ = self.queues.bulk.try_push(BulkInput::Finalized(block.header.clone()), heap_bytes);
+        _ = self
+            .queues
+            .chain
+            .try_push(ChainInput::Finalized(block.clone()), heap_bytes);
+        _ = self
+            .queues
+            .bulk
+            .try_push(BulkInput::Finalized(block.header.clone()), heap_bytes);
     }
 
     /// Starts a thread. If `body` fails, the node stops and reports the error.
@@ -174,8 +188,12 @@ impl Context {
                 context.report_failure(error.context(description));
             }
         };
-        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(run_body);
-        self.threads.lock().push(thread.with_context(|| format!("cannot start the {name} thread"))?);
+        let thread = std::thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(run_body);
+        self.threads
+            .lock()
+            .push(thread.with_context(|| format!("cannot start the {name} thread"))?);
         Ok(())
     }
 
@@ -195,7 +213,11 @@ impl Context {
     }
 
     pub async fn wait_for_stop(&self) {
-        _ = self.stop_signal.subscribe().wait_for(|is_stopping| *is_stopping).await;
+        _ = self
+            .stop_signal
+            .subscribe()
+            .wait_for(|is_stopping| *is_stopping)
+            .await;
     }
 
     /// Waits for every thread to exit, and returns the failure that stopped the node, if any.
@@ -208,7 +230,12 @@ impl Context {
     }
 }
 
-fn list_peers(genesis: &Genesis, config: &NodeConfig, own_key: PublicKey, is_validator: bool) -> Vec<Peer> {
+fn list_peers(
+    genesis: &Genesis,
+    config: &NodeConfig,
+    own_key: PublicKey,
+    is_validator: bool,
+) -> Vec<Peer> {
     let validators = genesis.validators.iter().map(|validator| Peer {
         key: validator.key,
         bulk_address: is_validator.then(|| validator.bulk_address.clone()),
@@ -216,7 +243,11 @@ fn list_peers(genesis: &Genesis, config: &NodeConfig, own_key: PublicKey, is_val
     });
     let mut peers: Vec<_> = validators.collect();
     for upstream in &config.upstreams {
-        let peer = Peer { key: upstream.key, bulk_address: Some(upstream.bulk_address.clone()), is_source: true };
+        let peer = Peer {
+            key: upstream.key,
+            bulk_address: Some(upstream.bulk_address.clone()),
+            is_source: true,
+        };
         match peers.iter_mut().find(|known| known.key == upstream.key) {
             Some(known) => *known = peer,
             None => peers.push(peer),
@@ -224,7 +255,11 @@ fn list_peers(genesis: &Genesis, config: &NodeConfig, own_key: PublicKey, is_val
     }
     for &key in &config.followers {
         if peers.iter().all(|known| known.key != key) {
-            peers.push(Peer { key, bulk_address: None, is_source: false });
+            peers.push(Peer {
+                key,
+                bulk_address: None,
+                is_source: false,
+            });
         }
     }
     peers
@@ -232,5 +267,7 @@ fn list_peers(genesis: &Genesis, config: &NodeConfig, own_key: PublicKey, is_val
 
 /// Returns the wall clock as Unix time.
 pub fn get_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

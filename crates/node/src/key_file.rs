@@ -15,7 +15,11 @@ const PREFIX: &str = "vatrena-secret-key-1:";
 /// Creates a file that only its owner can read. Never overwrites an existing file.
 pub fn write_secret_key(path: &Path, key: &SecretKey) -> Result<()> {
     let write_file = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        let mut file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)?;
         writeln!(file, "{PREFIX}{}", Digest(key.get_seed()))?;
         file.sync_all()
     };
@@ -30,7 +34,10 @@ pub fn read_secret_key(path: &Path) -> Result<SecretKey> {
         ensure!(mode & 0o077 == 0, "its mode is {mode:o}, expected 600");
         let mut text = String::new();
         file.read_to_string(&mut text)?;
-        let seed = text.trim().strip_prefix(PREFIX).and_then(|digits| digits.parse::<Digest>().ok());
+        let seed = text
+            .trim()
+            .strip_prefix(PREFIX)
+            .and_then(|digits| digits.parse::<Digest>().ok());
         seed.with_context(|| format!("expected {PREFIX} and 64 hexadecimal digits"))
     };
     let seed = read_file().with_context(|| format!("cannot use key file {}", path.display()))?;

@@ -40,11 +40,19 @@ pub struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(blocks: BlockStore, batches: BatchReader, assembled_height: u64, cache_bytes: usize) -> Self {
+    pub(crate) fn new(
+        blocks: BlockStore,
+        batches: BatchReader,
+        assembled_height: u64,
+        cache_bytes: usize,
+    ) -> Self {
         Self {
             blocks,
             batches,
-            cache: Mutex::new(BatchCache { capacity_bytes: cache_bytes, ..BatchCache::default() }),
+            cache: Mutex::new(BatchCache {
+                capacity_bytes: cache_bytes,
+                ..BatchCache::default()
+            }),
             corrupt_batches: Mutex::default(),
             assembled_height: Mutex::new(assembled_height),
             assembled_condition: Condvar::new(),
@@ -73,7 +81,11 @@ impl Log {
     /// Blocks until the assembled height reaches `height` or `timeout` passes, and returns it.
     pub fn wait_for_height(&self, height: u64, timeout: Duration) -> u64 {
         let mut assembled_height = self.assembled_height.lock();
-        self.assembled_condition.wait_while_for(&mut assembled_height, |assembled| *assembled < height, timeout);
+        self.assembled_condition.wait_while_for(
+            &mut assembled_height,
+            |assembled| *assembled < height,
+            timeout,
+        );
         *assembled_height
     }
 
@@ -87,7 +99,9 @@ impl Log {
             return Ok(batch);
         }
         match Batch::decode(self.read_stored_bytes(lane, height)?) {
-            Ok(batch) if (batch.get_id().lane, batch.get_id().height) == (lane, height) => Ok(Arc::new(batch)),
+            Ok(batch) if (batch.get_id().lane, batch.get_id().height) == (lane, height) => {
+                Ok(Arc::new(batch))
+            }
             _ => Err(self.request_repair(lane, height)),
         }
     }
@@ -95,7 +109,10 @@ impl Log {
     /// Returns the encoding of [`Log::read_batch`], without parsing or hashing it.
     pub fn read_batch_bytes(&self, lane: ValidatorIndex, height: u64) -> Result<Bytes, LogError> {
         let cached = self.cache.lock().get_ordered((lane, height));
-        cached.map_or_else(|| self.read_stored_bytes(lane, height), |batch| Ok(batch.get_bytes().clone()))
+        cached.map_or_else(
+            || self.read_stored_bytes(lane, height),
+            |batch| Ok(batch.get_bytes().clone()),
+        )
     }
 
     fn read_stored_bytes(&self, lane: ValidatorIndex, height: u64) -> Result<Bytes, LogError> {
@@ -161,7 +178,10 @@ struct BatchCache {
 
 impl BatchCache {
     fn get_ordered(&self, position: LanePosition) -> Option<Arc<Batch>> {
-        self.entries.get(&position).filter(|entry| entry.is_ordered).map(|entry| entry.batch.clone())
+        self.entries
+            .get(&position)
+            .filter(|entry| entry.is_ordered)
+            .map(|entry| entry.batch.clone())
     }
 
     /// Returns the entries that it evicted.
@@ -170,14 +190,20 @@ impl BatchCache {
         self.entries.entry(position).or_insert_with(|| {
             self.size_bytes += batch.get_memory_bytes();
             self.insertion_order.push_back((now, position));
-            CacheEntry { batch, is_ordered: false }
+            CacheEntry {
+                batch,
+                is_ordered: false,
+            }
         });
         let mut evicted = Vec::new();
         while let Some(&(inserted_at, oldest)) = self.insertion_order.front()
             && (self.size_bytes > self.capacity_bytes || now - inserted_at > MAX_CACHE_AGE)
         {
             self.insertion_order.pop_front();
-            let entry = self.entries.remove(&oldest).expect("every listed position has an entry");
+            let entry = self
+                .entries
+                .remove(&oldest)
+                .expect("every listed position has an entry");
             self.size_bytes -= entry.batch.get_memory_bytes();
             evicted.push(entry);
         }

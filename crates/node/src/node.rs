@@ -30,7 +30,12 @@ impl Node {
         let blocks = BlockStore::open(&directory.get_blocks_directory())?;
         let (batch_writer, batch_reader, recovered) =
             BatchStore::open(&directory.get_batches_directory(), genesis.validators.len())?;
-        let log = Log::new(blocks, batch_reader, recovered.assembled_height, config.batch_cache_mib << 20);
+        let log = Log::new(
+            blocks,
+            batch_reader,
+            recovered.assembled_height,
+            config.batch_cache_mib << 20,
+        );
         let context = Arc::new(Context::new(directory, config, genesis, secret_key, log)?);
 
         let start_subsystems = || -> Result<()> {
@@ -52,7 +57,9 @@ impl Node {
 
     /// Runs until SIGINT, SIGTERM, [`Context::request_stop`] or a failure, and then stops the node.
     pub fn run_until_stopped(self) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         runtime.block_on(async {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;

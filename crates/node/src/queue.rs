@@ -39,7 +39,10 @@ impl<T> Queue<T> {
     /// Registers the function that wakes a consumer which waits elsewhere, such as on sockets. It is
     /// called on the first push after [`Queue::try_pop`] has returned `None`.
     pub fn set_waker(&self, waker: impl Fn() + Send + Sync + 'static) {
-        assert!(self.waker.set(Box::new(waker)).is_ok(), "a queue has one waker");
+        assert!(
+            self.waker.set(Box::new(waker)).is_ok(),
+            "a queue has one waker"
+        );
     }
 
     /// Appends `item`, which keeps `heap_bytes` allocated beyond its own size.
@@ -49,7 +52,10 @@ impl<T> Queue<T> {
             self.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
             return Err(QueueFull(item));
         }
-        assert!(self.sender.send((item, bytes)).is_ok(), "the queue owns a receiver");
+        assert!(
+            self.sender.send((item, bytes)).is_ok(),
+            "the queue owns a receiver"
+        );
         if let Some(waker) = self.waker.get()
             && !self.is_wake_pending.swap(true, Ordering::SeqCst)
         {
@@ -69,7 +75,10 @@ impl<T> Queue<T> {
 
     /// Blocks for at most `timeout`.
     pub fn pop_with_timeout(&self, timeout: Duration) -> Option<T> {
-        self.receiver.recv_timeout(timeout).ok().map(|entry| self.release_entry(entry))
+        self.receiver
+            .recv_timeout(timeout)
+            .ok()
+            .map(|entry| self.release_entry(entry))
     }
 
     /// Pops until the queue is empty.

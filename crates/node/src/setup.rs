@@ -25,14 +25,32 @@ impl PortBlock {
     /// Returns the ports of the node at `position` on a host whose first node starts at `base_port`.
     pub fn select_block(base_port: u16, position: usize) -> Result<Self> {
         let end = usize::from(base_port) + (position + 1) * usize::from(Self::PORT_COUNT);
-        let end = u16::try_from(end).with_context(|| format!("base port {base_port} leaves no ports for node {position}"))?;
-        Ok(Self { first_port: end - Self::PORT_COUNT })
+        let end = u16::try_from(end).with_context(|| {
+            format!("base port {base_port} leaves no ports for node {position}")
+        })?;
+        Ok(Self {
+            first_port: end - Self::PORT_COUNT,
+        })
     }
 
     /// Returns the genesis entry of a validator that is reachable at these ports of `host`.
-    pub fn describe_validator(self, host: &str, name: AccountId, key: PublicKey, admin_key: PublicKey) -> Validator {
-        let [control_address, bulk_address, api_address] = [0, 1, 2].map(|offset| format!("{host}:{}", self.first_port + offset));
-        Validator { name, key, admin_key, control_address, bulk_address, api_address }
+    pub fn describe_validator(
+        self,
+        host: &str,
+        name: AccountId,
+        key: PublicKey,
+        admin_key: PublicKey,
+    ) -> Validator {
+        let [control_address, bulk_address, api_address] =
+            [0, 1, 2].map(|offset| format!("{host}:{}", self.first_port + offset));
+        Validator {
+            name,
+            key,
+            admin_key,
+            control_address,
+            bulk_address,
+            api_address,
+        }
     }
 
     /// Returns the default settings with these ports. The operator port stays on loopback.
@@ -61,11 +79,18 @@ pub fn write_node_directory(
         write_secret_key(&directory.get_key_path(), key)?;
         if let Some(source) = accounts_path {
             let destination = directory.get_accounts_path();
-            std::fs::hard_link(source, &destination).or_else(|_| std::fs::copy(source, &destination).map(drop))?;
+            std::fs::hard_link(source, &destination)
+                .or_else(|_| std::fs::copy(source, &destination).map(drop))?;
             std::fs::File::open(destination)?.sync_all()?;
         }
-        vatrena_storage::write_atomically(&directory.get_genesis_path(), genesis.format_toml().as_bytes())?;
-        Ok(vatrena_storage::write_atomically(&directory.get_config_path(), toml::to_string(config)?.as_bytes())?)
+        vatrena_storage::write_atomically(
+            &directory.get_genesis_path(),
+            genesis.format_toml().as_bytes(),
+        )?;
+        Ok(vatrena_storage::write_atomically(
+            &directory.get_config_path(),
+            toml::to_string(config)?.as_bytes(),
+        )?)
     };
     write_files().with_context(|| format!("cannot create node directory {}", directory.0.display()))
 }

@@ -61,6 +61,9 @@ pub struct Status {
 
 impl Status {
     pub fn new(lane_count: usize) -> Self {
-        Self { lanes: (0..lane_count).map(|_| LaneStatus::default()).collect(), ..Self::default() }
+        Self {
+            lanes: (0..lane_count).map(|_| LaneStatus::default()).collect(),
+            ..Self::default()
+        }
     }
 }

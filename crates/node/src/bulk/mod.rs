@@ -26,7 +26,11 @@ pub enum BulkInput {
     Finalized(BlockHeader),
     /// The block store's contiguous height has risen.
     BlocksStored,
-    Send { peer: PeerIndex, channel: Channel, payload: Bytes },
+    Send {
+        peer: PeerIndex,
+        channel: Channel,
+        payload: Bytes,
+    },
 }
 
 impl Context {
@@ -34,6 +38,13 @@ impl Context {
     /// or a queue is full. The receiver's thread for `channel` gets it as a `PeerEvent::Message`.
     pub fn send_bulk(&self, peer: PeerIndex, channel: Channel, payload: Bytes) {
         let heap_bytes = payload.len();
-        _ = self.queues.bulk.try_push(BulkInput::Send { peer, channel, payload }, heap_bytes);
+        _ = self.queues.bulk.try_push(
+            BulkInput::Send {
+                peer,
+                channel,
+                payload,
+            },
+            heap_bytes,
+        );
     }
 }

@@ -55,7 +55,11 @@ impl OwnLane {
     /// Seals `transactions` as the next batch, and starts to store and disseminate it.
     ///
     /// The caller has verified their network and signatures, and they fit [`Batch::MAX_BODY_BYTES`].
-    pub fn append_batch(&self, context: &Context, transactions: Vec<Transaction>) -> Result<Arc<Batch>, AppendError> {
+    pub fn append_batch(
+        &self,
+        context: &Context,
+        transactions: Vec<Transaction>,
+    ) -> Result<Arc<Batch>, AppendError> {
         let mut tip = self.tip.lock();
         let (Some(parent), Some(signer)) = (*tip, &context.signer) else {
             return Err(AppendError::NotReady);
@@ -63,13 +67,26 @@ impl OwnLane {
         if self.backlog.lock().charged_bytes >= OWN_LANE_QUOTA_BYTES {
             return Err(AppendError::LaneFull);
         }
-        let batch = Arc::new(Batch::seal_transactions(signer, parent.height + 1, parent.digest, transactions));
+        let batch = Arc::new(Batch::seal_transactions(
+            signer,
+            parent.height + 1,
+            parent.digest,
+            transactions,
+        ));
         let mut backlog = self.backlog.lock();
         let input = BulkInput::OwnBatch(batch.clone());
-        context.queues.bulk.try_push(input, batch.get_memory_bytes()).map_err(|_| AppendError::LaneFull)?;
+        context
+            .queues
+            .bulk
+            .try_push(input, batch.get_memory_bytes())
+            .map_err(|_| AppendError::LaneFull)?;
         let charged_bytes = get_quota_charge(batch.get_header());
         backlog.charged_bytes += charged_bytes;
-        backlog.batches.push_back(UnfinalizedBatch { height: parent.height + 1, charged_bytes, sealed_at: Instant::now() });
+        backlog.batches.push_back(UnfinalizedBatch {
+            height: parent.height + 1,
+            charged_bytes,
+            sealed_at: Instant::now(),
+        });
         *tip = Some(batch.get_id());
         Ok(batch)
     }
@@ -80,8 +97,14 @@ impl OwnLane {
 
     pub fn get_backlog(&self) -> LaneBacklog {
         let backlog = self.backlog.lock();
-        let oldest_age = backlog.batches.front().map_or(Duration::ZERO, |batch| batch.sealed_at.elapsed());
-        LaneBacklog { charged_bytes: backlog.charged_bytes, oldest_age }
+        let oldest_age = backlog
+            .batches
+            .front()
+            .map_or(Duration::ZERO, |batch| batch.sealed_at.elapsed());
+        LaneBacklog {
+            charged_bytes: backlog.charged_bytes,
+            oldest_age,
+        }
     }
 
     /// Continues the lane from `new_tip`, unless it is already as long.
@@ -94,7 +117,10 @@ impl OwnLane {
 
     pub(super) fn release_finalized(&self, finalized_height: u64) {
         let mut backlog = self.backlog.lock();
-        while let Some(batch) = backlog.batches.pop_front_if(|batch| batch.height <= finalized_height) {
+        while let Some(batch) = backlog
+            .batches
+            .pop_front_if(|batch| batch.height <= finalized_height)
+        {
             backlog.charged_bytes -= batch.charged_bytes;
         }
     }
