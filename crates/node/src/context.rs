@@ -68,10 +68,6 @@ pub enum ChainInput {
     /// In ascending height, possibly with gaps.
     Finalized(FinalizedBlock),
     Header(BlockHeader),
-    /// A read found the stored block at this height corrupt.
-    Repair {
-        height: u64,
-    },
     Peer(PeerEvent),
 }
 

@@ -3,6 +3,7 @@
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
 pub mod bulk;
+pub mod chain;
 pub mod config;
 pub mod context;
 mod hooks;

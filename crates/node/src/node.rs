@@ -40,6 +40,7 @@ impl Node {
 
         let start_subsystems = || -> Result<()> {
             // Each owner adds its start call here, in this order: chain, bulk, control, execution, api, operator.
+            crate::chain::start_threads(&context)?;
             let _ = (hooks, batch_writer, recovered);
             Ok(())
         };

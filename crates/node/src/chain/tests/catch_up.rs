@@ -1,0 +1,263 @@
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+use vatrena_storage::BlockStore;
+use vatrena_types::{FinalizedBlock, decode, encode, testing::TestNetwork};
+
+use super::{create_chain, find_block, forge_block};
+use crate::chain::{
+    fetcher::Fetcher, message::Message, server::Server, synchronizer::Synchronizer,
+};
+
+const BLOCK_COUNT: u64 = 2000;
+const CHUNK_LENGTH: u64 = 16;
+const ROUND_TRIP: Duration = Duration::from_millis(40);
+const TICK: Duration = Duration::from_millis(10);
+
+static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(3));
+static CHAIN: LazyLock<Vec<FinalizedBlock>> =
+    LazyLock::new(|| create_chain(&NETWORK, BLOCK_COUNT as usize, |height| height % 5 == 0));
+
+#[derive(Debug, Clone, Copy)]
+enum Behavior {
+    Honest,
+    Silent,
+    /// Answers correctly, just before the request times out.
+    Slow,
+    /// Answers with only the last block.
+    Trickling,
+    Empty,
+    Forging,
+    FalseTip,
+    Stripping,
+}
+
+impl Behavior {
+    /// Returns the delay and the content of the response.
+    fn alter_response(self, mut blocks: Vec<FinalizedBlock>) -> (Duration, Vec<FinalizedBlock>) {
+        match self {
+            Self::Honest => return (ROUND_TRIP, blocks),
+            Self::Silent => return (Duration::MAX / 4, blocks),
+            Self::Slow => return (Duration::from_secs(9), blocks),
+            Self::Trickling => _ = blocks.drain(..blocks.len().saturating_sub(1)),
+            Self::Empty => blocks.clear(),
+            Self::Forging => blocks
+                .iter_mut()
+                .for_each(|block| *block = forge_block(block, block.header.height)),
+            Self::FalseTip => blocks = vec![forge_block(&CHAIN[4], 1 << 40)],
+            Self::Stripping => blocks.iter_mut().for_each(|block| block.certificate = None),
+        }
+        (Duration::ZERO, blocks)
+    }
+}
+
+/// One node that catches up, and its peers, which all store `chain`.
+struct Simulation<'a> {
+    chain: &'a [FinalizedBlock],
+    store: BlockStore,
+    synchronizer: Synchronizer,
+    peers: Vec<(Behavior, Server)>,
+    responses: BTreeMap<(Instant, usize, u64), Vec<u8>>,
+    now: Instant,
+    request_count: usize,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(
+        directory: &Path,
+        chain: &'a [FinalizedBlock],
+        behaviors: &[Behavior],
+        is_follower: bool,
+    ) -> Self {
+        let (now, store) = (Instant::now(), BlockStore::open(directory).unwrap());
+        let fetcher = Fetcher::new(now, 0..behaviors.len(), CHUNK_LENGTH, is_follower, 1);
+        let mut synchronizer = Synchronizer::new(NETWORK.committee.clone(), store.clone(), fetcher);
+        (0..behaviors.len()).for_each(|peer| synchronizer.handle_connection(peer, true));
+        let peers = behaviors
+            .iter()
+            .map(|behavior| (*behavior, Server::new(now, CHUNK_LENGTH)))
+            .collect();
+        Self {
+            chain,
+            store,
+            synchronizer,
+            peers,
+            responses: BTreeMap::new(),
+            now,
+            request_count: 0,
+        }
+    }
+
+    fn run_tick(&mut self) {
+        self.now += TICK;
+        while let Some(entry) = self
+            .responses
+            .first_entry()
+            .filter(|entry| entry.key().0 <= self.now)
+        {
+            let ((_, peer, request_id), blocks) = entry.remove_entry();
+            self.synchronizer
+                .handle_response(self.now, peer, request_id, &blocks)
+                .unwrap();
+        }
+        for (peer, request) in self.synchronizer.poll_requests(self.now) {
+            self.request_count += 1;
+            self.peers[peer].1.handle_request(self.now, 0, request);
+        }
+        for (peer, (behavior, server)) in self.peers.iter_mut().enumerate() {
+            for (_, response) in
+                server.poll_responses(self.now, self.chain.len() as u64, |height| {
+                    find_block(self.chain, height)
+                })
+            {
+                let Message::Response { request_id, blocks } = response else {
+                    panic!("expected a response")
+                };
+                let (delay, blocks) = behavior.alter_response(decode(&blocks).unwrap());
+                self.responses
+                    .insert((self.now + delay, peer, request_id), encode(&blocks));
+            }
+        }
+    }
+
+    /// Runs until the store holds blocks 1 to `height` intact, and returns the virtual time taken.
+    fn run_until_height(&mut self, height: u64) -> Duration {
+        let start = self.now;
+        while self.store.get_contiguous_height() < height
+            || !self.store.get_corrupt_heights().is_empty()
+        {
+            assert!(
+                self.now - start < Duration::from_secs(60),
+                "stuck at {:?}",
+                self.store.get_heights()
+            );
+            self.run_tick();
+        }
+        for block in &self.chain[..height as usize] {
+            assert_eq!(
+                self.store.get(block.header.height).unwrap().unwrap().header,
+                block.header
+            );
+        }
+        self.now - start
+    }
+}
+
+fn measure_catch_up(behaviors: &[Behavior]) -> Duration {
+    let directory = tempfile::tempdir().unwrap();
+    let mut simulation = Simulation::new(directory.path(), &CHAIN, behaviors, false);
+    simulation.store.put(CHAIN.last().unwrap()).unwrap();
+    let duration = simulation.run_until_height(BLOCK_COUNT);
+    println!(
+        "{:?}: {duration:?}, {} requests",
+        behaviors[0], simulation.request_count
+    );
+    duration
+}
+
+#[test]
+fn thirty_one_lying_peers_at_most_triple_the_catch_up_time() {
+    use Behavior::*;
+    let honest_duration = measure_catch_up(&[Honest; 63]);
+    for behavior in [Silent, Slow, Trickling, Empty, Forging, FalseTip, Stripping] {
+        let duration = measure_catch_up(&[&[behavior; 31][..], &[Honest; 32]].concat());
+        assert!(
+            duration <= 3 * honest_duration,
+            "{behavior:?}: {duration:?}, honest: {honest_duration:?}"
+        );
+    }
+}
+
+#[test]
+fn follower_ignores_a_false_tip_and_resumes_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let behaviors = [Behavior::FalseTip, Behavior::Silent, Behavior::Honest];
+    let mut simulation = Simulation::new(directory.path(), &CHAIN, &behaviors, true);
+    simulation.run_until_height(BLOCK_COUNT / 2);
+    assert_eq!(
+        simulation.store.get_heights().get_highest_height(),
+        BLOCK_COUNT
+    );
+    drop(simulation);
+
+    let mut simulation = Simulation::new(directory.path(), &CHAIN, &behaviors, true);
+    simulation.run_until_height(BLOCK_COUNT);
+    assert!((simulation.request_count as u64) < BLOCK_COUNT / CHUNK_LENGTH * 2 / 3);
+}
+
+#[test]
+fn validator_without_consensus_progress_fetches_the_tail() {
+    let directory = tempfile::tempdir().unwrap();
+    Simulation::new(
+        directory.path(),
+        &CHAIN[..50],
+        &[Behavior::Empty, Behavior::Honest],
+        false,
+    )
+    .run_until_height(50);
+}
+
+#[test]
+fn uncertified_run_longer_than_the_window_is_fetched_from_its_top() {
+    let directory = tempfile::tempdir().unwrap();
+    let chain = create_chain(&NETWORK, 300, |height| height == 300);
+    let mut simulation = Simulation::new(directory.path(), &chain, &[Behavior::Honest; 2], false);
+    simulation.store.put(&chain[299]).unwrap();
+    simulation.run_until_height(300);
+}
+
+#[test]
+fn corrupt_records_are_fetched_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = BlockStore::open(directory.path()).unwrap();
+    CHAIN
+        .iter()
+        .for_each(|block| assert!(store.put(block).unwrap()));
+    store.sync().unwrap();
+    drop(store);
+    let path = directory.path().join("segments/0000000000.segment");
+    let mut contents = std::fs::read(&path).unwrap();
+    contents[10_000..30_000].fill(0);
+    std::fs::write(path, contents).unwrap();
+
+    let mut simulation = Simulation::new(
+        directory.path(),
+        &CHAIN,
+        &[Behavior::Forging, Behavior::Honest],
+        false,
+    );
+    assert!(
+        (1..=BLOCK_COUNT)
+            .filter(|height| simulation.store.get(*height).is_err())
+            .count()
+            > 50
+    );
+    simulation.run_until_height(BLOCK_COUNT);
+}
+
+#[test]
+fn headers_that_no_store_has_come_from_write_ahead_logs() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut simulation = Simulation::new(directory.path(), &CHAIN[..5], &[Behavior::Honest], false);
+    simulation.store.put(&CHAIN[9]).unwrap();
+    let mut requested_heights = Vec::new();
+    for _ in 0..100 {
+        simulation.run_tick();
+        if let Some((height, hash)) = simulation.synchronizer.poll_header_request(simulation.now) {
+            let block = find_block(&CHAIN, height).unwrap();
+            assert_eq!(hash, block.header.get_hash());
+            simulation
+                .synchronizer
+                .handle_header(forge_block(&block, height).header)
+                .unwrap();
+            simulation.synchronizer.handle_header(block.header).unwrap();
+            requested_heights.push(height);
+        }
+    }
+    assert_eq!(requested_heights, [9, 8, 7, 6]);
+    assert_eq!(simulation.store.get_contiguous_height(), 10);
+}

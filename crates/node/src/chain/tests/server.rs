@@ -1,0 +1,91 @@
+use std::time::{Duration, Instant};
+
+use vatrena_types::{FinalizedBlock, decode, testing::TestNetwork};
+
+use super::{create_chain, find_block};
+use crate::chain::{
+    message::{Message, Query, Request},
+    server::{PEER_BYTES_PER_SECOND, Server, TOTAL_BYTES_PER_SECOND},
+};
+
+#[test]
+fn tail_waits_for_a_certified_block_with_a_body() {
+    let chain = create_chain(&TestNetwork::new(3), 40, |height| height % 2 == 0);
+    let start = Instant::now();
+    let poll_heights = |server: &mut Server, elapsed_ms, assembled_height| {
+        let now = start + Duration::from_millis(elapsed_ms);
+        let (_, response) = server
+            .poll_responses(now, assembled_height, |height| find_block(&chain, height))
+            .pop()?;
+        let Message::Response { blocks, .. } = response else {
+            panic!("expected a response")
+        };
+        Some(
+            decode::<Vec<FinalizedBlock>>(&blocks)
+                .unwrap()
+                .iter()
+                .map(|block| block.header.height)
+                .collect::<Vec<_>>(),
+        )
+    };
+    let mut server = Server::new(start, 4);
+    let request = Request {
+        id: 1,
+        query: Query::Tail { after_height: 2 },
+    };
+    server.handle_request(start, 0, request);
+    assert_eq!(poll_heights(&mut server, 0, 3), None);
+    assert_eq!(poll_heights(&mut server, 10, 5), Some(vec![3, 4]));
+    server.handle_request(start, 0, request);
+    assert_eq!(
+        poll_heights(&mut server, 20, 40),
+        Some(vec![37, 38, 39, 40])
+    );
+    server.handle_request(
+        start,
+        0,
+        Request {
+            id: 2,
+            query: Query::Tail {
+                after_height: u64::MAX,
+            },
+        },
+    );
+    assert_eq!(poll_heights(&mut server, 30, 40), None);
+    assert_eq!(poll_heights(&mut server, 2000, 40), Some(vec![]));
+    assert!(!server.has_requests());
+}
+
+#[test]
+fn peers_that_request_nonstop_get_equal_shares_within_the_budgets() {
+    let chain = create_chain(&TestNetwork::new(3), 256, |_| false);
+    let request = Request {
+        id: 1,
+        query: Query::Range {
+            first_height: 0,
+            last_height: u64::MAX,
+        },
+    };
+    for peer_count in [1, 20] {
+        let start = Instant::now();
+        let mut server = Server::new(start, 256);
+        let mut sent_bytes = vec![0; peer_count];
+        for now in (0..1000).map(|elapsed_ms| start + Duration::from_millis(elapsed_ms)) {
+            (0..peer_count).for_each(|peer| server.handle_request(now, peer, request));
+            for (peer, response) in
+                server.poll_responses(now, 0, |height| find_block(&chain, height))
+            {
+                sent_bytes[peer] += response.encode().len() as u64;
+            }
+        }
+        let (least, most) = (
+            *sent_bytes.iter().min().unwrap(),
+            *sent_bytes.iter().max().unwrap(),
+        );
+        assert!(
+            most <= PEER_BYTES_PER_SECOND
+                && sent_bytes.iter().sum::<u64>() <= TOTAL_BYTES_PER_SECOND
+        );
+        assert!(least > 0 && least * 11 / 10 >= most, "{sent_bytes:?}");
+    }
+}

@@ -1,0 +1,137 @@
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use vatrena_types::{CertificateError, FinalizedBlock, encode, testing::TestNetwork};
+
+use super::{create_chain, forge_block};
+use crate::chain::{
+    message::{MAX_RESPONSE_BYTES, Message, get_chunk_length},
+    verify::{MAX_UNCERTIFIED_RUN, ResponseError, verify_response},
+};
+
+fn list_proven(
+    network: &TestNetwork,
+    blocks: &[FinalizedBlock],
+    stored: &[FinalizedBlock],
+) -> Result<Vec<u64>, ResponseError> {
+    let get_stored = |height| {
+        stored
+            .iter()
+            .find(|block| block.header.height == height)
+            .cloned()
+    };
+    let proven = verify_response(&network.committee, 1..=100, &encode(blocks), get_stored)?;
+    Ok(proven.iter().map(|block| block.header.height).collect())
+}
+
+#[test]
+fn block_is_proven_by_its_certificate_or_by_a_proven_child() {
+    let network = TestNetwork::new(4);
+    let chain = create_chain(&network, 6, |height| height % 3 == 0);
+    assert_eq!(list_proven(&network, &chain[..5], &[]), Ok(vec![3, 2, 1]));
+    assert_eq!(
+        list_proven(&network, &chain[..5], &chain[5..]),
+        Ok(vec![5, 4, 3, 2, 1])
+    );
+    let with_hole = [&chain[..1], &chain[2..3]].concat();
+    assert_eq!(list_proven(&network, &with_hole, &[]), Ok(vec![3]));
+}
+
+#[test]
+fn stripped_certificates_limit_what_a_response_contributes() {
+    let network = TestNetwork::new(4);
+    let chain = create_chain(&network, 100, |height| height == 100);
+    assert_eq!(
+        list_proven(&network, &chain, &[]).unwrap().len(),
+        MAX_UNCERTIFIED_RUN + 1
+    );
+}
+
+#[test]
+fn each_kind_of_lie_is_named() {
+    let network = TestNetwork::new(4);
+    let chain = create_chain(&network, 3, |height| height > 1);
+    let mut short = chain[1].clone();
+    Arc::make_mut(short.certificate.as_mut().unwrap())
+        .signatures
+        .pop();
+    let borrowed = FinalizedBlock {
+        certificate: chain[2].certificate.clone(),
+        ..chain[1].clone()
+    };
+    let cases = [
+        (
+            vec![forge_block(&chain[0], 1), chain[1].clone()],
+            ResponseError::WrongHeader(1),
+        ),
+        (
+            vec![chain[1].clone(), chain[0].clone()],
+            ResponseError::UnexpectedHeight(1),
+        ),
+        (
+            vec![forge_block(&chain[1], u64::MAX)],
+            ResponseError::UnexpectedHeight(u64::MAX),
+        ),
+        (vec![borrowed], ResponseError::ForeignCertificate(2)),
+        (
+            vec![forge_block(&chain[1], 90)],
+            ResponseError::InvalidCertificate {
+                height: 90,
+                cause: CertificateError::InvalidSignature(0),
+            },
+        ),
+        (
+            vec![short.clone(), chain[2].clone()],
+            ResponseError::InvalidCertificate {
+                height: 2,
+                cause: CertificateError::SignatureCount {
+                    actual: 2,
+                    expected: 3,
+                },
+            },
+        ),
+    ];
+    for (blocks, expected) in cases {
+        assert_eq!(list_proven(&network, &blocks, &[]), Err(expected));
+    }
+    let proven = verify_response(&network.committee, 2..=2, &encode(&vec![short]), |_| {
+        Some(chain[1].clone())
+    });
+    assert_eq!(
+        proven,
+        Ok(vec![chain[1].clone()]),
+        "the stored certificate replaces the unverified one"
+    );
+    assert!(matches!(
+        list_proven(&network, &vec![chain[0].clone(); 257], &[]),
+        Err(ResponseError::TooLarge(_))
+    ));
+}
+
+#[test]
+fn full_chunk_fits_a_response_for_every_committee_size() {
+    for validator_count in [1, 4, 64, 256] {
+        let network = TestNetwork::new(validator_count);
+        let chunk = vec![
+            create_chain(&network, 1, |_| true).remove(0);
+            get_chunk_length(&network.committee) as usize
+        ];
+        assert!((16..).contains(&chunk.len()) && encode(&chunk).len() <= MAX_RESPONSE_BYTES);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+
+    #[test]
+    fn altered_response_proves_only_true_headers(index: prop::sample::Index, mask in 1..=255u8) {
+        let network = TestNetwork::new(3);
+        let chain = create_chain(&network, 4, |height| height % 2 == 0);
+        let mut payload = Message::Response { request_id: 0, blocks: encode(&chain).into() }.encode().to_vec();
+        *index.get_mut(&mut payload) ^= mask;
+        if let Ok(Message::Response { blocks, .. }) = Message::decode(&payload) {
+            let proven = verify_response(&network.committee, 1..=u64::MAX, &blocks, |_| None).unwrap_or_default();
+            prop_assert!(proven.iter().all(|block| chain.contains(block)));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Decides which blocks of a peer's response are proven to be finalized.
+
+use std::ops::RangeInclusive;
+
+use vatrena_types::{CertificateError, Committee, DecodeError, FinalizedBlock, decode};
+
+use super::message::{MAX_RESPONSE_BYTES, get_chunk_length};
+
+/// Consecutive blocks without a certificate that one response may contribute. A peer that strips
+/// certificates would otherwise leave a stretch of the log that clients cannot verify in pieces.
+pub const MAX_UNCERTIFIED_RUN: usize = 32;
+
+/// A response that no honest peer sends.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ResponseError {
+    #[error("response of {0} bytes exceeds the size or the block count limit")]
+    TooLarge(usize),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("block {0} is out of order or outside the requested range")]
+    UnexpectedHeight(u64),
+    #[error("block {0} contradicts the finalized chain")]
+    WrongHeader(u64),
+    #[error("block {0} carries the certificate of another block")]
+    ForeignCertificate(u64),
+    #[error("block {height}: {cause}")]
+    InvalidCertificate {
+        height: u64,
+        cause: CertificateError,
+    },
+}
+
+/// Returns the proven blocks of a response in descending height, so that storing any prefix of them
+/// leaves no block without its proof.
+///
+/// A block is proven by its own commit certificate, or by the parent hash in a proven or stored
+/// child. Blocks with neither are dropped: a later response may supply the child.
+pub fn verify_response(
+    committee: &Committee,
+    requested: RangeInclusive<u64>,
+    encoded_blocks: &[u8],
+    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+) -> Result<Vec<FinalizedBlock>, ResponseError> {
+    let mut proven = Vec::<FinalizedBlock>::new();
+    let mut uncertified_run = 0;
+    for block in decode_blocks(committee, requested, encoded_blocks)?
+        .into_iter()
+        .rev()
+    {
+        let (height, hash) = (block.header.height, block.header.get_hash());
+        let stored = get_stored(height);
+        let expected_hash = match (&stored, proven.last()) {
+            (Some(stored), _) => Some(stored.header.get_hash()),
+            (None, Some(child)) if child.header.height == height + 1 => Some(child.header.parent),
+            (None, _) => height
+                .checked_add(1)
+                .and_then(&get_stored)
+                .map(|child| child.header.parent),
+        };
+        if expected_hash.is_some_and(|expected| expected != hash) {
+            return Err(ResponseError::WrongHeader(height));
+        }
+        if let Some(stored) =
+            stored.filter(|stored| stored.certificate.is_some() || block.certificate.is_none())
+        {
+            // The response adds nothing at this height, so its certificate is not examined.
+            proven.push(stored);
+        } else if let Some(certificate) = &block.certificate {
+            if certificate.statement.0 != block.header.get_ref() {
+                return Err(ResponseError::ForeignCertificate(height));
+            }
+            certificate
+                .verify_quorum(committee)
+                .map_err(|cause| ResponseError::InvalidCertificate { height, cause })?;
+            uncertified_run = 0;
+            proven.push(block);
+        } else if expected_hash.is_some() && uncertified_run < MAX_UNCERTIFIED_RUN {
+            uncertified_run += 1;
+            proven.push(block);
+        }
+    }
+    Ok(proven)
+}
+
+fn decode_blocks(
+    committee: &Committee,
+    requested: RangeInclusive<u64>,
+    encoded_blocks: &[u8],
+) -> Result<Vec<FinalizedBlock>, ResponseError> {
+    let block_count = encoded_blocks
+        .first_chunk()
+        .map_or(0, |count| u32::from_le_bytes(*count));
+    if encoded_blocks.len() > MAX_RESPONSE_BYTES
+        || u64::from(block_count) > get_chunk_length(committee)
+    {
+        return Err(ResponseError::TooLarge(encoded_blocks.len()));
+    }
+    let blocks: Vec<FinalizedBlock> = decode(encoded_blocks)?;
+    let mut previous_height = 0;
+    for height in blocks.iter().map(|block| block.header.height) {
+        if height <= previous_height || !requested.contains(&height) {
+            return Err(ResponseError::UnexpectedHeight(height));
+        }
+        previous_height = height;
+    }
+    Ok(blocks)
+}
