@@ -1,5 +1,10 @@
 //! Extension points through which a test harness shapes links or alters messages.
 
+use vatrena_network::MeshHooks;
+
 /// The `vatrena` binary always passes `Hooks::default()`, and contains no implementation of a hook.
 #[derive(Default)]
-pub struct Hooks {}
+pub struct Hooks {
+    pub control: MeshHooks,
+    pub bulk: MeshHooks,
+}

@@ -42,6 +42,7 @@ impl Node {
             // Each owner adds its start call here, in this order: chain, bulk, control, execution, api, operator.
             crate::chain::start_threads(&context)?;
             let _ = (hooks, batch_writer, recovered);
+            crate::operator::start_thread(&context)?;
             Ok(())
         };
         if let Err(error) = start_subsystems() {

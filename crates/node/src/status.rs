@@ -1,6 +1,14 @@
 //! Gauges and counters that the threads of a node publish to each other and to operators.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering},
+};
+
+use parking_lot::Mutex;
+use vatrena_network::BulkShares;
+
+use crate::control::ControlReport;
 
 /// A value with no ordering relative to other memory.
 #[derive(Debug, Default)]
@@ -39,6 +47,8 @@ pub struct Status {
     pub view: Gauge,
     pub finalized_height: Gauge,
     pub finalized_timestamp_ms: Gauge,
+    /// `None` on a follower. The control thread never waits for this lock.
+    pub control: Mutex<Option<Arc<ControlReport>>>,
 
     // Bulk thread.
     pub lanes: Vec<LaneStatus>,
@@ -65,5 +75,16 @@ impl Status {
             lanes: (0..lane_count).map(|_| LaneStatus::default()).collect(),
             ..Self::default()
         }
+    }
+
+    /// Returns the shares of the link rate that the control thread currently leaves to bulk data.
+    pub fn get_bulk_shares(&self) -> BulkShares {
+        self.control
+            .lock()
+            .as_ref()
+            .map_or_else(BulkShares::default, |control| BulkShares {
+                egress_percent: control.bulk_egress_percent,
+                ingress_percent: control.bulk_ingress_percent,
+            })
     }
 }

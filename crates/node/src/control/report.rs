@@ -1,0 +1,53 @@
+//! What the control thread publishes for operators.
+
+use serde::{Deserialize, Serialize};
+
+use super::LatencyStatistics;
+
+/// The consensus state of a validator.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Learning the state of its peers, and signing nothing.
+    #[default]
+    Starting,
+    /// Waiting for a new view to become active.
+    ChangingView,
+    /// Following the view without voting, because it may have voted there before a restart.
+    Abstaining,
+    Voting,
+}
+
+/// The control connection to one validator.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlLinkReport {
+    pub is_connected: bool,
+    pub round_trip_us: Option<u64>,
+    /// The delay of the validator's consensus messages, from its decision to their handling here.
+    pub delay: LatencyStatistics,
+    /// Messages that could not be decoded or verified.
+    pub invalid_message_count: u64,
+    /// Connections that were refused because another one already used the validator's key.
+    pub duplicate_connection_count: u64,
+    /// Why the last connection or dial attempt ended.
+    pub last_error: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlReport {
+    /// The Unix time of this report. The control thread renews it several times a second.
+    pub updated_at_ms: u64,
+    pub phase: Phase,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// Times that the control thread did not run for long enough to restart its safety timers.
+    pub stall_count: u64,
+    /// From a block's timestamp to its finalization here. It includes the skew of the two clocks.
+    pub finality: LatencyStatistics,
+    pub wal_sync: LatencyStatistics,
+    /// The shares of `bulk_mbit_s` that the bulk plane may currently use.
+    pub bulk_egress_percent: u64,
+    pub bulk_ingress_percent: u64,
+    /// By validator index. The own entry stays empty.
+    pub links: Vec<ControlLinkReport>,
+}

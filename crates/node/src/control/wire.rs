@@ -1,0 +1,75 @@
+//! The envelope of a control frame: a channel byte and a timestamp, followed by the payload.
+//!
+//! The wire version of the mesh covers this format.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use vatrena_network::Frame;
+
+pub const ENVELOPE_BYTES: usize = 9;
+
+/// The protocols that share a control connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ControlChannel {
+    /// A `vatrena_consensus::Message`.
+    Consensus = 0,
+    /// Signatures on execution results.
+    Execution = 1,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ControlFrame {
+    pub channel: ControlChannel,
+    /// When the sender decided to send, on the clock of its mesh. 0 if Δ does not apply.
+    pub timestamp_us: u64,
+    pub payload: Bytes,
+}
+
+impl ControlFrame {
+    pub fn encode(self) -> Frame {
+        let mut head = BytesMut::with_capacity(ENVELOPE_BYTES);
+        head.put_u8(self.channel as u8);
+        head.put_u64_le(self.timestamp_us);
+        Frame {
+            head: head.freeze(),
+            body: self.payload,
+        }
+    }
+
+    /// Returns `None` if the envelope is truncated or names an unknown channel.
+    pub fn decode(mut message: Bytes) -> Option<Self> {
+        let channel = match message.try_get_u8().ok()? {
+            0 => ControlChannel::Consensus,
+            1 => ControlChannel::Execution,
+            _ => return None,
+        };
+        let timestamp_us = message.try_get_u64_le().ok()?;
+        Some(Self {
+            channel,
+            timestamp_us,
+            payload: message,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn envelope_encoding_is_stable_and_checked() {
+        let payload = Bytes::from_static(b"x");
+        let frame = ControlFrame {
+            channel: ControlChannel::Execution,
+            timestamp_us: 0x0102,
+            payload,
+        };
+        let message = frame.clone().encode().to_bytes();
+        assert_eq!(message, b"\x01\x02\x01\0\0\0\0\0\0x"[..]);
+        assert_eq!(ControlFrame::decode(message.clone()), Some(frame));
+        assert_eq!(
+            ControlFrame::decode(message.slice(..ENVELOPE_BYTES - 1)),
+            None
+        );
+        assert_eq!(ControlFrame::decode(message.slice(1..)), None);
+    }
+}
