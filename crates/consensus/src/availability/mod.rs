@@ -1,0 +1,11 @@
+//! The data structures of availability (A1-A5): polls, attestations and their bookkeeping.
+
+mod certificate_cache;
+mod holdings;
+mod poll;
+mod poll_tally;
+
+pub(crate) use certificate_cache::CertificateCache;
+pub(crate) use holdings::{Acknowledgements, Holdings};
+pub use poll::{Attestation, Bitmap, Complaint, Poll, SignedAttestation};
+pub(crate) use poll_tally::{AvailabilityCertificate, PollTally};

@@ -1,0 +1,145 @@
+//! Polls, attestations and complaints, as they appear on the wire.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{
+    BatchId, Certificate, Committee, Digest, Signature, Statement, ValidatorIndex,
+};
+
+/// Asks which of the candidates a validator holds.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Poll {
+    pub timestamp_ms: u64,
+    /// At most one per lane, in ascending order of lane.
+    pub candidates: Vec<BatchId>,
+}
+
+impl Poll {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("vatrena/1/poll", self)
+    }
+
+    pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
+        self.candidates
+            .is_sorted_by(|left, right| left.lane < right.lane)
+            && self
+                .candidates
+                .last()
+                .is_some_and(|last| usize::from(last.lane) < validator_count)
+    }
+
+    /// Returns the position of `batch` among the candidates.
+    pub(crate) fn find_candidate(&self, batch: &BatchId) -> Option<usize> {
+        self.candidates.binary_search(batch).ok()
+    }
+
+    /// Returns the candidate of a poll that has exactly one.
+    pub(crate) fn get_only_candidate(&self) -> Option<BatchId> {
+        match self.candidates[..] {
+            [candidate] => Some(candidate),
+            _ => None,
+        }
+    }
+}
+
+/// One bit per candidate of a poll, least significant first.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bitmap(pub Vec<u8>);
+
+impl Bitmap {
+    pub fn get_bit(&self, index: usize) -> bool {
+        self.0
+            .get(index / 8)
+            .is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+    }
+
+    pub(crate) fn matches_poll(&self, poll: &Poll) -> bool {
+        self.0.len() == poll.candidates.len().div_ceil(8)
+    }
+}
+
+impl FromIterator<bool> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = bool>>(bits: I) -> Self {
+        let mut bytes = Vec::new();
+        for (index, bit) in bits.into_iter().enumerate() {
+            bytes.resize(index / 8 + 1, 0);
+            bytes[index / 8] |= u8::from(bit) << (index % 8);
+        }
+        Self(bytes)
+    }
+}
+
+/// The signer holds these candidates of the poll.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    /// The poll's digest.
+    pub poll: Digest,
+    pub held: Bitmap,
+}
+
+impl Statement for Attestation {
+    const DOMAIN: &'static str = "vatrena/1/attestation";
+}
+
+impl Attestation {
+    /// Returns the attestation of a validator that holds every candidate of `poll`.
+    pub fn attest_all(poll: &Poll) -> Self {
+        Self {
+            poll: poll.compute_digest(),
+            held: poll.candidates.iter().map(|_| true).collect(),
+        }
+    }
+}
+
+/// An attestation within an availability certificate, which names the poll once.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedAttestation {
+    pub signer: ValidatorIndex,
+    pub held: Bitmap,
+    pub signature: Signature,
+}
+
+impl SignedAttestation {
+    /// Returns an upper bound of the encoded size.
+    pub(crate) fn get_max_size(validator_count: usize) -> usize {
+        size_of::<ValidatorIndex>()
+            + size_of::<u32>()
+            + validator_count.div_ceil(8)
+            + size_of::<Signature>()
+    }
+
+    /// Batch-verifies attestations of the poll with digest `poll`.
+    pub(crate) fn find_invalid_signers<'a>(
+        committee: &Committee,
+        poll: Digest,
+        attestations: impl Iterator<Item = &'a Self>,
+    ) -> Vec<ValidatorIndex> {
+        let statements: Vec<_> = attestations
+            .map(|signed| {
+                (
+                    signed.signer,
+                    Attestation {
+                        poll,
+                        held: signed.held.clone(),
+                    },
+                    signed.signature,
+                )
+            })
+            .collect();
+        committee.find_invalid_statements(&statements)
+    }
+}
+
+/// An availability certificate for a single batch, with which its owner demands that it be ordered.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Complaint {
+    pub poll: Poll,
+    pub certificate: Certificate<Attestation>,
+}
+
+impl Complaint {
+    #[must_use]
+    pub(crate) fn verify_certificate(&self, committee: &Committee) -> bool {
+        self.certificate.statement == Attestation::attest_all(&self.poll)
+            && self.certificate.verify_quorum(committee).is_ok()
+    }
+}

@@ -1,0 +1,190 @@
+//! The leader's count of the answers to one poll, and the certificates that it extracts (A4).
+
+use std::{cmp::Reverse, time::Duration};
+
+use vatrena_types::{BatchId, Committee, Digest, ValidatorIndex, ValidatorSet};
+
+use crate::{Complaint, Message, Poll, SignedAttestation, get_message_limit};
+
+/// An upper bound of the bytes of [`Message::Availability`] other than its attestations.
+const AVAILABILITY_OVERHEAD_BYTES: usize = 64;
+
+/// Verified attestations that give each of `tips` q bits.
+#[derive(Debug)]
+pub(crate) struct AvailabilityCertificate {
+    pub poll: Poll,
+    pub digest: Digest,
+    pub tips: Vec<BatchId>,
+    attestations: Vec<SignedAttestation>,
+    /// The validators that attested every tip, and so do not need the certificate.
+    pub holders: ValidatorSet,
+}
+
+impl AvailabilityCertificate {
+    pub fn from_complaint(complaint: &Complaint) -> Self {
+        let statement = &complaint.certificate.statement;
+        let signatures = complaint.certificate.signatures.iter();
+        Self {
+            poll: complaint.poll.clone(),
+            digest: statement.poll,
+            tips: complaint.poll.candidates.clone(),
+            attestations: signatures
+                .map(|&(signer, signature)| SignedAttestation {
+                    signer,
+                    held: statement.held.clone(),
+                    signature,
+                })
+                .collect(),
+            // A signer may have restarted since, so everyone receives this certificate.
+            holders: ValidatorSet::default(),
+        }
+    }
+
+    /// Splits the attestations into messages within the size limit.
+    pub fn iter_messages(&self, validator_count: usize) -> impl Iterator<Item = Message> {
+        let part_length = (get_message_limit(validator_count) - AVAILABILITY_OVERHEAD_BYTES)
+            / SignedAttestation::get_max_size(validator_count);
+        self.attestations
+            .chunks(part_length)
+            .map(|part| Message::Availability {
+                poll: self.digest,
+                attestations: part.to_vec(),
+            })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct PollTally {
+    pub poll: Poll,
+    pub digest: Digest,
+    pub sent_at: Duration,
+    /// Everyone who answered, validly or not.
+    pub responders: ValidatorSet,
+    attestations: Vec<SignedAttestation>,
+    verified: ValidatorSet,
+    /// Per candidate, the bits in `attestations`.
+    bit_counts: Vec<usize>,
+}
+
+impl PollTally {
+    pub fn new(poll: Poll, sent_at: Duration) -> Self {
+        Self {
+            digest: poll.compute_digest(),
+            bit_counts: vec![0; poll.candidates.len()],
+            poll,
+            sent_at,
+            responders: ValidatorSet::default(),
+            attestations: Vec::new(),
+            verified: ValidatorSet::default(),
+        }
+    }
+
+    /// Counts a validator's first answer. Its signature is verified only if a certificate needs it.
+    pub fn add_attestation(&mut self, attestation: SignedAttestation) {
+        if self.responders.insert(attestation.signer) {
+            for (index, count) in self.bit_counts.iter_mut().enumerate() {
+                *count += usize::from(attestation.held.get_bit(index));
+            }
+            self.attestations.push(attestation);
+        }
+    }
+
+    pub fn has_quorum_for_all(&self, quorum: usize) -> bool {
+        self.bit_counts.iter().all(|count| *count >= quorum)
+    }
+
+    /// Certifies the candidates that have q valid bits and satisfy `is_needed`. Also returns the
+    /// senders of invalid signatures, whose answers are discarded.
+    pub fn extract_certificate(
+        &mut self,
+        committee: &Committee,
+        is_needed: impl Fn(&BatchId) -> bool,
+    ) -> (Option<AvailabilityCertificate>, Vec<ValidatorIndex>) {
+        let mut offenders = Vec::new();
+        loop {
+            let indexes: Vec<_> = (0..self.bit_counts.len())
+                .filter(|&index| self.bit_counts[index] >= committee.get_quorum())
+                .filter(|&index| is_needed(&self.poll.candidates[index]))
+                .collect();
+            if indexes.is_empty() {
+                return (None, offenders);
+            }
+            let certificate = self.select_attestations(&indexes, committee.get_quorum());
+            // After one failure all answers are verified, so that liars cannot force many passes.
+            let suspects = if offenders.is_empty() {
+                &certificate.attestations
+            } else {
+                &self.attestations
+            };
+            let unverified = suspects
+                .iter()
+                .filter(|signed| !self.verified.contains(signed.signer));
+            let invalid_signers =
+                SignedAttestation::find_invalid_signers(committee, self.digest, unverified);
+            for signed in suspects {
+                self.verified.insert(signed.signer);
+            }
+            if invalid_signers.is_empty() {
+                return (Some(certificate), offenders);
+            }
+            self.remove_attestations(&invalid_signers);
+            offenders.extend(invalid_signers);
+        }
+    }
+
+    /// Greedily selects few attestations that give each of the candidates at `indexes` q bits.
+    fn select_attestations(&self, indexes: &[usize], quorum: usize) -> AvailabilityCertificate {
+        let mut ranked: Vec<_> = self
+            .attestations
+            .iter()
+            .map(|signed| {
+                (
+                    indexes
+                        .iter()
+                        .filter(|&&index| signed.held.get_bit(index))
+                        .count(),
+                    signed,
+                )
+            })
+            .collect();
+        ranked.sort_by_key(|(coverage, _)| Reverse(*coverage));
+        let mut missing_counts = vec![quorum; indexes.len()];
+        let mut attestations = Vec::new();
+        for (_, signed) in &ranked {
+            let mut is_useful = false;
+            for (&index, missing_count) in indexes.iter().zip(&mut missing_counts) {
+                if *missing_count > 0 && signed.held.get_bit(index) {
+                    *missing_count -= 1;
+                    is_useful = true;
+                }
+            }
+            if is_useful {
+                attestations.push((*signed).clone());
+            }
+        }
+        let holders = ranked
+            .iter()
+            .filter(|(coverage, _)| *coverage == indexes.len());
+        AvailabilityCertificate {
+            poll: self.poll.clone(),
+            digest: self.digest,
+            tips: indexes
+                .iter()
+                .map(|&index| self.poll.candidates[index])
+                .collect(),
+            attestations,
+            holders: holders.map(|(_, signed)| signed.signer).collect(),
+        }
+    }
+
+    fn remove_attestations(&mut self, signers: &[ValidatorIndex]) {
+        for removed in self
+            .attestations
+            .extract_if(.., |signed| signers.contains(&signed.signer))
+        {
+            for (index, count) in self.bit_counts.iter_mut().enumerate() {
+                *count -= usize::from(removed.held.get_bit(index));
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What passes between the state machine and its driver.
+
+use std::time::Duration;
+
+use vatrena_types::{
+    BatchId, BlockHeader, BlockRef, Digest, FinalizedBlock, ValidatorIndex, ValidatorSet,
+};
+
+use crate::{Equivocation, LeaderStage, Message, Phase, WalRecord};
+
+/// Identifies an [`Action::AwaitFlush`]. Tokens increase, and reporting one reports all earlier ones.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FlushToken(pub u64);
+
+/// Identifies an [`Action::SyncWal`]. Tokens increase, and reporting one reports all earlier ones.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncToken(pub u64);
+
+/// An event for the state machine. A `peer` is another member of the committee.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Input {
+    /// A message arrived on the authenticated control connection of `peer`.
+    Message {
+        peer: ValidatorIndex,
+        message: Message,
+    },
+    /// A control connection to the peer was established or replaced.
+    Connected(ValidatorIndex),
+    Disconnected(ValidatorIndex),
+    /// The latest round trip to `peer`, or `None` if a probe is overdue. A link is timely while its
+    /// round trip is at most 2Δ; without timely links to a quorum, no vote is cast on a timer.
+    LinkMeasured {
+        peer: ValidatorIndex,
+        round_trip: Option<Duration>,
+    },
+    /// Lets timers act. Every message that had arrived by the accompanying time has been handled.
+    Tick,
+    /// The process or its control sockets did not run for a while. Restarts every wait.
+    Stalled,
+    /// Every urgent message that preceded the token is in the kernel, or its connection is closed.
+    Flushed(FlushToken),
+    /// Every write-ahead log action that preceded the token is durable.
+    Synced(SyncToken),
+    /// The batch and its unordered ancestors are verified and durable. Reported for every batch of
+    /// every lane, the own lane included, and again after a restart for every unordered batch.
+    Held(BatchId),
+    /// Progress of the block store. Should be the first input, or stored blocks are emitted again.
+    LogStored {
+        /// Every block up to this height is durable.
+        contiguous_height: u64,
+        /// Every block that this instance emitted up to this height is durable; initially 0.
+        emitted_height: u64,
+    },
+    /// Searches the own and the peers' write-ahead logs for a header that the block store lacks.
+    /// The search ends silently after 5Δ if no one has it.
+    RequestHeader(Digest),
+}
+
+/// Whether a message may wait for others to the same peer. Either way, each link stays FIFO.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Urgent,
+    /// May be delayed by a small fraction of Δ.
+    Lazy,
+}
+
+/// A request to the driver. Actions must be executed in order.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Sends to connected peers, never to the validator itself. A connection that cannot take the
+    /// message must be closed.
+    Send {
+        recipients: ValidatorSet,
+        message: Message,
+        urgency: Urgency,
+    },
+    /// Asks for [`Input::Flushed`].
+    AwaitFlush(FlushToken),
+    AppendWal(WalRecord),
+    /// Atomically replaces the whole write-ahead log with these records.
+    RewriteWal(Vec<WalRecord>),
+    /// Asks for [`Input::Synced`].
+    SyncWal(SyncToken),
+    /// A block is final. Heights ascend, and skip blocks whose headers this validator lacks. The last
+    /// block of each consecutive run has a certificate.
+    Finalized(FinalizedBlock),
+    /// Answers [`Input::RequestHeader`].
+    HeaderRecovered(BlockHeader),
+    /// `peer` claims to hold `batch`, of the own lane, and its ancestors.
+    Acknowledged {
+        peer: ValidatorIndex,
+        batch: BatchId,
+    },
+    /// Verified evidence against a leader, to be stored and reported. At most one per view.
+    Equivocation(Box<Equivocation>),
+    /// A commit certificate contradicts the finalized chain, so the fault model was exceeded. The
+    /// validator must stop.
+    SafetyViolation {
+        finalized: BlockRef,
+        conflicting: BlockRef,
+    },
+    /// For logs and metrics only.
+    Report(Event),
+}
+
+/// A notable transition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Event {
+    StartupFinished {
+        view: u64,
+        first_votable_round: u64,
+    },
+    ViewEntered {
+        view: u64,
+        leader: ValidatorIndex,
+    },
+    ViewActivated {
+        view: u64,
+    },
+    Blamed {
+        view: u64,
+        reason: BlameReason,
+    },
+    /// The peer sent something that no honest validator sends, and is ignored for a while.
+    PeerMuted {
+        peer: ValidatorIndex,
+        violation: Violation,
+    },
+}
+
+/// Why a validator blames a leader (C6).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum BlameReason {
+    #[error("the leader signed two proposals for one round")]
+    Equivocation,
+    #[error("the leader is disconnected, silent or starting")]
+    Silence,
+    #[error("the leader blamed itself")]
+    Resignation,
+    #[error("this validator leads the view in which it started")]
+    Restart,
+    #[error("too many validators abstain to form a quorum")]
+    Abstention,
+    #[error("the leader did not propose in time")]
+    NoProposal,
+    #[error("no block was finalized in time")]
+    NoProgress,
+    #[error("the leader did not order a complaint of lane {0} in time")]
+    Censorship(ValidatorIndex),
+    #[error("the leader is persistently slow in stage {0:?}")]
+    SlowLeader(LeaderStage),
+}
+
+/// A message that proves, to its receiver, that the sender is not honest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("invalid certificate")]
+    Certificate,
+    #[error("invalid leader signature")]
+    LeaderSignature,
+    #[error("invalid equivocation evidence")]
+    Evidence,
+    #[error("invalid attestation")]
+    Attestation,
+    #[error("malformed poll")]
+    Poll,
+    #[error("invalid complaint")]
+    Complaint,
+    #[error("batch of another lane")]
+    Lane,
+}
+
+/// A snapshot for operators and tests.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ConsensusStatus {
+    pub phase: Phase,
+    pub view: u64,
+    pub leader: ValidatorIndex,
+    pub is_view_active: bool,
+    pub lock: Option<BlockRef>,
+    pub finalized_height: u64,
+    /// The validators whose blame of the current view has arrived.
+    pub blamers: ValidatorSet,
+    /// The peers that have finished start-up and were heard within 3Δ.
+    pub live_peers: ValidatorSet,
+    pub timely_peers: ValidatorSet,
+    /// The number of headers in memory.
+    pub header_count: usize,
+}

@@ -1,0 +1,213 @@
+//! Acknowledgements and announcements (A1), and attestations (A3).
+
+use std::time::Duration;
+
+use vatrena_types::{BatchId, BlockHeader, Digest, ValidatorIndex, ValidatorSet};
+
+use super::{Consensus, Verdict};
+use crate::{
+    Action, Attestation, LeaderStage, Message, Poll, Urgency, Violation,
+    availability::Acknowledgements, peers::Work,
+};
+
+#[derive(Debug)]
+pub(super) struct OwnLane {
+    pub acknowledgements: Acknowledgements,
+    /// The highest batch that a quorum has acknowledged.
+    quorum_tip: Option<BatchId>,
+}
+
+impl OwnLane {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            acknowledgements: Acknowledgements::new(validator_count),
+            quorum_tip: None,
+        }
+    }
+}
+
+/// How the current leader is serving the own lane.
+#[derive(Debug, Default)]
+pub(super) struct LaneProgress {
+    pub announced: Option<BatchId>,
+    /// The highest lane height in a proposal of this view or in a finalized block.
+    proposed_height: u64,
+    /// An announced tip that is not proposed yet, and since when.
+    pub awaited_tip: Option<(BatchId, Duration)>,
+    /// The first announcement since the last proposal.
+    pub proposal_awaited_since: Option<Duration>,
+    /// The first announcement since the last poll of the own lane.
+    poll_awaited_since: Option<Duration>,
+}
+
+impl Consensus {
+    pub(super) fn handle_held_batch(&mut self, batch: BatchId) {
+        self.holdings.insert_batch(batch);
+        if batch.lane == self.index {
+            self.own_lane.acknowledgements.confirm_batch(batch);
+            self.count_acknowledgement(self.index, batch);
+        } else {
+            let owner = ValidatorSet::from_iter([batch.lane]);
+            self.multicast_message(owner, Message::Acknowledge(batch), Urgency::Lazy);
+        }
+    }
+
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        sender: ValidatorIndex,
+        batch: BatchId,
+    ) -> Verdict {
+        if batch.lane != self.index {
+            return Err(Violation::Lane);
+        }
+        self.outbox.push_action(Action::Acknowledged {
+            peer: sender,
+            batch,
+        });
+        self.count_acknowledgement(sender, batch);
+        Ok(())
+    }
+
+    fn count_acknowledgement(&mut self, sender: ValidatorIndex, batch: BatchId) {
+        let finalized_height = self.finality.get_lane_height(self.index);
+        let lane = &mut self.own_lane;
+        if batch.height
+            > lane
+                .quorum_tip
+                .map_or(0, |tip| tip.height)
+                .max(finalized_height)
+        {
+            lane.acknowledgements
+                .record_acknowledgement(sender, batch, &self.holdings);
+            lane.quorum_tip = lane
+                .quorum_tip
+                .max(lane.acknowledgements.find_quorum_tip(self.settings.quorum));
+        }
+    }
+
+    /// Announces a new quorum tip, and the current one to each new leader.
+    pub(super) fn announce_tip(&mut self) {
+        let Some(tip) = self.own_lane.quorum_tip else {
+            return;
+        };
+        let (progress, now) = (&mut self.view.own_lane, self.clock.now);
+        if progress.announced == Some(tip)
+            || tip.height
+                <= progress
+                    .proposed_height
+                    .max(self.finality.get_lane_height(self.index))
+        {
+            return;
+        }
+        progress.announced = Some(tip);
+        progress.awaited_tip.get_or_insert((tip, now));
+        progress.proposal_awaited_since.get_or_insert(now);
+        progress.poll_awaited_since.get_or_insert(now);
+        self.send_message(self.view.leader, Message::Announce(tip));
+    }
+
+    /// Notes the leader's newest proposal.
+    pub(super) fn observe_proposal(&mut self, header: &BlockHeader) {
+        while let Some(entry) = self.view.poll_times.first_entry()
+            && *entry.key() <= header.round
+        {
+            let polled_at = entry.remove();
+            self.record_turnaround(LeaderStage::Proposal, polled_at);
+        }
+        self.observe_lane_height(header);
+    }
+
+    /// Notes the own lane's height in a proposed or finalized block.
+    pub(super) fn observe_lane_height(&mut self, header: &BlockHeader) {
+        let height = header
+            .lanes
+            .get(usize::from(self.index))
+            .map_or(0, |entry| entry.height);
+        let progress = &mut self.view.own_lane;
+        progress.proposed_height = progress.proposed_height.max(height);
+        progress.proposal_awaited_since = None;
+        if progress
+            .awaited_tip
+            .is_some_and(|(tip, _)| tip.height <= height)
+        {
+            let unproposed = progress.announced.filter(|tip| tip.height > height);
+            progress.awaited_tip = unproposed.map(|tip| (tip, self.clock.now));
+            self.finish_poll_stage();
+        }
+    }
+
+    fn finish_poll_stage(&mut self) {
+        if let Some(announced_at) = self.view.own_lane.poll_awaited_since.take() {
+            self.record_turnaround(LeaderStage::Poll, announced_at);
+        }
+    }
+
+    pub(super) fn handle_poll(
+        &mut self,
+        sender: ValidatorIndex,
+        round: u64,
+        poll: Poll,
+    ) -> Verdict {
+        if sender != self.view.leader
+            || (sender != self.index
+                && !self
+                    .peers
+                    .admit_work(sender, Work::LeaderPoll, self.clock.now))
+        {
+            return Ok(());
+        }
+        let digest = self.validate_poll(&poll)?;
+        self.answer_poll(sender, &poll, digest);
+        if poll
+            .candidates
+            .iter()
+            .any(|candidate| candidate.lane == self.index)
+        {
+            self.finish_poll_stage();
+        }
+        self.view.poll_times.insert(round, self.clock.now);
+        if self.view.poll_times.len() as u64 > self.settings.window_rounds {
+            self.view.poll_times.pop_last();
+        }
+        self.view.availability.insert_poll(poll, digest);
+        Ok(())
+    }
+
+    pub(super) fn handle_certified_poll(&mut self, sender: ValidatorIndex, poll: Poll) -> Verdict {
+        if sender == self.view.leader {
+            let digest = self.validate_poll(&poll)?;
+            self.view.availability.insert_poll(poll, digest);
+        }
+        Ok(())
+    }
+
+    /// Returns the digest of a well-formed poll.
+    pub(super) fn validate_poll(&self, poll: &Poll) -> Result<Digest, Violation> {
+        if !poll.is_well_formed(self.settings.validator_count) {
+            return Err(Violation::Poll);
+        }
+        Ok(poll.compute_digest())
+    }
+
+    /// A3: attests to the held candidates of a poll that is dated within the clock skew.
+    pub(super) fn answer_poll(&mut self, sender: ValidatorIndex, poll: &Poll, digest: Digest) {
+        if self.startup.is_none()
+            && poll.timestamp_ms.abs_diff(self.clock.wall_ms) <= self.settings.max_clock_skew_ms
+        {
+            let held = poll
+                .candidates
+                .iter()
+                .map(|candidate| self.holdings.holds_batch(candidate))
+                .collect();
+            let attestation = Attestation { poll: digest, held };
+            let signature = self.signer.sign_statement(&attestation);
+            self.send_message(
+                sender,
+                Message::Attest {
+                    attestation,
+                    signature,
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Monitoring the leader, and collecting blames (C6). No safety property depends on this module.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatrena_types::{Signature, SignatureCollector, ValidatorIndex, ValidatorSet};
+
+use super::Consensus;
+use crate::{Blame, BlameReason, Event, LeaderStage, Message};
+
+/// The blames of the current view and of the next n - 1.
+#[derive(Debug, Default)]
+pub(super) struct Blames {
+    collectors: BTreeMap<u64, SignatureCollector<Blame>>,
+    own_signatures: BTreeMap<u64, Signature>,
+}
+
+impl Blames {
+    pub fn get_blamers(&self, view: u64) -> ValidatorSet {
+        self.collectors
+            .get(&view)
+            .map(SignatureCollector::get_senders)
+            .unwrap_or_default()
+    }
+
+    /// Drops the blames of the views below `view`.
+    pub fn forget_views(&mut self, view: u64) {
+        self.collectors = self.collectors.split_off(&view);
+        self.own_signatures = self.own_signatures.split_off(&view);
+    }
+}
+
+impl Consensus {
+    pub(super) fn handle_blame(&mut self, sender: ValidatorIndex, view: u64, signature: Signature) {
+        if !(self.view.number..self.view.number + self.settings.validator_count as u64)
+            .contains(&view)
+        {
+            return;
+        }
+        let collector = self
+            .blames
+            .collectors
+            .entry(view)
+            .or_insert_with(|| SignatureCollector::new(Blame { view }));
+        if let Some(certificate) = collector.add_signature(&self.committee, sender, signature) {
+            self.local_messages
+                .push_back(Message::BlameCertificate(Arc::new(certificate)));
+        }
+    }
+
+    /// Blames the current view, and with it the directly following views whose leaders are silent,
+    /// so that a run of dead leaders is skipped in one step.
+    pub(super) fn blame_leader(&mut self, reason: BlameReason) {
+        if self.startup.is_some() {
+            return;
+        }
+        let current_view = self.view.number;
+        if !self.blames.own_signatures.contains_key(&current_view) {
+            self.report_event(Event::Blamed {
+                view: current_view,
+                reason,
+            });
+        }
+        let mut last_view = current_view;
+        while self.peers.has_live_quorum()
+            && self.is_silent(self.committee.get_leader(last_view + 1))
+        {
+            last_view += 1;
+        }
+        // In descending order, the highest certificate forms first and makes the others redundant.
+        for view in (current_view..=last_view).rev() {
+            if !self.blames.own_signatures.contains_key(&view) {
+                let signature = self.signer.sign_statement(&Blame { view });
+                self.blames.own_signatures.insert(view, signature);
+                self.publish_message(Message::Blame { view, signature });
+            }
+        }
+    }
+
+    pub(super) fn resend_blames(&mut self, peer: ValidatorIndex) {
+        for (view, signature) in self.blames.own_signatures.clone().into_iter().rev() {
+            self.send_message(peer, Message::Blame { view, signature });
+        }
+    }
+
+    fn is_silent(&self, validator: ValidatorIndex) -> bool {
+        validator != self.index && !self.peers.get_live().contains(validator)
+    }
+
+    pub(super) fn monitor_leader(&mut self) {
+        if self.startup.is_none()
+            && let Some(reason) = self.find_blame_reason()
+        {
+            self.blame_leader(reason);
+        }
+    }
+
+    fn find_blame_reason(&mut self) -> Option<BlameReason> {
+        let leader = self.view.leader;
+        if self.view.equivocation.is_some() {
+            return Some(BlameReason::Equivocation);
+        }
+        if self.blames.get_blamers(self.view.number).contains(leader) {
+            return Some(BlameReason::Resignation);
+        }
+        // Without a quorum no leader could do better, and this validator may be the one cut off.
+        if !self.peers.has_live_quorum() {
+            return None;
+        }
+        if self.is_silent(leader)
+            && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
+        {
+            return Some(BlameReason::Silence);
+        }
+        if leader == self.index && self.count_voters() < self.settings.quorum {
+            return Some(BlameReason::Abstention);
+        }
+        let view_start = self.view.activated_at.unwrap_or(self.view.entered_at);
+        if self.has_timed_out(
+            view_start.max(self.finality.progressed_at),
+            self.settings.get_progress_timeout(),
+        ) {
+            return Some(BlameReason::NoProgress);
+        }
+        let activated_at = self.view.activated_at?;
+        if self.is_proposal_overdue(activated_at) {
+            return Some(BlameReason::NoProposal);
+        }
+        self.find_overdue_complaint(activated_at)
+            .map(BlameReason::Censorship)
+    }
+
+    fn is_proposal_overdue(&mut self, activated_at: Duration) -> bool {
+        if self.view.last_proposed_round.is_none() && self.view.certified.is_none() {
+            return self.has_timed_out(activated_at, self.settings.get_first_proposal_timeout());
+        }
+        // A leader at the end of its window is waiting for votes; the progress timeout covers that.
+        let window_end = self.view.get_uncertified_round() + self.settings.window_rounds;
+        self.view.leader != self.index
+            && self.view.last_proposed_round < Some(window_end - 1)
+            && self
+                .view
+                .own_lane
+                .proposal_awaited_since
+                .is_some_and(|since| {
+                    self.has_timed_out(
+                        since.max(activated_at),
+                        self.settings.get_proposal_timeout(),
+                    )
+                })
+    }
+
+    /// Returns the number of live validators that do not abstain, this one included.
+    pub(super) fn count_voters(&self) -> usize {
+        self.peers.get_live().len() + 1 - self.count_abstainers()
+    }
+
+    pub(super) fn count_abstainers(&self) -> usize {
+        let live = self.peers.get_live();
+        self.view
+            .abstaining_peers
+            .iter()
+            .filter(|peer| live.contains(*peer))
+            .count()
+    }
+
+    /// Returns whether `timeout` has passed since `start`, with a live quorum and without a stall.
+    pub(super) fn has_timed_out(&mut self, start: Duration, timeout: Duration) -> bool {
+        self.clock
+            .has_expired(start.max(self.monitors_restarted_at) + timeout)
+    }
+
+    /// Records that `stage`, begun at `started_at`, ends now, and blames a persistently slow leader.
+    pub(super) fn record_turnaround(&mut self, stage: LeaderStage, started_at: Duration) {
+        let Some(activated_at) = self.view.activated_at else {
+            return;
+        };
+        if self.view.leader == self.index
+            || started_at < activated_at.max(self.monitors_restarted_at)
+        {
+            return;
+        }
+        let (now, round_trip) = (self.clock.now, self.peers.get_quorum_round_trip());
+        let allowance = self.turnaround.get_allowance(
+            stage,
+            &self.settings,
+            round_trip,
+            self.wal.sync_latency,
+            now,
+        );
+        if self.turnaround.record_sample(
+            stage,
+            now > started_at + allowance,
+            20 * self.settings.delta,
+            now,
+        ) {
+            self.blame_leader(BlameReason::SlowLeader(stage));
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Heartbeats, and the fetching and serving of certificates and headers (C8).
+
+use std::time::Duration;
+
+use vatrena_types::{BlockHeader, Digest, ValidatorIndex};
+
+use super::Consensus;
+use crate::{
+    Action, Message, Phase, SignedProposal, Urgency,
+    fetcher::Purpose,
+    peers::{Work, set_membership},
+};
+
+/// A peer's unproven finalized height.
+#[derive(Debug, Clone, Copy, Default)]
+struct HeightClaim {
+    height: u64,
+    claimed_at: Duration,
+    /// Requests since the peer last delivered a certificate. Peers with fewer are asked first.
+    unanswered_count: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct CatchUp {
+    claims: Vec<HeightClaim>,
+    next_request_at: Duration,
+    next_heartbeat_at: Duration,
+    advertised_phase: Phase,
+}
+
+impl CatchUp {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            claims: vec![HeightClaim::default(); validator_count],
+            next_request_at: Duration::ZERO,
+            next_heartbeat_at: Duration::ZERO,
+            advertised_phase: Phase::Starting,
+        }
+    }
+
+    pub fn credit_peer(&mut self, peer: ValidatorIndex) {
+        self.claims[usize::from(peer)].unanswered_count = 0;
+    }
+}
+
+impl Consensus {
+    pub(super) fn build_heartbeat(&self) -> Message {
+        Message::Heartbeat {
+            view: self.view.number,
+            finalized_height: self.finality.tip.height,
+            phase: self.get_phase(),
+        }
+    }
+
+    pub(super) fn send_heartbeat(&mut self) {
+        let phase = self.get_phase();
+        let has_changed = phase != self.catch_up.advertised_phase;
+        if has_changed || self.clock.has_passed(self.catch_up.next_heartbeat_at) {
+            self.catch_up.advertised_phase = phase;
+            let urgency = if has_changed {
+                Urgency::Urgent
+            } else {
+                Urgency::Lazy
+            };
+            self.multicast_message(self.peers.get_connected(), self.build_heartbeat(), urgency);
+            self.postpone_heartbeat();
+        }
+    }
+
+    /// Broadcasts an echo, which doubles as a heartbeat.
+    pub(super) fn broadcast_echo(&mut self, proposal: SignedProposal) {
+        self.broadcast_message(Message::Echo {
+            proposal,
+            finalized_height: self.finality.tip.height,
+        });
+        self.postpone_heartbeat();
+    }
+
+    fn postpone_heartbeat(&mut self) {
+        self.catch_up.next_heartbeat_at = self.clock.now + self.settings.delta;
+        self.clock.schedule_tick(self.catch_up.next_heartbeat_at);
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        sender: ValidatorIndex,
+        view: u64,
+        finalized_height: u64,
+        phase: Phase,
+    ) {
+        self.peers.record_phase(sender, phase);
+        self.record_peer_height(sender, finalized_height);
+        let is_abstaining = view == self.view.number && phase == Phase::Abstaining;
+        set_membership(&mut self.view.abstaining_peers, sender, is_abstaining);
+        // The heartbeat may have crossed the certificate's broadcast during the first 2Δ.
+        if view < self.view.number
+            && self.clock.now >= self.view.entered_at + 2 * self.settings.delta
+            && self
+                .peers
+                .admit_work(sender, Work::ViewRepair, self.clock.now)
+        {
+            self.send_state(sender);
+        }
+    }
+
+    pub(super) fn record_peer_height(&mut self, peer: ValidatorIndex, height: u64) {
+        let own_height = self.finality.get_committed_block().height;
+        let claim = &mut self.catch_up.claims[usize::from(peer)];
+        // An outstanding claim keeps its age, so that a peer who stays ahead is noticed.
+        if claim.height <= own_height && height > own_height {
+            claim.height = height;
+            claim.claimed_at = self.clock.now;
+            self.clock
+                .schedule_tick(self.clock.now + self.settings.delta / 2);
+        }
+    }
+
+    /// Asks one peer that has been ahead for Δ/2, as happens when the leader skips this validator.
+    pub(super) fn request_commit_certificate(&mut self) {
+        let finalized_height = self.finality.get_committed_block().height;
+        let delay = self.settings.delta / 2;
+        let claims = &mut self.catch_up.claims;
+        let peer = (self.peers.get_connected().iter())
+            .filter(|&peer| {
+                let claim = claims[usize::from(peer)];
+                claim.height > finalized_height && self.clock.has_expired(claim.claimed_at + delay)
+            })
+            .min_by_key(|&peer| claims[usize::from(peer)].unanswered_count);
+        if let Some(peer) = peer
+            && self.clock.has_expired(self.catch_up.next_request_at)
+        {
+            let claim = &mut claims[usize::from(peer)];
+            claim.height = 0;
+            claim.unanswered_count = claim.unanswered_count.saturating_add(1);
+            self.catch_up.next_request_at = self.clock.now + delay;
+            self.clock.schedule_tick(self.catch_up.next_request_at);
+            self.send_message(peer, Message::CommitRequest { finalized_height });
+        }
+    }
+
+    pub(super) fn handle_commit_request(&mut self, sender: ValidatorIndex, finalized_height: u64) {
+        if finalized_height < self.finality.tip.height
+            && self
+                .peers
+                .admit_work(sender, Work::CommitRequest, self.clock.now)
+        {
+            self.send_commit_certificate(sender);
+        }
+    }
+
+    /// Sends the highest commit certificate, and its header if known.
+    pub(super) fn send_commit_certificate(&mut self, peer: ValidatorIndex) {
+        if let Some(certificate) = self.finality.get_highest_certificate().cloned() {
+            let header = self.find_header(&certificate.statement.0.hash);
+            self.send_message(peer, Message::CommitCertificate(certificate));
+            if let Some(header) = header {
+                self.send_message(peer, Message::Header(header));
+            }
+        }
+    }
+
+    /// Looks among the stored headers, the finalized tip and the buffered proposals.
+    pub(super) fn find_header(&self, hash: &Digest) -> Option<BlockHeader> {
+        let buffered = self
+            .view
+            .rounds
+            .values()
+            .filter_map(|state| state.received.as_ref());
+        let mut others = [&self.finality.tip]
+            .into_iter()
+            .chain(buffered.map(|received| &received.header));
+        (self.headers.get_header(hash))
+            .or_else(|| others.find(|header| header.get_hash() == *hash))
+            .cloned()
+    }
+
+    /// Returns the header of a certified block or of its ancestor, or else starts to fetch it.
+    pub(super) fn require_header(
+        &mut self,
+        hash: Digest,
+        likely_holder: Option<ValidatorIndex>,
+    ) -> Option<BlockHeader> {
+        let header = self.find_header(&hash);
+        match &header {
+            Some(header) => self.headers.insert_header(header),
+            None => {
+                // The header often follows its certificate on the same connection.
+                let due_at = self.clock.now + self.settings.delta / 32;
+                self.fetcher
+                    .start_fetch(hash, Purpose::Certified, likely_holder, due_at);
+            }
+        }
+        header
+    }
+
+    pub(super) fn recover_header(&mut self, hash: Digest) {
+        match self.find_header(&hash) {
+            Some(header) => self.outbox.push_action(Action::HeaderRecovered(header)),
+            None => self
+                .fetcher
+                .start_fetch(hash, Purpose::Recovery, None, self.clock.now),
+        }
+    }
+
+    pub(super) fn send_header_requests(&mut self) {
+        let connected = self.peers.get_connected();
+        for (hash, recipients) in
+            self.fetcher
+                .take_due_requests(&mut self.clock, connected, self.settings.delta)
+        {
+            self.multicast_message(recipients, Message::HeaderRequest(hash), Urgency::Urgent);
+        }
+    }
+
+    pub(super) fn handle_header_request(&mut self, sender: ValidatorIndex, hash: Digest) {
+        if self
+            .peers
+            .admit_work(sender, Work::HeaderRequest, self.clock.now)
+            && let Some(header) = self.find_header(&hash)
+        {
+            self.send_message(sender, Message::Header(header));
+        }
+    }
+
+    /// Keeps `header` if something already known names its hash.
+    pub(super) fn handle_header(&mut self, header: &BlockHeader) {
+        self.buffer_header(header);
+        if let Some(fetch) = self.fetcher.finish_fetch(&header.get_hash()) {
+            if fetch.is_certified {
+                self.headers.insert_header(header);
+            }
+            if fetch.is_recovery {
+                self.outbox
+                    .push_action(Action::HeaderRecovered(header.clone()));
+            }
+        }
+    }
+}

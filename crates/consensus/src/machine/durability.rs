@@ -1,0 +1,93 @@
+//! Writing, compacting and replaying the write-ahead log.
+
+use vatrena_types::BlockHeader;
+
+use super::{Consensus, View};
+use crate::{Action, SyncToken, WalRecord};
+
+impl Consensus {
+    pub(super) fn append_record(&mut self, record: WalRecord) -> SyncToken {
+        self.outbox.push_action(Action::AppendWal(record));
+        self.wal.append_count += 1;
+        self.wal.register_write()
+    }
+
+    /// Appends `header` unless the log has it, and returns the token that makes it durable.
+    pub(super) fn log_header(&mut self, header: &BlockHeader) -> SyncToken {
+        self.headers
+            .get_sync_token(&header.get_hash())
+            .unwrap_or_else(|| {
+                let token = self.append_record(WalRecord::Header(header.clone()));
+                self.headers.mark_logged(header, token);
+                token
+            })
+    }
+
+    pub(super) fn request_sync(&mut self) {
+        if let Some(token) = self.wal.take_sync_request(self.clock.now) {
+            self.outbox.push_action(Action::SyncWal(token));
+        }
+    }
+
+    pub(super) fn compact_wal(&mut self) {
+        // Waiting for as many appends as there are headers keeps the write amplification constant.
+        if self.wal.append_count >= self.checkpoint_record_count {
+            let records = self.build_checkpoint();
+            if records.len() <= self.wal.append_count {
+                self.outbox.push_action(Action::RewriteWal(records));
+                self.wal.register_write();
+                self.wal.append_count = 0;
+            }
+        }
+    }
+
+    fn build_checkpoint(&self) -> Vec<WalRecord> {
+        let tip = &self.finality.tip;
+        let mut records = Vec::new();
+        records.extend(
+            self.view
+                .entry_certificate
+                .clone()
+                .map(WalRecord::ViewEnded),
+        );
+        records.extend(self.lock.clone().map(WalRecord::Lock));
+        if let Some(certificate) = &self.finality.certificate {
+            records.push(WalRecord::Finalized(certificate.clone()));
+            records.push(WalRecord::Header(tip.clone()));
+        }
+        records.extend(
+            self.headers
+                .iter_logged_headers(tip.height)
+                .cloned()
+                .map(WalRecord::Header),
+        );
+        records
+    }
+
+    /// Restores the view, the lock and the headers. The log is trusted, so nothing is verified.
+    pub(super) fn recover_state(&mut self, records: impl IntoIterator<Item = WalRecord>) {
+        // After a crash of the process alone, replayed records may be in the page cache only.
+        let token = self.wal.register_write();
+        let mut entry_certificate = None;
+        for record in records {
+            self.wal.append_count += 1;
+            match record {
+                WalRecord::ViewEnded(certificate) => entry_certificate = Some(certificate),
+                WalRecord::Lock(certificate) => self.lock = Some(certificate),
+                WalRecord::Header(header) => self.headers.mark_logged(&header, token),
+                WalRecord::Finalized(certificate) => {
+                    self.finality
+                        .insert_certificate(certificate, self.clock.now);
+                }
+            }
+        }
+        self.lock_token = token;
+        self.view = View::new(
+            entry_certificate,
+            &self.committee,
+            &self.settings,
+            self.clock.now,
+        );
+        self.open_view(token);
+    }
+}

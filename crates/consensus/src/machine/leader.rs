@@ -1,0 +1,345 @@
+//! The leader: it proposes blocks and turns votes into certificates (A4, C2-C5).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatrena_types::{
+    BlockFields, BlockHeader, BlockRef, CommitVote, Digest, LaneEntry, Proposal, QuorumCertificate,
+    Signature, SignatureCollector, ValidatorIndex, ValidatorSet, Vote, VoteSetting,
+};
+
+use super::{
+    Consensus, Verdict, get_rank,
+    leader_polls::{PollOutcome, Polling},
+};
+use crate::{Message, Urgency, availability::AvailabilityCertificate, config::IDLE_BLOCK_INTERVAL};
+
+/// How long the leader avoids the wide setting after a wide round ran into its 2Δ wait. Liars can
+/// echo to the leader alone, so its own echo count is not proof that wide is fast.
+const WIDE_FAILURE_PENALTY: Duration = Duration::from_secs(5);
+
+/// An own proposal that is not finalized.
+#[derive(Debug)]
+struct LedRound {
+    header: BlockHeader,
+    signature: Signature,
+    setting: VoteSetting,
+    availability: Vec<Arc<AvailabilityCertificate>>,
+    proposed_at: Duration,
+    votes: SignatureCollector<Vote>,
+    commit_votes: SignatureCollector<CommitVote>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Leadership {
+    new_view_senders: ValidatorSet,
+    /// The highest lock in a `NewView` message. It is frozen when round 0 is proposed.
+    highest_lock: Option<Arc<QuorumCertificate>>,
+    /// The last proposal and its time.
+    tip: Option<(BlockHeader, Duration)>,
+    rounds: BTreeMap<u64, LedRound>,
+    narrow_until: Duration,
+    pub polling: Polling,
+}
+
+impl Leadership {
+    pub fn forget_rounds(&mut self, round: u64) {
+        self.rounds = self.rounds.split_off(&round);
+    }
+
+    fn get_round(&mut self, block: &BlockRef) -> Option<&mut LedRound> {
+        self.rounds
+            .get_mut(&block.round)
+            .filter(|round| round.header.get_ref() == *block)
+    }
+
+    fn get_highest_rank(&self) -> Option<(u64, u64)> {
+        self.highest_lock
+            .as_ref()
+            .and_then(|lock| get_rank(&lock.statement.0))
+    }
+}
+
+impl Consensus {
+    pub(super) fn handle_new_view(
+        &mut self,
+        sender: ValidatorIndex,
+        view: u64,
+        lock: Option<Arc<QuorumCertificate>>,
+    ) -> Verdict {
+        let Some(leadership) = &self.view.leadership else {
+            return Ok(());
+        };
+        if view != self.view.number || leadership.tip.is_some() {
+            return Ok(());
+        }
+        let higher_lock = lock.filter(|lock| {
+            lock.statement.0.view < view
+                && get_rank(&lock.statement.0) > leadership.get_highest_rank()
+        });
+        if let Some(lock) = &higher_lock {
+            self.verify_certificate(sender, lock)?;
+        }
+        if let Some(leadership) = &mut self.view.leadership {
+            leadership.highest_lock = higher_lock.or(leadership.highest_lock.take());
+            leadership.new_view_senders.insert(sender);
+        }
+        Ok(())
+    }
+
+    pub(super) fn lead_view(&mut self) {
+        let Some(leadership) = self
+            .view
+            .leadership
+            .as_ref()
+            .filter(|_| self.view.is_open())
+        else {
+            return;
+        };
+        let Some((parent, proposed_at)) = leadership.tip.clone() else {
+            self.propose_first_block();
+            return;
+        };
+        let round = parent.round + 1;
+        match self.conclude_poll() {
+            PollOutcome::Undecided => {}
+            PollOutcome::Concluded(poll) => self.propose_block(&parent, round, Some(poll)),
+            PollOutcome::NotOpen => {
+                if round >= self.view.get_uncertified_round() + self.settings.window_rounds {
+                    return;
+                }
+                let interval = self.get_unpolled_block_interval();
+                if !self.start_poll(round) && self.clock.has_passed(proposed_at + interval) {
+                    self.propose_block(&parent, round, None);
+                }
+            }
+        }
+    }
+
+    /// Returns the time between blocks that conclude no poll.
+    fn get_unpolled_block_interval(&self) -> Duration {
+        let has_tips = (self.view.leadership.as_ref())
+            .is_some_and(|leadership| leadership.polling.has_certified_tips());
+        // Abstention ends with a round number, so empty blocks bring restarted validators back.
+        if has_tips || self.count_abstainers() > 0 {
+            self.settings.block_interval.min(self.settings.delta / 2)
+        } else {
+            IDLE_BLOCK_INTERVAL
+        }
+    }
+
+    /// C5: extends the highest lock, once every live peer has reported its own or the wait is over.
+    fn propose_first_block(&mut self) {
+        let Some(leadership) = &self.view.leadership else {
+            return;
+        };
+        let senders = leadership.new_view_senders;
+        let deadline = self.view.entered_at + self.settings.get_new_view_timeout();
+        if !senders.contains(self.index)
+            || !(self.peers.covers_live_peers(&senders) || self.clock.has_expired(deadline))
+        {
+            return;
+        }
+        let committed = self.finality.get_committed_block();
+        let lock = leadership
+            .highest_lock
+            .clone()
+            .filter(|_| leadership.get_highest_rank() >= get_rank(&committed));
+        let parent = lock.as_ref().map_or(committed, |lock| lock.statement.0);
+        let Some(parent) = self.require_header(parent.hash, None) else {
+            return;
+        };
+        match lock {
+            Some(lock) => self.publish_message(Message::ParentCertificate(lock)),
+            None => {
+                if let Some(certificate) = self.finality.get_highest_certificate().cloned() {
+                    self.broadcast_message(Message::CommitCertificate(certificate));
+                }
+            }
+        }
+        self.propose_block(&parent, 0, None);
+    }
+
+    /// Proposes every certified tip. All peers have already received `concluded_poll`.
+    fn propose_block(&mut self, parent: &BlockHeader, round: u64, concluded_poll: Option<Digest>) {
+        let has_wide_threshold =
+            self.count_voters() >= self.settings.get_echo_threshold(VoteSetting::Wide);
+        let Some(leadership) = &mut self.view.leadership else {
+            return;
+        };
+        let now = self.clock.now;
+        let timestamp_ms = self.clock.wall_ms.max(parent.timestamp_ms + 1);
+        let min_poll_timestamp_ms = timestamp_ms.saturating_sub(self.settings.availability_ttl_ms);
+        let mut lanes: Vec<_> = parent.lanes.iter().map(LaneEntry::repeat_tip).collect();
+        let mut availability: Vec<Arc<AvailabilityCertificate>> = Vec::new();
+        for (tip, certificate) in leadership.polling.take_certified_tips() {
+            let entry = &mut lanes[usize::from(tip.lane)];
+            if certificate.poll.timestamp_ms >= min_poll_timestamp_ms
+                && let Some(advanced) = entry.advance_tip(&tip)
+            {
+                *entry = advanced;
+                if !availability
+                    .iter()
+                    .any(|listed| Arc::ptr_eq(listed, &certificate))
+                {
+                    availability.push(certificate);
+                }
+            }
+        }
+        let is_wide = has_wide_threshold && now >= leadership.narrow_until;
+        let choice = if is_wide {
+            VoteSetting::Wide
+        } else {
+            VoteSetting::Narrow
+        };
+        let header = BlockHeader::new(BlockFields {
+            view: self.view.number,
+            round,
+            height: parent.height + 1,
+            parent: parent.get_hash(),
+            timestamp_ms,
+            child_setting: self.settings.select_vote_setting(Some(choice)),
+            lanes,
+        });
+        let block = header.get_ref();
+        let signature = self.signer.sign_statement(&Proposal(block));
+        leadership.polling.record_proposal(&header);
+        leadership.tip = Some((header.clone(), now));
+        let led_round = LedRound {
+            header: header.clone(),
+            signature,
+            setting: self
+                .settings
+                .select_vote_setting((round > 0).then_some(parent.child_setting)),
+            availability: availability.clone(),
+            proposed_at: now,
+            votes: SignatureCollector::new(Vote(block)),
+            commit_votes: SignatureCollector::new(CommitVote(block)),
+        };
+        leadership.rounds.insert(round, led_round);
+
+        for certificate in availability {
+            let recipients = (self.committee.iter_validators())
+                .filter(|&validator| {
+                    validator == self.index || !certificate.holders.contains(validator)
+                })
+                .collect();
+            self.send_availability(
+                recipients,
+                &certificate,
+                Some(certificate.digest) != concluded_poll,
+            );
+        }
+        self.publish_message(Message::Proposal { header, signature });
+    }
+
+    fn send_availability(
+        &mut self,
+        recipients: ValidatorSet,
+        certificate: &AvailabilityCertificate,
+        includes_poll: bool,
+    ) {
+        let poll = includes_poll.then(|| Message::CertifiedPoll(certificate.poll.clone()));
+        for message in poll
+            .into_iter()
+            .chain(certificate.iter_messages(self.settings.validator_count))
+        {
+            self.multicast_message(recipients, message, Urgency::Urgent);
+        }
+    }
+
+    /// Repeats to a reconnected peer the proposals that still need votes, and the open poll.
+    pub(super) fn resend_proposals(&mut self, peer: ValidatorIndex) {
+        let Some(leadership) = self.view.leadership.take() else {
+            return;
+        };
+        if let Some((tip, _)) = &leadership.tip {
+            if let Some(lock) = leadership
+                .highest_lock
+                .clone()
+                .filter(|_| self.view.certified.is_none())
+            {
+                self.send_message(peer, Message::ParentCertificate(lock));
+            }
+            for (_, round) in leadership.rounds.range(self.view.get_uncertified_round()..) {
+                for certificate in &round.availability {
+                    self.send_availability(ValidatorSet::from_iter([peer]), certificate, true);
+                }
+                self.send_message(
+                    peer,
+                    Message::Proposal {
+                        header: round.header.clone(),
+                        signature: round.signature,
+                    },
+                );
+            }
+            if let Some(tally) = leadership.polling.get_open_tally() {
+                self.send_message(
+                    peer,
+                    Message::Poll {
+                        round: tip.round + 1,
+                        poll: tally.poll.clone(),
+                    },
+                );
+            }
+        }
+        self.view.leadership = Some(leadership);
+    }
+
+    pub(super) fn handle_vote(
+        &mut self,
+        sender: ValidatorIndex,
+        block: BlockRef,
+        signature: Signature,
+    ) {
+        let is_needed = Some(block) > self.view.certified;
+        let Some(leadership) = self.view.leadership.as_mut().filter(|_| is_needed) else {
+            return;
+        };
+        let Some(round) = leadership.get_round(&block) else {
+            return;
+        };
+        let Some(certificate) = round
+            .votes
+            .add_signature(&self.committee, sender, signature)
+        else {
+            return;
+        };
+
+        let (now, delta) = (self.clock.now, self.settings.delta);
+        let echo_count = self
+            .view
+            .rounds
+            .get(&block.round)
+            .map_or(0, |state| state.echoes.len());
+        let narrow_duration = match round.setting {
+            VoteSetting::Wide if block.round > 0 && now >= round.proposed_at + 2 * delta => {
+                WIDE_FAILURE_PENALTY
+            }
+            VoteSetting::Narrow
+                if echo_count < self.settings.get_echo_threshold(VoteSetting::Wide) =>
+            {
+                4 * delta + 2 * self.settings.block_interval
+            }
+            VoteSetting::Wide | VoteSetting::Narrow => Duration::ZERO,
+        };
+        leadership.narrow_until = leadership.narrow_until.max(now + narrow_duration);
+        self.publish_message(Message::QuorumCertificate(Arc::new(certificate)));
+    }
+
+    pub(super) fn handle_commit_vote(
+        &mut self,
+        sender: ValidatorIndex,
+        block: BlockRef,
+        signature: Signature,
+    ) {
+        if let Some(leadership) = &mut self.view.leadership
+            && let Some(round) = leadership.get_round(&block)
+            && let Some(certificate) =
+                round
+                    .commit_votes
+                    .add_signature(&self.committee, sender, signature)
+        {
+            self.publish_message(Message::CommitCertificate(Arc::new(certificate)));
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The state of one view, and the change to the next (C5).
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use vatrena_types::{BlockRef, Committee, QuorumCertificate, ValidatorIndex, ValidatorSet};
+
+use super::{
+    Consensus, Verdict, announcement::LaneProgress, leader::Leadership, locking::PendingCommitVote,
+    voting::Round,
+};
+use crate::{
+    BlameCertificate, Equivocation, Event, FlushToken, Message, SyncToken, WalRecord,
+    availability::CertificateCache, config::Settings,
+};
+
+/// Everything that ends with the view.
+#[derive(Debug)]
+pub(super) struct View {
+    pub number: u64,
+    pub leader: ValidatorIndex,
+    /// Ended the previous view. `None` in view 0.
+    pub entry_certificate: Option<Arc<BlameCertificate>>,
+    pub entered_at: Duration,
+    entry_sync: SyncToken,
+    entry_flush: FlushToken,
+    /// The validators that have durably entered this view, this one included.
+    statuses: ValidatorSet,
+    pub activated_at: Option<Duration>,
+
+    /// Once set, nothing more is accepted, voted or commit-voted in this view (C0).
+    pub equivocation: Option<Equivocation>,
+    /// The validator abstains from lower rounds (C7).
+    pub first_votable_round: u64,
+    pub abstaining_peers: ValidatorSet,
+
+    /// The leader's justification of round 0.
+    pub parent_certificate: Option<Arc<QuorumCertificate>>,
+    pub availability: CertificateCache,
+    pub rounds: BTreeMap<u64, Round>,
+    /// Lower rounds have been forgotten.
+    pub first_retained_round: u64,
+    /// The highest block of this view with a quorum or commit certificate.
+    pub certified: Option<BlockRef>,
+    pub last_accepted: Option<BlockRef>,
+    pub last_voted: Option<BlockRef>,
+    pub last_commit_voted: Option<BlockRef>,
+    pub pending_commit_votes: VecDeque<PendingCommitVote>,
+
+    /// The highest round whose header the leader has sent.
+    pub last_proposed_round: Option<u64>,
+    /// The arrival times of the polls that await their proposals, by round.
+    pub poll_times: BTreeMap<u64, Duration>,
+    pub own_lane: LaneProgress,
+    /// Present if this validator may propose.
+    pub leadership: Option<Box<Leadership>>,
+}
+
+impl View {
+    pub fn new(
+        entry_certificate: Option<Arc<BlameCertificate>>,
+        committee: &Committee,
+        settings: &Settings,
+        now: Duration,
+    ) -> Self {
+        let number = entry_certificate
+            .as_ref()
+            .map_or(0, |blames| blames.statement.view + 1);
+        // A window of proposals relies on one poll each, plus late polls and one complaint per lane.
+        let poll_capacity = 2 * (settings.window_rounds as usize + settings.validator_count);
+        Self {
+            number,
+            leader: committee.get_leader(number),
+            entry_certificate,
+            entered_at: now,
+            entry_sync: SyncToken::default(),
+            entry_flush: FlushToken::default(),
+            statuses: ValidatorSet::default(),
+            activated_at: None,
+            equivocation: None,
+            first_votable_round: 0,
+            abstaining_peers: ValidatorSet::default(),
+            parent_certificate: None,
+            availability: CertificateCache::new(poll_capacity),
+            rounds: BTreeMap::new(),
+            first_retained_round: 0,
+            certified: None,
+            last_accepted: None,
+            last_voted: None,
+            last_commit_voted: None,
+            pending_commit_votes: VecDeque::new(),
+            last_proposed_round: None,
+            poll_times: BTreeMap::new(),
+            own_lane: LaneProgress::default(),
+            leadership: None,
+        }
+    }
+
+    /// Returns whether the validator may accept, vote and commit-vote.
+    pub fn is_open(&self) -> bool {
+        self.activated_at.is_some() && self.equivocation.is_none()
+    }
+
+    /// Returns the round after the highest certified one.
+    pub fn get_uncertified_round(&self) -> u64 {
+        self.get_round_after(None)
+    }
+
+    /// Returns the lowest uncertified round above `block`.
+    pub fn get_round_after(&self, block: Option<BlockRef>) -> u64 {
+        block.max(self.certified).map_or(0, |block| block.round + 1)
+    }
+
+    pub fn record_certified_block(&mut self, block: BlockRef) {
+        if block.view == self.number && block.height > 0 {
+            self.certified = self.certified.max(Some(block));
+        }
+    }
+
+    /// Drops the state of the rounds below `round`.
+    pub fn forget_rounds(&mut self, round: u64) {
+        if round > self.first_retained_round {
+            self.first_retained_round = round;
+            self.rounds = self.rounds.split_off(&round);
+            self.pending_commit_votes
+                .retain(|pending| pending.block.round >= round);
+            if let Some(leadership) = &mut self.leadership {
+                leadership.forget_rounds(round);
+            }
+        }
+    }
+}
+
+impl Consensus {
+    pub(super) fn handle_blame_certificate(
+        &mut self,
+        sender: ValidatorIndex,
+        certificate: Arc<BlameCertificate>,
+    ) -> Verdict {
+        if certificate.statement.view < self.view.number {
+            return Ok(());
+        }
+        self.verify_certificate(sender, &certificate)?;
+        let now = self.clock.now;
+        let next_view = View::new(
+            Some(certificate.clone()),
+            &self.committee,
+            &self.settings,
+            now,
+        );
+        self.view = next_view;
+        self.broadcast_message(Message::BlameCertificate(certificate.clone()));
+        // The lock must not wait for the disk: every peer relies on having it within 2Δ.
+        if let Some(lock) = self.lock.clone() {
+            self.broadcast_message(Message::QuorumCertificate(lock));
+        }
+        let token = self.append_record(WalRecord::ViewEnded(certificate));
+        self.open_view(token);
+        if self.view.leader == self.index && self.startup.is_none() {
+            self.view.leadership = Some(Box::default());
+        }
+        self.blames.forget_views(self.view.number);
+        self.turnaround.record_view_change(now);
+        self.forward_complaints();
+        self.report_event(Event::ViewEntered {
+            view: self.view.number,
+            leader: self.view.leader,
+        });
+        Ok(())
+    }
+
+    /// Starts the waits of a new `self.view`, whose entry is durable with `entry_sync`.
+    pub(super) fn open_view(&mut self, entry_sync: SyncToken) {
+        self.view.entry_sync = entry_sync;
+        self.view.entry_flush = self.outbox.request_flush();
+        self.view
+            .record_certified_block(self.finality.get_committed_block());
+        if let Some(block) = self.get_locked_block() {
+            self.record_locked_block(block);
+        }
+    }
+
+    pub(super) fn handle_status(
+        &mut self,
+        sender: ValidatorIndex,
+        view: u64,
+        lock: Option<Arc<QuorumCertificate>>,
+    ) -> Verdict {
+        if let Some(lock) = lock {
+            self.handle_quorum_certificate(sender, lock)?;
+        }
+        if view == self.view.number {
+            self.view.statuses.insert(sender);
+        }
+        Ok(())
+    }
+
+    /// Returns the own status, once the entry into the view is durable. An earlier one could be
+    /// followed by a restart in the previous view, and by a commit vote that the status omits.
+    pub(super) fn build_status(&self) -> Option<Message> {
+        self.wal
+            .is_synced(self.view.entry_sync)
+            .then(|| Message::Status {
+                view: self.view.number,
+                lock: self.lock.clone(),
+            })
+    }
+
+    pub(super) fn build_new_view(&self) -> Option<Message> {
+        self.view.activated_at?;
+        Some(Message::NewView {
+            view: self.view.number,
+            lock: self.lock.clone(),
+        })
+    }
+
+    pub(super) fn advance_view_change(&mut self) {
+        if self.view.activated_at.is_some() {
+            return;
+        }
+        if !self.view.statuses.contains(self.index) {
+            let Some(status) = self.build_status() else {
+                return;
+            };
+            self.view.statuses.insert(self.index);
+            self.broadcast_message(status);
+        }
+        let Some(flushed_at) = self.outbox.get_flush_time(self.view.entry_flush) else {
+            return;
+        };
+        if self.startup.is_none()
+            && self.view.statuses.len() >= self.settings.quorum
+            && self.wal.is_synced(self.lock_token)
+            && self.has_waited(flushed_at, self.settings.view_change_wait)
+        {
+            self.view.activated_at = Some(self.clock.now);
+            if let Some(new_view) = self.build_new_view() {
+                self.send_message(self.view.leader, new_view);
+            }
+            self.report_event(Event::ViewActivated {
+                view: self.view.number,
+            });
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Control messages and their bounded encoding: a version byte, then Borsh.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{
+    BatchId, BlockHeader, BlockRef, Certificate, CommitCertificate, DecodeError, Digest,
+    QuorumCertificate, Signature, Statement, decode, encode,
+};
+
+use crate::{Attestation, Complaint, Equivocation, Poll, SignedAttestation, SignedProposal};
+
+pub const MESSAGE_VERSION: u8 = 1;
+
+/// Returns the largest encoded message: 4,096 bytes per 64 validators or part thereof.
+pub fn get_message_limit(validator_count: usize) -> usize {
+    4_096 * validator_count.div_ceil(64)
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    #[error("control message has {size_bytes} bytes, the limit is {limit_bytes}")]
+    TooLarge {
+        size_bytes: usize,
+        limit_bytes: usize,
+    },
+    #[error("control message version {0} is not supported, expected {MESSAGE_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+/// The signer wants `view` to end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Blame {
+    pub view: u64,
+}
+
+impl Statement for Blame {
+    const DOMAIN: &'static str = "vatrena/1/blame";
+}
+
+/// Ends its view and all earlier ones.
+pub type BlameCertificate = Certificate<Blame>;
+
+/// What a validator signs at present (C7).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// Nothing.
+    Starting,
+    /// Everything except echoes and votes.
+    Abstaining,
+    Voting,
+}
+
+/// A control message. The sender is known from the connection, so only transferable content is signed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// To all, whenever Δ passes without an echo.
+    Heartbeat {
+        view: u64,
+        finalized_height: u64,
+        phase: Phase,
+    },
+
+    /// A1, to the lane's owner: the sender holds the batch.
+    Acknowledge(BatchId),
+    /// A1, from the lane's owner to the leader: a quorum acknowledged the batch.
+    Announce(BatchId),
+    /// A2, from the leader to all. The leader proposes `round` when the poll concludes.
+    Poll {
+        round: u64,
+        poll: Poll,
+    },
+    /// A3, to the sender of a poll.
+    Attest {
+        attestation: Attestation,
+        signature: Signature,
+    },
+    /// A4, from the leader: an earlier poll, or a complaint's, on which the next proposal relies.
+    CertifiedPoll(Poll),
+    /// A4, from the leader: a part of the availability certificate of the poll with digest `poll`.
+    Availability {
+        poll: Digest,
+        attestations: Vec<SignedAttestation>,
+    },
+    /// A5, from a lane's owner to all: a poll of one batch of that lane.
+    OwnerPoll(Poll),
+    /// A5, from a lane's owner to all, and from them to the leader.
+    Complaint(Arc<Complaint>),
+
+    /// C1, from the leader before round 0: the quorum certificate of its parent.
+    ParentCertificate(Arc<QuorumCertificate>),
+    /// C1, from the leader to all, with its signature on [`vatrena_types::Proposal`].
+    Proposal {
+        header: BlockHeader,
+        signature: Signature,
+    },
+    /// C1, to all: the sender accepted the proposal.
+    Echo {
+        proposal: SignedProposal,
+        finalized_height: u64,
+    },
+    /// C0, to all.
+    Equivocation(Box<Equivocation>),
+    /// C2, to the leader, with a signature on [`vatrena_types::Vote`].
+    Vote {
+        block: BlockRef,
+        signature: Signature,
+    },
+    /// C3, from the leader to all; C5, from everyone who enters a view: its lock.
+    QuorumCertificate(Arc<QuorumCertificate>),
+    /// C3, to the leader, with a signature on [`vatrena_types::CommitVote`].
+    CommitVote {
+        block: BlockRef,
+        signature: Signature,
+    },
+    /// C4, from the leader to all, or in answer to a request.
+    CommitCertificate(Arc<CommitCertificate>),
+
+    /// C6, to all, with a signature on [`Blame`].
+    Blame {
+        view: u64,
+        signature: Signature,
+    },
+    /// C5, from everyone who enters a view.
+    BlameCertificate(Arc<BlameCertificate>),
+    /// C5, to all: the sender has durably left every view below `view`.
+    Status {
+        view: u64,
+        lock: Option<Arc<QuorumCertificate>>,
+    },
+    /// C5, to the leader: `view` is active at the sender.
+    NewView {
+        view: u64,
+        lock: Option<Arc<QuorumCertificate>>,
+    },
+
+    /// C7: asks for the receiver's state, which is a sequence of ordinary messages.
+    StateRequest {
+        nonce: u64,
+    },
+    /// C7: ends that sequence.
+    StateEnd {
+        nonce: u64,
+        phase: Phase,
+    },
+
+    /// C8: asks for the receiver's latest commit certificate, if it is above `finalized_height`.
+    CommitRequest {
+        finalized_height: u64,
+    },
+    /// C8: asks for the header with this hash.
+    HeaderRequest(Digest),
+    Header(BlockHeader),
+}
+
+impl Message {
+    /// Encodes the message for a committee of `validator_count`. Every message that the state
+    /// machine emits is within the limit.
+    pub fn encode_bounded(&self, validator_count: usize) -> Result<Vec<u8>, MessageError> {
+        let bytes = encode(&(MESSAGE_VERSION, self));
+        check_size(bytes.len(), validator_count)?;
+        Ok(bytes)
+    }
+
+    /// Decodes a message. Signatures and indexes are checked later, by the state machine.
+    pub fn decode_bounded(bytes: &[u8], validator_count: usize) -> Result<Self, MessageError> {
+        check_size(bytes.len(), validator_count)?;
+        match bytes.split_first() {
+            Some((&MESSAGE_VERSION, body)) => Ok(decode(body)?),
+            Some((&version, _)) => Err(MessageError::UnsupportedVersion(version)),
+            None => Err(DecodeError::new::<Self>("no bytes").into()),
+        }
+    }
+}
+
+fn check_size(size_bytes: usize, validator_count: usize) -> Result<(), MessageError> {
+    let limit_bytes = get_message_limit(validator_count);
+    if size_bytes > limit_bytes {
+        return Err(MessageError::TooLarge {
+            size_bytes,
+            limit_bytes,
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! The records of the write-ahead log, and which of them are durable.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{
+    BlockHeader, CommitCertificate, DecodeError, QuorumCertificate, decode, encode,
+};
+
+use crate::{BlameCertificate, SyncToken};
+
+pub const WAL_VERSION: u8 = 1;
+
+/// Votes are not logged: after a restart, a validator abstains from every round that it could have
+/// voted in (C7).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WalRecord {
+    /// The validator has left the certificate's view.
+    ViewEnded(Arc<BlameCertificate>),
+    Lock(Arc<QuorumCertificate>),
+    /// A header that the validator may have voted or commit-voted for.
+    Header(BlockHeader),
+    /// The latest commit certificate. Only checkpoints have it.
+    Finalized(Arc<CommitCertificate>),
+}
+
+impl WalRecord {
+    pub fn encode_record(&self) -> Vec<u8> {
+        encode(&(WAL_VERSION, self))
+    }
+
+    pub fn decode_record(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.split_first() {
+            Some((&WAL_VERSION, body)) => decode(body),
+            Some((version, _)) => Err(DecodeError::new::<Self>(format!(
+                "version {version} is not supported, expected {WAL_VERSION}"
+            ))),
+            None => Err(DecodeError::new::<Self>("no bytes")),
+        }
+    }
+}
+
+/// Numbers the writes and tracks their completion.
+#[derive(Debug, Default)]
+pub(crate) struct WalProgress {
+    written: SyncToken,
+    requested: SyncToken,
+    synced: SyncToken,
+    /// The appends since the last checkpoint.
+    pub append_count: usize,
+    /// The sync that is being timed, and its start.
+    timed_sync: Option<(SyncToken, Duration)>,
+    /// A moving average.
+    pub sync_latency: Duration,
+}
+
+impl WalProgress {
+    /// Returns the token whose sync covers a write that is issued now.
+    pub fn register_write(&mut self) -> SyncToken {
+        self.written.0 += 1;
+        self.written
+    }
+
+    /// Returns a token to sync if there were writes since the last one.
+    pub fn take_sync_request(&mut self, now: Duration) -> Option<SyncToken> {
+        (self.requested < self.written).then(|| {
+            self.requested = self.written;
+            self.timed_sync.get_or_insert((self.written, now));
+            self.written
+        })
+    }
+
+    pub fn complete_sync(&mut self, token: SyncToken, now: Duration) {
+        assert!(token <= self.requested, "{token:?} was never requested");
+        self.synced = self.synced.max(token);
+        if let Some((_, start)) = self.timed_sync.take_if(|(timed, _)| *timed <= token) {
+            self.sync_latency = (3 * self.sync_latency + (now - start)) / 4;
+        }
+    }
+
+    pub fn is_synced(&self, token: SyncToken) -> bool {
+        token <= self.synced
+    }
+}
