@@ -1,1 +1,3 @@
-//! Deterministic simulator and model checker for the Vatrena protocol.
+//! Verification tools for the Vatrena protocol.
+
+pub mod model;

@@ -1,0 +1,44 @@
+//! Command line of the simulator and the model checker.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use vatrena_simulator::model::{ModelConfig, check_model};
+
+/// Searches for violations of the Vatrena protocol's promises. Exits with 1 on finding one.
+#[derive(Parser)]
+enum Command {
+    /// Visits every state of an abstract model of consensus rules C0-C5.
+    Model(ModelConfig),
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Model(config) => run_model(&config),
+    }
+}
+
+fn run_model(config: &ModelConfig) -> ExitCode {
+    let started_at = Instant::now();
+    let report = match check_model(config) {
+        Ok(report) => report,
+        Err(error) => {
+            eprintln!("error: {error}");
+            return ExitCode::from(2);
+        }
+    };
+    for line in report.fork_trace.iter().flatten() {
+        println!("  {line}");
+    }
+    let (verdict, exit_code) = match report.fork_trace {
+        Some(_) => ("FORK", ExitCode::FAILURE),
+        None => ("no fork", ExitCode::SUCCESS),
+    };
+    println!(
+        "{config}: {verdict}, {} states, {:.1} s",
+        report.state_count,
+        started_at.elapsed().as_secs_f64()
+    );
+    exit_code
+}

@@ -1,0 +1,167 @@
+//! A 128-bit hash that is equal for states with the same future, up to the numbering of blocks and
+//! of honest validators. With 10^9 states, the probability of any collision is below 10^-20.
+
+use super::state::{BlockIndex, Deadline, State, ValidatorSet, count_validators};
+use super::{MAX_HONEST_COUNT, MAX_ROUND_COUNT, MAX_VIEW_COUNT, ModelConfig};
+
+/// Each honest validator accepts at most one block per round of each view.
+const MAX_BLOCK_COUNT: usize = 1 + MAX_HONEST_COUNT * MAX_VIEW_COUNT * MAX_ROUND_COUNT;
+
+/// A renumbering of the honest validators.
+struct Permutation {
+    new_indexes: Vec<u8>,
+    /// The image of every [`ValidatorSet`].
+    new_sets: Vec<ValidatorSet>,
+}
+
+pub(super) struct Fingerprinter {
+    permutations: Vec<Permutation>,
+}
+
+fn list_permutations(length: u8) -> Vec<Vec<u8>> {
+    let Some(last) = length.checked_sub(1) else {
+        return vec![Vec::new()];
+    };
+    let mut permutations = Vec::new();
+    for shorter in list_permutations(last) {
+        for index in 0..=shorter.len() {
+            let mut permutation = shorter.clone();
+            permutation.insert(index, last);
+            permutations.push(permutation);
+        }
+    }
+    permutations
+}
+
+/// Absorbs up to 16 bytes into `hash`. For fixed `bytes`, this is a bijection on `hash`.
+fn mix_bytes<const LENGTH: usize>(hash: u128, bytes: [u8; LENGTH]) -> u128 {
+    const MULTIPLIER: u128 = 0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645;
+    let mut word = [0; 16];
+    word[..LENGTH].copy_from_slice(&bytes);
+    let mut mixed = hash.wrapping_add(MULTIPLIER) ^ u128::from_le_bytes(word);
+    for _ in 0..2 {
+        mixed = (mixed ^ (mixed >> 64)).wrapping_mul(MULTIPLIER);
+    }
+    mixed ^ (mixed >> 64)
+}
+
+impl Fingerprinter {
+    pub fn new(honest_count: usize) -> Self {
+        let permutations = list_permutations(honest_count as u8)
+            .into_iter()
+            .map(|new_indexes| {
+                let map_set = |set: ValidatorSet| {
+                    (0..honest_count)
+                        .fold(0, |image, old| image | (set >> old & 1) << new_indexes[old])
+                };
+                Permutation {
+                    new_sets: (0..1 << honest_count).map(map_set).collect(),
+                    new_indexes,
+                }
+            })
+            .collect();
+        Self { permutations }
+    }
+
+    pub fn compute_fingerprint(&self, config: &ModelConfig, state: &State) -> u128 {
+        let mut signers = [0; MAX_VIEW_COUNT];
+        for (view, set) in signers.iter_mut().enumerate() {
+            *set = state.select_validators(|validator| validator.may_sign_in(view as u8));
+        }
+        self.permutations
+            .iter()
+            .map(|permutation| hash_state(config, state, &signers, permutation))
+            .min()
+            .expect("the identity permutation exists")
+    }
+}
+
+/// Hashes `state` under `permutation`. `signers[view]` holds the validators that may still sign in
+/// `view`; of the others, only the number of their signatures matters.
+fn hash_state(
+    config: &ModelConfig,
+    state: &State,
+    signers: &[ValidatorSet; MAX_VIEW_COUNT],
+    permutation: &Permutation,
+) -> u128 {
+    let map_set = |set: ValidatorSet| permutation.new_sets[usize::from(set)];
+    let map_validator = |index: u8| permutation.new_indexes[usize::from(index)];
+
+    // The echo sets of one round are disjoint, so the lowest echoer names a block uniquely.
+    let mut names = [0; MAX_BLOCK_COUNT];
+    for index in state.list_proposed_blocks() {
+        let block = state.get_block(index);
+        let slot = block.view * MAX_ROUND_COUNT as u8 + block.round;
+        let lowest_echoer = map_set(block.echoed_by).trailing_zeros() as u8;
+        names[usize::from(index)] = 1 + slot * MAX_HONEST_COUNT as u8 + lowest_echoer;
+    }
+    let get_name = |index: BlockIndex| names[usize::from(index)];
+    let get_optional_name = |index: Option<BlockIndex>| index.map_or(u8::MAX, get_name);
+
+    // Sums are independent of the order of their terms.
+    let mut sum = 0u128;
+    for index in state.list_proposed_blocks() {
+        let block = state.get_block(index);
+        let signers = signers[usize::from(block.view)];
+        let is_open = signers != 0;
+        if !is_open && !state.has_quorum_certificate(config, index) {
+            continue;
+        }
+        let count_signatures = |set: ValidatorSet| {
+            let count = count_validators(set);
+            if is_open {
+                count as u8
+            } else {
+                u8::from(count >= config.get_honest_quorum())
+            }
+        };
+        let fields = [
+            get_name(index),
+            get_name(block.parent),
+            u8::from(block.selects_narrow && is_open),
+            if is_open { map_set(block.echoed_by) } else { 0 },
+            map_set(block.voted_by & signers),
+            map_set(block.certificate_held_by & signers),
+            map_set(block.wait_expired_for & signers),
+            map_set(block.commit_voted_by & signers),
+            count_signatures(block.voted_by),
+            count_signatures(block.commit_voted_by),
+        ];
+        sum = sum.wrapping_add(mix_bytes(1, fields));
+    }
+    for index in state.list_validators() {
+        let validator = state.get_validator(index);
+        let mut hash = mix_bytes(
+            2,
+            [
+                map_validator(index),
+                validator.view,
+                u8::from(validator.is_active),
+                u8::from(validator.has_evidence),
+                get_name(validator.lock),
+            ],
+        );
+        if !validator.has_evidence {
+            hash = mix_bytes(hash, validator.seen_blocks.map(get_optional_name));
+        }
+        sum = sum.wrapping_add(hash);
+    }
+    state.deadlines.iter().fold(sum, |hash, &deadline| {
+        let fields = match deadline {
+            Deadline::Echo { block } => [0, get_name(block), 0, 0],
+            Deadline::Evidence { view } => [1, view, 0, 0],
+            Deadline::Status { view, lock } => [2, view, get_name(lock), 0],
+            Deadline::CommitWait {
+                validator,
+                block,
+                remaining,
+            } => [3, map_validator(validator), get_name(block), remaining],
+            Deadline::ViewChangeWait {
+                validator,
+                view,
+                remaining,
+            } => [4, map_validator(validator), view, remaining],
+        };
+        mix_bytes(hash, fields)
+    })
+}
