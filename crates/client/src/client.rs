@@ -61,7 +61,7 @@ struct Route {
 
 impl Client {
     pub(crate) fn new(group: ClientGroup, options: ClientOptions) -> Self {
-        let validators = group.get_committee().iter_validators();
+        let validators = group.iter_nodes();
         let preferred_validator = options
             .preferred_validator
             .unwrap_or_else(|| rand::random_range(validators.clone()));

@@ -43,25 +43,22 @@ pub(crate) struct Counters {
 }
 
 impl GroupContext {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, endpoints: Vec<Endpoint>) -> Self {
         let committee = Arc::new(genesis.build_committee());
         let hedge_policy = HedgePolicy::new(
             Duration::from_millis(genesis.parameters.block_interval_ms),
             Duration::from_millis(genesis.parameters.delta_ms),
             Instant::now(),
         );
-        let validators = genesis.validators.iter();
         Self {
-            endpoints: validators
-                .map(|validator| Endpoint::new(validator.key, &validator.api_address))
-                .collect(),
             commit_certificates: CertificateCache::new(committee.clone()),
             result_certificates: CertificateCache::new(committee.clone()),
             state_certificates: CertificateCache::new(committee.clone()),
-            scoreboard: Mutex::new(Scoreboard::new(committee.get_size())),
+            scoreboard: Mutex::new(Scoreboard::new(endpoints.len())),
             hedge_policy: Mutex::new(hedge_policy),
             counters: Counters::default(),
             committee,
+            endpoints,
         }
     }
 

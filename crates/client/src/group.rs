@@ -7,10 +7,11 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vatrena_types::{Committee, Genesis, ValidatorIndex};
+use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 use crate::{
     Client, ClientOptions, ValidatorHealth, connection::Connection, context::GroupContext,
+    transport::Endpoint,
 };
 
 /// A failed shared connection is not replaced until it is this old, which bounds the rate of
@@ -46,13 +47,33 @@ impl ClientGroup {
     /// Creates a group for the network of `genesis`, whose `api_address` fields locate the
     /// validators. Those addresses are not trusted, and changing them keeps the chain id.
     pub fn new(genesis: &Genesis) -> Self {
+        let validators = genesis.validators.iter();
+        let nodes: Vec<_> = validators
+            .map(|validator| (validator.key, validator.api_address.as_str()))
+            .collect();
+        Self::with_nodes(genesis, &nodes)
+    }
+
+    /// Creates a group that connects only to `nodes`, given by key and API address, such as
+    /// followers, which serve reads but accept no transactions. Its validator indexes are positions
+    /// in `nodes`. Proofs are verified against `genesis` all the same. An absence has no proof: it
+    /// is reported once f + 1 of `nodes` claim it, or all of them if there are fewer.
+    ///
+    /// # Panics
+    ///
+    /// Unless there are 1 to [`MAX_VALIDATORS`] nodes.
+    pub fn with_nodes(genesis: &Genesis, nodes: &[(PublicKey, &str)]) -> Self {
+        let node_count = nodes.len();
+        let endpoints = nodes
+            .iter()
+            .map(|(key, address)| Endpoint::new(*key, address));
+        assert!(
+            (1..=MAX_VALIDATORS).contains(&node_count),
+            "{node_count} nodes, expected 1 to {MAX_VALIDATORS}"
+        );
         Self {
-            context: Arc::new(GroupContext::new(genesis)),
-            shared_connections: genesis
-                .validators
-                .iter()
-                .map(|_| Mutex::new(None))
-                .collect(),
+            context: Arc::new(GroupContext::new(genesis, endpoints.collect())),
+            shared_connections: (0..node_count).map(|_| Mutex::new(None)).collect(),
         }
     }
 
@@ -72,8 +93,7 @@ impl ClientGroup {
     /// Returns the group's judgment of each validator, in committee order.
     pub fn get_validator_health(&self) -> Vec<ValidatorHealth> {
         let scoreboard = self.context.scoreboard.lock();
-        self.get_committee()
-            .iter_validators()
+        self.iter_nodes()
             .map(|index| scoreboard.get_health(index))
             .collect()
     }
@@ -89,6 +109,10 @@ impl ClientGroup {
             settlement_lookup_count: counters.settlement_lookups.load(Ordering::Relaxed),
             certificate_fetch_count: counters.certificate_fetches.load(Ordering::Relaxed),
         }
+    }
+
+    pub(crate) fn iter_nodes(&self) -> std::ops::Range<ValidatorIndex> {
+        0..self.context.endpoints.len() as ValidatorIndex
     }
 
     pub(crate) fn get_shared_connection(

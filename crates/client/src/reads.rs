@@ -272,6 +272,7 @@ impl Client {
                 .into_iter()
                 .for_each(|index| _ = failed.insert(index)),
         }
+        let absence_quorum = (committee.get_fault_limit() + 1).min(group.iter_nodes().len());
         let (mut absence_count, mut absence_timestamp_ms) = (0, u64::MAX);
         let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
         let (mut hedge_count, mut hedge_at) = (0, started_at + hedge_delay);
@@ -280,7 +281,7 @@ impl Client {
             let needed_count = if absence_count == 0 {
                 1
             } else {
-                committee.get_fault_limit() + 1 - absence_count
+                absence_quorum - absence_count
             };
             while calls.len() < needed_count + hedge_count {
                 let is_excluded = |index| asked.contains(index) || failed.contains(index);
@@ -299,7 +300,7 @@ impl Client {
                     Ok(Answer::Absent { timestamp_ms }) => {
                         absence_count += 1;
                         absence_timestamp_ms = absence_timestamp_ms.min(timestamp_ms);
-                        if absence_count > committee.get_fault_limit() {
+                        if absence_count >= absence_quorum {
                             return Ok(Answer::Absent { timestamp_ms: absence_timestamp_ms });
                         }
                     }
