@@ -222,6 +222,11 @@ impl Client {
                     proof.account.id
                 )));
             }
+            if with_sequences && proof.sequences.is_none() {
+                return Err(NodeError::create_invalid_answer(
+                    "the proof lacks the requested sequences",
+                ));
+            }
             let height = proof.certificate.statement.height;
             NodeError::check_height(height, minimum_height)?;
             proof.check_account()?;

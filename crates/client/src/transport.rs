@@ -27,9 +27,6 @@ use crate::{
     proto::{CertificateGroupId, ledger_client::LedgerClient},
 };
 
-/// The name in the X.509 certificate of every node. Nodes are identified by key, not by name.
-pub const SERVER_NAME: &str = "vatrena";
-
 /// The ALPN identifier of HTTP/2.
 pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 
@@ -100,7 +97,7 @@ impl Endpoint {
         tokio::spawn(connection);
         Ok(LedgerClient::with_origin(
             Http2Channel(sender),
-            format!("https://{SERVER_NAME}").parse()?,
+            http::Uri::from_static("https://vatrena"),
         ))
     }
 }

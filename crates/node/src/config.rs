@@ -78,6 +78,10 @@ pub struct NodeConfig {
     pub batch_interval_ms: u64,
     /// The memory for recent batches. Execution that lags further behind reads them from disk.
     pub batch_cache_mib: usize,
+    /// The threads that serve client connections. One carries about 30,000 payments a second.
+    pub api_threads: usize,
+    /// Further client connections are closed at once. Each costs about 50 KiB.
+    pub max_api_connections: usize,
     pub dissemination: Dissemination,
     /// The keys of the followers that may read from this node.
     pub followers: Vec<PublicKey>,
@@ -95,6 +99,8 @@ impl Default for NodeConfig {
             bulk_mbit_s: 2_000,
             batch_interval_ms: 20,
             batch_cache_mib: 256,
+            api_threads: 3,
+            max_api_connections: 50_000,
             dissemination: Dissemination::Direct,
             followers: Vec::new(),
             upstreams: Vec::new(),
@@ -115,6 +121,12 @@ impl NodeConfig {
         for (name, value, maximum) in [
             ("bulk_mbit_s", self.bulk_mbit_s, 1_000_000),
             ("batch_interval_ms", self.batch_interval_ms, 1_000),
+            ("api_threads", self.api_threads as u64, 64),
+            (
+                "max_api_connections",
+                self.max_api_connections as u64,
+                1 << 20,
+            ),
             ("batch_cache_mib", self.batch_cache_mib as u64, 1 << 20),
         ] {
             ensure!(

@@ -7,4 +7,5 @@ use vatrena_network::MeshHooks;
 pub struct Hooks {
     pub control: MeshHooks,
     pub bulk: MeshHooks,
+    pub api_filter: Option<std::sync::Arc<dyn crate::api::ApiFilter>>,
 }

@@ -1,0 +1,51 @@
+//! The hook through which a test harness makes the API misbehave.
+
+use std::time::Duration;
+
+use tonic::Status;
+use vatrena_client::proto::{
+    GetAccountRequest, GetAccountResponse, GetHeadResponse, GetSettlementRequest,
+    GetSettlementResponse, ReadLogRequest, ReadLogResponse, Refusal, SubmitResponse,
+};
+use vatrena_types::Transaction;
+
+/// What to do with a well-formed submission.
+#[derive(Debug, Clone)]
+pub enum SubmissionAction {
+    Accept,
+    /// Never answer it.
+    Drop,
+    Delay(Duration),
+    Refuse(Refusal),
+}
+
+/// Sees every request and response of the API. It runs on the API threads and must not block.
+/// Every default method changes nothing.
+pub trait ApiFilter: Send + Sync {
+    fn filter_submission(&self, _transaction: &Transaction) -> SubmissionAction {
+        SubmissionAction::Accept
+    }
+
+    /// Clearing `response.event` withholds the answer.
+    fn filter_submit_response(&self, _response: &mut SubmitResponse) {}
+
+    fn filter_settlement(
+        &self,
+        _request: &GetSettlementRequest,
+        _result: &mut Result<GetSettlementResponse, Status>,
+    ) {
+    }
+
+    fn filter_account(
+        &self,
+        _request: &GetAccountRequest,
+        _result: &mut Result<GetAccountResponse, Status>,
+    ) {
+    }
+
+    fn filter_head(&self, _result: &mut Result<GetHeadResponse, Status>) {}
+
+    fn filter_log_request(&self, _request: &mut ReadLogRequest) {}
+
+    fn filter_log_response(&self, _response: &mut ReadLogResponse) {}
+}
