@@ -1,0 +1,5 @@
+//! The client library against mock validators that fail, stall and lie.
+
+mod mock;
+mod reads;
+mod submissions;

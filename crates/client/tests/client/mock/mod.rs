@@ -1,0 +1,150 @@
+//! A network of mock validators on loopback, each with a behavior that a test can change.
+
+mod ledger;
+mod validator;
+
+use std::sync::Arc;
+
+use hyper::server::conn::http2;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    service::TowerToHyperService,
+};
+pub use ledger::ACCOUNT_NAME;
+use ledger::MockLedger;
+use parking_lot::Mutex;
+use tokio::{
+    net::TcpListener,
+    task::{AbortHandle, JoinSet},
+};
+use tokio_rustls::TlsAcceptor;
+use validator::MockValidator;
+use vatrena_client::{
+    Client, ClientGroup, ClientOptions,
+    proto::{RefusalCause, ledger_server::LedgerServer},
+};
+use vatrena_network::tls::{Identity, build_server_config};
+use vatrena_types::{
+    Transaction, ValidatorIndex,
+    testing::{TestNetwork, derive_key},
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Closes every new connection.
+    Down,
+    /// Accepts connections and answers nothing.
+    Silent,
+    Refuse(RefusalCause),
+    AdvertiseSlowLinks,
+    OmitCertificates,
+    ForgeCertificates,
+    WithholdSettlements,
+    /// Denies settlements and accounts, and skips the first block of a log read.
+    ClaimAbsence,
+    /// Answers everything with valid proofs about the first block.
+    ServeFirstBlock,
+    /// Flips a bit in every proof, at this index modulo its length.
+    FlipBit {
+        byte_index: usize,
+    },
+    CorruptLogItem {
+        item_index: usize,
+        byte_index: usize,
+    },
+}
+
+pub struct MockNetwork {
+    pub network: TestNetwork,
+    pub ledger: Arc<Mutex<MockLedger>>,
+    behaviors: Vec<Arc<Mutex<Behavior>>>,
+    servers: Vec<AbortHandle>,
+}
+
+impl MockNetwork {
+    /// Starts `validator_count` validators, of which the first ones have `behaviors`.
+    pub async fn start(validator_count: usize, behaviors: &[Behavior]) -> Self {
+        let mut network = TestNetwork::new(validator_count);
+        let ledger = Arc::new(Mutex::new(MockLedger::new(network.clone())));
+        let behaviors: Vec<_> = (0..validator_count)
+            .map(|index| {
+                Arc::new(Mutex::new(
+                    *behaviors.get(index).unwrap_or(&Behavior::Honest),
+                ))
+            })
+            .collect();
+        let mut servers = Vec::new();
+        for (index, entry) in (0..).zip(&mut network.genesis.validators) {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            entry.api_address = listener.local_addr().unwrap().to_string();
+            let validator = MockValidator {
+                index,
+                ledger: ledger.clone(),
+                behavior: behaviors[usize::from(index)].clone(),
+            };
+            servers.push(tokio::spawn(serve_connections(listener, validator)).abort_handle());
+        }
+        Self {
+            network,
+            ledger,
+            behaviors,
+            servers,
+        }
+    }
+
+    pub fn set_behavior(&self, index: usize, behavior: Behavior) {
+        *self.behaviors[index].lock() = behavior;
+    }
+
+    /// Closes the validator's listener and all its connections.
+    pub fn kill_validator(&self, index: usize) {
+        self.servers[index].abort();
+    }
+
+    /// Creates a client in a group of its own, which prefers validator 0.
+    pub fn create_client(&self) -> Client {
+        let options = ClientOptions {
+            preferred_validator: Some(0),
+            ..ClientOptions::default()
+        };
+        ClientGroup::new(&self.network.genesis).create_client(options)
+    }
+
+    pub fn sign_payment(&self, sequence: u64) -> Transaction {
+        self.network.sign_payment(ACCOUNT_NAME, sequence, "bob", 1)
+    }
+
+    /// Finalizes the payments with sequences 1 to `count`, without a client.
+    pub fn append_payments(&self, count: u64) {
+        for sequence in 1..=count {
+            let lane = (sequence % self.behaviors.len() as u64) as ValidatorIndex;
+            self.ledger
+                .lock()
+                .append_transaction(lane, self.sign_payment(sequence));
+        }
+    }
+}
+
+async fn serve_connections(listener: TcpListener, validator: MockValidator) {
+    let identity = Identity::new(&derive_key(&format!("validator-{}", validator.index)));
+    let acceptor = TlsAcceptor::from(Arc::new(build_server_config(&identity)));
+    let mut connections = JoinSet::new();
+    while let Ok((stream, _)) = listener.accept().await {
+        if *validator.behavior.lock() == Behavior::Down {
+            continue;
+        }
+        stream.set_nodelay(true).unwrap();
+        let (handshake, service) = (
+            acceptor.accept(stream),
+            TowerToHyperService::new(LedgerServer::new(validator.clone())),
+        );
+        connections.spawn(async move {
+            let stream = TokioIo::new(handshake.await.ok()?);
+            http2::Builder::new(TokioExecutor::new())
+                .serve_connection(stream, service)
+                .await
+                .ok()
+        });
+    }
+}

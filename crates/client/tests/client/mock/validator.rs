@@ -1,0 +1,296 @@
+//! The gRPC service of a mock validator.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use tonic::{Request, Response, Status, Streaming};
+use vatrena_client::proto::{
+    ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
+};
+use vatrena_types::{Transaction, ValidatorIndex, encode};
+
+use super::{
+    Behavior,
+    ledger::{ACCOUNT_NAME, MockBlock, MockLedger},
+};
+
+#[derive(Clone)]
+pub struct MockValidator {
+    pub index: ValidatorIndex,
+    pub ledger: Arc<Mutex<MockLedger>>,
+    pub behavior: Arc<Mutex<Behavior>>,
+}
+
+fn encode_settlement(block: &MockBlock) -> Settlement {
+    Settlement {
+        proof: encode(&block.settlement_proof).into(),
+        certificate: encode(&block.result_certificate).into(),
+        transaction: block.get_transaction().get_bytes().clone(),
+    }
+}
+
+impl MockValidator {
+    fn get_behavior(&self) -> Behavior {
+        *self.behavior.lock()
+    }
+
+    fn corrupt_bytes(&self, bytes: &mut Bytes) {
+        if let Behavior::FlipBit { byte_index } = self.get_behavior() {
+            let mut corrupted = bytes.to_vec();
+            corrupted[byte_index % bytes.len()] ^= 1;
+            *bytes = corrupted.into();
+        }
+    }
+
+    fn answer_submission(&self, transaction: Bytes) -> Vec<Event> {
+        let behavior = self.get_behavior();
+        match behavior {
+            Behavior::Silent => return Vec::new(),
+            Behavior::Refuse(cause) => {
+                return vec![Event::Refusal(Refusal {
+                    cause: cause.into(),
+                    message: "mock refusal".to_owned(),
+                    retry_after_ms: 10,
+                })];
+            }
+            _ => {}
+        }
+        let transaction =
+            Transaction::decode(transaction).expect("the client sends well-formed transactions");
+        let body = *transaction.get_body();
+        let mut ledger = self.ledger.lock();
+        let block = ledger.append_transaction(self.index, transaction);
+        let mut commit = Commit {
+            proof: encode(&block.commit_proof).into(),
+            certificate: encode(&block.finalized.certificate.unwrap()).into(),
+        };
+        self.corrupt_bytes(&mut commit.proof);
+        let mut settlement = ledger
+            .find_consumer(body.payer.as_str(), body.sequence)
+            .map(encode_settlement);
+        match behavior {
+            Behavior::ForgeCertificates => {
+                commit.certificate = [
+                    &commit.certificate[..commit.certificate.len() - 64],
+                    &[1; 64],
+                ]
+                .concat()
+                .into()
+            }
+            Behavior::OmitCertificates => {
+                commit.certificate.clear();
+                settlement
+                    .iter_mut()
+                    .for_each(|settlement| settlement.certificate.clear());
+            }
+            Behavior::WithholdSettlements => return vec![Event::Commit(commit)],
+            Behavior::ClaimAbsence => settlement = None,
+            Behavior::ServeFirstBlock => settlement = Some(encode_settlement(&ledger.blocks[0])),
+            _ => {}
+        }
+        let non_final_outcome = Event::NonFinalOutcome(vatrena_types::Outcome::UnknownPayer as u32);
+        vec![
+            Event::Commit(commit),
+            settlement.map_or(non_final_outcome, Event::Settlement),
+        ]
+    }
+
+    /// Returns the height at which this validator answers reads.
+    async fn get_served_height(&self) -> u64 {
+        match self.get_behavior() {
+            Behavior::Silent => std::future::pending().await,
+            Behavior::ServeFirstBlock => 1,
+            _ => self.ledger.lock().blocks.len() as u64,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Ledger for MockValidator {
+    type SubmitStream = BoxStream<'static, Result<SubmitResponse, Status>>;
+    type ReadLogStream = BoxStream<'static, Result<ReadLogResponse, Status>>;
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStream>, Status> {
+        let delay_ms = if self.get_behavior() == Behavior::AdvertiseSlowLinks {
+            4_000
+        } else {
+            1
+        };
+        let first_response = SubmitResponse {
+            tag: 0,
+            event: Some(Event::ExpectedDelayMs(delay_ms)),
+        };
+        let validator = self.clone();
+        let answers = request.into_inner().flat_map(move |request| {
+            let (tag, events) = request.map_or((0, Vec::new()), |request| {
+                (
+                    request.tag,
+                    validator.answer_submission(request.transaction),
+                )
+            });
+            stream::iter(events).map(move |event| SubmitResponse {
+                tag,
+                event: Some(event),
+            })
+        });
+        Ok(Response::new(
+            stream::iter([first_response])
+                .chain(answers)
+                .map(Ok)
+                .boxed(),
+        ))
+    }
+
+    async fn get_certificate(
+        &self,
+        request: Request<GetCertificateRequest>,
+    ) -> Result<Response<GetCertificateResponse>, Status> {
+        let block = self.ledger.lock().blocks[request.get_ref().height as usize - 1].clone();
+        let certificate = match request.get_ref().kind() {
+            CertificateKind::Commit => encode(&block.finalized.certificate.unwrap()),
+            _ => encode(&block.result_certificate),
+        };
+        Ok(Response::new(GetCertificateResponse {
+            certificate: certificate.into(),
+        }))
+    }
+
+    async fn get_settlement(
+        &self,
+        request: Request<GetSettlementRequest>,
+    ) -> Result<Response<GetSettlementResponse>, Status> {
+        let (request, height) = (request.into_inner(), self.get_served_height().await);
+        let ledger = self.ledger.lock();
+        let block = match self.get_behavior() {
+            Behavior::ClaimAbsence => None,
+            Behavior::ServeFirstBlock => ledger.blocks.first(),
+            _ => ledger.find_consumer(&request.payer, request.sequence),
+        };
+        let result = match block.map(encode_settlement) {
+            Some(mut settlement) => {
+                self.corrupt_bytes(&mut settlement.proof);
+                get_settlement_response::Result::Settlement(settlement)
+            }
+            None => {
+                let timestamp_ms = if self.get_behavior() == Behavior::ClaimAbsence {
+                    u64::MAX
+                } else {
+                    25 * height
+                };
+                get_settlement_response::Result::Absence(Absence {
+                    height,
+                    timestamp_ms,
+                })
+            }
+        };
+        Ok(Response::new(GetSettlementResponse {
+            result: Some(result),
+        }))
+    }
+
+    async fn get_account(
+        &self,
+        request: Request<GetAccountRequest>,
+    ) -> Result<Response<GetAccountResponse>, Status> {
+        let height = self.get_served_height().await;
+        let result = if request.get_ref().name != ACCOUNT_NAME
+            || self.get_behavior() == Behavior::ClaimAbsence
+        {
+            get_account_response::Result::Absence(Absence {
+                height,
+                timestamp_ms: 0,
+            })
+        } else {
+            let mut proof = encode(&self.ledger.lock().prove_account(height)).into();
+            self.corrupt_bytes(&mut proof);
+            get_account_response::Result::Proof(proof)
+        };
+        Ok(Response::new(GetAccountResponse {
+            result: Some(result),
+        }))
+    }
+
+    async fn get_head(
+        &self,
+        _request: Request<GetHeadRequest>,
+    ) -> Result<Response<GetHeadResponse>, Status> {
+        let height = self.get_served_height().await;
+        let mut certificate = encode(
+            self.ledger.lock().blocks[height as usize - 1]
+                .finalized
+                .certificate
+                .as_ref()
+                .unwrap(),
+        )
+        .into();
+        self.corrupt_bytes(&mut certificate);
+        Ok(Response::new(GetHeadResponse { certificate }))
+    }
+
+    /// Sends runs of two blocks, of which only the second has its certificate.
+    async fn read_log(
+        &self,
+        request: Request<ReadLogRequest>,
+    ) -> Result<Response<Self::ReadLogStream>, Status> {
+        let (request, behavior) = (request.into_inner(), self.get_behavior());
+        let first_index = match behavior {
+            Behavior::ServeFirstBlock => 0,
+            Behavior::ClaimAbsence => request.from_height as usize,
+            _ => request.from_height as usize - 1,
+        };
+        let blocks = self.ledger.lock().blocks[first_index..].to_vec();
+        let mut items = Vec::new();
+        for run in blocks.chunks(2) {
+            for (index, block) in run.iter().enumerate() {
+                let mut finalized = block.finalized.clone();
+                finalized.certificate.take_if(|_| index + 1 < run.len());
+                items.push(Item::Block(encode(&finalized).into()));
+            }
+            for block in run {
+                let outcomes = BlockOutcomes {
+                    certificate: encode(&block.result_certificate).into(),
+                    outcomes: encode(&block.settlement_proof.outcome).into(),
+                };
+                let content = [
+                    Item::Batch(block.batch.get_bytes().clone()),
+                    Item::Outcomes(outcomes),
+                ];
+                items.extend(content.into_iter().take(request.content as usize));
+            }
+        }
+        if let Behavior::CorruptLogItem {
+            item_index,
+            byte_index,
+        } = behavior
+        {
+            let (Item::Block(bytes)
+            | Item::Batch(bytes)
+            | Item::Outcomes(BlockOutcomes {
+                outcomes: bytes, ..
+            })) = &mut items[item_index];
+            let mut corrupted = bytes.to_vec();
+            corrupted[byte_index % bytes.len()] ^= 1;
+            *bytes = corrupted.into();
+        }
+        let responses = stream::iter(items).map(|item| Ok(ReadLogResponse { item: Some(item) }));
+        Ok(Response::new(responses.chain(stream::pending()).boxed()))
+    }
+
+    async fn get_status(
+        &self,
+        _request: Request<GetStatusRequest>,
+    ) -> Result<Response<GetStatusResponse>, Status> {
+        Ok(Response::new(GetStatusResponse {
+            finalized_height: self.get_served_height().await,
+            ..GetStatusResponse::default()
+        }))
+    }
+}

@@ -1,0 +1,178 @@
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use vatrena_client::{ClientGroup, ClientOptions, LogContent};
+use vatrena_types::{Outcome, testing::parse_account};
+
+use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
+
+const BLOCK_COUNT: u64 = 6;
+
+async fn assert_log_from(mock: &MockNetwork, from_height: u64, content: LogContent) {
+    let client = mock.create_client();
+    let mut reader = client.read_log(from_height, content);
+    for height in from_height..=BLOCK_COUNT {
+        let block = reader.read_block().await.unwrap();
+        let expected = mock.ledger.lock().blocks[height as usize - 1].clone();
+        assert_eq!(block.header, expected.finalized.header);
+        let transactions: Vec<_> = block.iter_transactions().collect();
+        assert_eq!(
+            transactions,
+            [expected.get_transaction()][..usize::from(content != LogContent::Headers)]
+        );
+        assert_eq!(
+            block.outcomes,
+            [Outcome::Settled][..usize::from(content == LogContent::Outcomes)]
+        );
+        assert_eq!(client.get_high_water_mark(), height);
+        if height == 4 {
+            reader.switch_validator();
+        }
+    }
+}
+
+#[tokio::test]
+async fn reads_never_go_below_the_high_water_mark_with_a_faulty_minority() {
+    let behaviors = [
+        Behavior::Down,
+        Behavior::Silent,
+        Behavior::ClaimAbsence,
+        Behavior::ServeFirstBlock,
+        Behavior::FlipBit { byte_index: 45 },
+    ];
+    join_all(behaviors.map(async |behavior| {
+        let mock = MockNetwork::start(5, &[behavior; 2]).await;
+        mock.append_payments(BLOCK_COUNT);
+        let create_client = || {
+            let client = mock.create_client();
+            client.raise_high_water_mark(3);
+            client
+        };
+        let name = parse_account(ACCOUNT_NAME);
+        let proof = create_client()
+            .get_account(name)
+            .await
+            .unwrap()
+            .expect("the account exists");
+        assert_eq!(proof.account.balance, BLOCK_COUNT as i64, "{behavior:?}");
+        let settled = create_client()
+            .get_settlement(name, 2)
+            .await
+            .unwrap()
+            .expect("the sequence is consumed");
+        assert_eq!(
+            settled.get_transaction(),
+            &mock.sign_payment(2),
+            "{behavior:?}"
+        );
+        assert_eq!(
+            create_client().get_head_height().await.unwrap(),
+            BLOCK_COUNT,
+            "{behavior:?}"
+        );
+
+        assert!(
+            create_client()
+                .get_account(parse_account("nobody"))
+                .await
+                .unwrap()
+                .is_none()
+        );
+        assert!(
+            create_client()
+                .get_settlement(name, 99)
+                .await
+                .unwrap()
+                .is_none()
+        );
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn accepts_no_account_or_settlement_proof_with_a_flipped_bit() {
+    let mock = MockNetwork::start(3, &[]).await;
+    mock.append_payments(1);
+    let name = parse_account(ACCOUNT_NAME);
+    let expected_proof = mock.ledger.lock().prove_account(1);
+    for byte_index in (0..330).step_by(3) {
+        mock.set_behavior(0, Behavior::FlipBit { byte_index });
+        assert_eq!(
+            mock.create_client()
+                .get_account(name)
+                .await
+                .unwrap()
+                .as_ref(),
+            Some(&expected_proof),
+            "byte {byte_index}"
+        );
+        let settled = mock
+            .create_client()
+            .get_settlement(name, 1)
+            .await
+            .unwrap()
+            .unwrap();
+        assert_ne!(settled.validator_index, 0, "byte {byte_index}");
+    }
+}
+
+#[tokio::test]
+async fn read_fails_with_its_cause_if_every_answer_is_stale() {
+    let mock = MockNetwork::start(3, &[]).await;
+    mock.append_payments(2);
+    let options = ClientOptions {
+        high_water_mark: 7,
+        timeout: Duration::from_secs(2),
+        ..ClientOptions::default()
+    };
+    let error = ClientGroup::new(&mock.network.genesis)
+        .create_client(options)
+        .get_head_height()
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("stale answer at height 2, expected at least 7"),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn log_has_no_gap_or_repeat_whichever_validator_answers() {
+    for behavior in [
+        Behavior::Honest,
+        Behavior::Down,
+        Behavior::ClaimAbsence,
+        Behavior::ServeFirstBlock,
+    ] {
+        let mock = MockNetwork::start(3, &[behavior]).await;
+        mock.append_payments(BLOCK_COUNT);
+        for content in [
+            LogContent::Headers,
+            LogContent::Transactions,
+            LogContent::Outcomes,
+        ] {
+            assert_log_from(&mock, 2, content).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn log_reader_accepts_no_altered_header_batch_or_outcome() {
+    let mock = MockNetwork::start(3, &[]).await;
+    mock.append_payments(BLOCK_COUNT);
+    // The first run is two headers, then a batch and outcomes for each.
+    for (item_index, byte_index) in (0..6)
+        .flat_map(|item_index| [0, 20, 60, 170, 250].map(|byte_index| (item_index, byte_index)))
+    {
+        mock.set_behavior(
+            0,
+            Behavior::CorruptLogItem {
+                item_index,
+                byte_index,
+            },
+        );
+        assert_log_from(&mock, 1, LogContent::Outcomes).await;
+    }
+}

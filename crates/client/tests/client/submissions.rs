@@ -1,0 +1,259 @@
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+use vatrena_client::{
+    Client, ClientOptions, Settled, SubmitError, ValidatorHealth, proto::RefusalCause,
+};
+use vatrena_types::{
+    Outcome, Transaction, TransactionBody, TransactionError,
+    testing::{TestNetwork, derive_key},
+};
+
+use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
+
+/// Pays, and checks both receipts offline.
+async fn settle_payment(mock: &MockNetwork, client: &Client, sequence: u64) -> Settled {
+    let mut submission = client.submit(mock.sign_payment(sequence));
+    let committed = submission.wait_for_commit().await.unwrap().clone();
+    committed
+        .receipt
+        .verify_receipt(&mock.network.committee)
+        .unwrap();
+    assert!(client.get_high_water_mark() >= committed.get_height());
+    let settled = submission.wait_for_settlement().await.unwrap().clone();
+    settled
+        .receipt
+        .verify_receipt(&mock.network.committee)
+        .unwrap();
+    assert_eq!(
+        (settled.get_outcome(), settled.get_transaction()),
+        (Outcome::Settled, submission.get_transaction())
+    );
+    settled
+}
+
+#[tokio::test]
+async fn repeated_payment_gets_the_first_receipt_and_a_different_one_is_rejected() {
+    let mock = MockNetwork::start(4, &[]).await;
+    let client = mock.create_client();
+    let first = settle_payment(&mock, &client, 1).await;
+    assert_eq!(
+        settle_payment(&mock, &client, 1).await.receipt,
+        first.receipt
+    );
+
+    let mut other = client.submit(mock.network.sign_payment(ACCOUNT_NAME, 1, "carol", 2));
+    let settled = other.wait_for_settlement().await.unwrap();
+    assert_eq!(
+        (settled.get_outcome(), &settled.receipt),
+        (Outcome::SequenceUsed, &first.receipt)
+    );
+}
+
+#[tokio::test]
+async fn settles_with_a_faulty_minority_of_each_kind() {
+    let behaviors = [
+        Behavior::Down,
+        Behavior::Silent,
+        Behavior::Refuse(RefusalCause::InvalidSignature),
+        Behavior::Refuse(RefusalCause::WrongNetwork),
+        Behavior::Refuse(RefusalCause::Unspecified),
+        Behavior::Refuse(RefusalCause::Overloaded),
+        Behavior::Refuse(RefusalCause::Unavailable),
+        Behavior::ForgeCertificates,
+        Behavior::WithholdSettlements,
+        Behavior::ClaimAbsence,
+        Behavior::ServeFirstBlock,
+    ];
+    join_all(behaviors.map(async |behavior| {
+        let mock = MockNetwork::start(7, &[behavior; 3]).await;
+        mock.append_payments(1);
+        settle_payment(&mock, &mock.create_client(), 2).await;
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn accepts_no_commit_proof_with_a_flipped_bit() {
+    let mock = MockNetwork::start(3, &[]).await;
+    for byte_index in (0..330).step_by(3) {
+        mock.set_behavior(0, Behavior::FlipBit { byte_index });
+        let mut submission = mock
+            .create_client()
+            .submit(mock.sign_payment(byte_index as u64));
+        assert_ne!(
+            submission.wait_for_commit().await.unwrap().validator_index,
+            0,
+            "byte {byte_index}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn rejects_a_server_with_another_validators_key() {
+    let mut mock = MockNetwork::start(1, &[]).await;
+    mock.network.genesis.validators[0].key = derive_key("other").get_public_key();
+    let error = mock.create_client().get_status(0).await.unwrap_err();
+    assert!(error.to_string().contains("key is not the expected"), "{error}");
+}
+
+#[tokio::test]
+async fn fetches_a_certificate_that_no_connection_delivers() {
+    let mock = MockNetwork::start(1, &[Behavior::OmitCertificates]).await;
+    let client = mock.create_client();
+    settle_payment(&mock, &client, 1).await;
+    assert!(client.get_group().get_statistics().certificate_fetch_count >= 1);
+}
+
+#[tokio::test]
+async fn reports_locally_confirmed_refusals_as_invalid() {
+    let mock = MockNetwork::start(3, &[Behavior::Refuse(RefusalCause::InvalidSignature)]).await;
+    let client = mock.create_client();
+    let forged =
+        Transaction::sign_body(*mock.sign_payment(1).get_body(), &[], &derive_key("other"))
+            .unwrap();
+    let error = client.submit(forged).wait_for_commit().await.unwrap_err();
+    assert!(
+        matches!(
+            error,
+            SubmitError::Invalid(TransactionError::InvalidSignature)
+        ),
+        "{error}"
+    );
+    assert_eq!(
+        client.get_group().get_validator_health()[0],
+        ValidatorHealth::Healthy
+    );
+
+    let foreign = TestNetwork::new(2).sign_payment(ACCOUNT_NAME, 1, "bob", 1);
+    let error = client
+        .submit(foreign)
+        .wait_for_settlement()
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(
+            error,
+            SubmitError::Invalid(TransactionError::WrongNetwork { .. })
+        ),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn reports_expiry_only_if_an_honest_validator_confirms_it() {
+    let mock = MockNetwork::start(3, &[Behavior::ClaimAbsence]).await;
+    let body = *mock.network.sign_payment("nobody", 1, "bob", 1).get_body();
+    for (expires_at_ms, expected_is_expired) in [(1, true), (1 << 40, false)] {
+        let transaction = Transaction::sign_body(
+            TransactionBody {
+                expires_at_ms,
+                ..body
+            },
+            &[],
+            &derive_key("nobody"),
+        )
+        .unwrap();
+        let error = mock
+            .create_client()
+            .submit(transaction)
+            .wait_for_settlement()
+            .await
+            .unwrap_err();
+        let SubmitError::NoEffect {
+            reported_outcome,
+            is_expired,
+        } = error
+        else {
+            panic!("{error}")
+        };
+        assert_eq!(
+            (reported_outcome, is_expired),
+            (Some(Outcome::UnknownPayer), expected_is_expired)
+        );
+    }
+}
+
+#[tokio::test]
+async fn reports_unknown_at_the_deadline_and_resumes_after_it() {
+    let mock = MockNetwork::start(3, &[Behavior::Refuse(RefusalCause::Unavailable); 3]).await;
+    let client = mock.create_client();
+    client.connect().await.unwrap();
+    let mut submission = client.submit(mock.sign_payment(1));
+    while client.get_group().get_statistics().refusal_count == 0 {
+        submission.set_deadline(Instant::now() + Duration::from_millis(200));
+        let error = submission.wait_for_commit().await.unwrap_err();
+        assert!(matches!(error, SubmitError::Unknown { .. }), "{error}");
+    }
+    assert!(
+        submission
+            .wait_for_commit()
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("mock refusal")
+    );
+
+    mock.set_behavior(2, Behavior::Honest);
+    submission.set_deadline(Instant::now() + Duration::from_secs(30));
+    assert_eq!(
+        submission
+            .wait_for_settlement()
+            .await
+            .unwrap()
+            .validator_index,
+        2
+    );
+}
+
+#[tokio::test]
+async fn recovers_a_settlement_after_the_ingress_validator_dies() {
+    let mock = MockNetwork::start(3, &[Behavior::WithholdSettlements]).await;
+    let mut submission = mock.create_client().submit(mock.sign_payment(1));
+    submission.wait_for_commit().await.unwrap();
+    mock.kill_validator(0);
+    assert_ne!(
+        submission
+            .wait_for_settlement()
+            .await
+            .unwrap()
+            .validator_index,
+        0
+    );
+}
+
+#[tokio::test]
+async fn leaves_a_validator_that_advertises_slow_links_before_the_first_payment() {
+    let mock = MockNetwork::start(4, &[Behavior::AdvertiseSlowLinks]).await;
+    let client = mock.create_client();
+    client.connect().await.unwrap();
+    assert_eq!(
+        client.get_group().get_validator_health()[0],
+        ValidatorHealth::Suspect
+    );
+}
+
+#[tokio::test]
+async fn group_avoids_a_censor_and_returns_after_timely_probes() {
+    let mock = MockNetwork::start(4, &[Behavior::Silent]).await;
+    let client = mock.create_client();
+    let group = client.get_group();
+    settle_payment(&mock, &client, 1).await;
+    assert_eq!(group.get_validator_health()[0], ValidatorHealth::Suspect);
+
+    let other_client = group.create_client(ClientOptions {
+        preferred_validator: Some(0),
+        ..ClientOptions::default()
+    });
+    mock.set_behavior(0, Behavior::Honest);
+    for sequence in 2.. {
+        settle_payment(&mock, &other_client, sequence).await;
+        if group.get_validator_health()[0] == ValidatorHealth::Healthy {
+            break;
+        }
+        assert!(sequence < 600, "validator 0 was not promoted");
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(group.get_statistics().probe_count >= 3);
+}
