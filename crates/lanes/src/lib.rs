@@ -1,14 +1,25 @@
 //! Batch dissemination and retrieval of the Vatrena ledger as an IO-free state machine.
+//!
+//! [`Lanes`] decides which batches to accept, which are *held*, what to fetch from whom, whom to
+//! serve next, and when the body of a finalized block is complete. Its driver moves the bytes: it
+//! verifies, stores, reads and sends them. Time is an argument: the duration since any fixed instant.
+//!
+//! `docs/lanes.md` describes the rules and their bounds.
 
-use vatrena_types::BatchHeader;
+mod dissemination;
+mod fetcher;
+mod interface;
+mod lane;
+mod machine;
+mod message;
+mod peers;
+mod rate;
+mod resumption;
+mod server;
 
-/// The unfinalized data of one lane that a validator stores unasked.
-pub const LANE_QUOTA_BYTES: usize = 128 << 20;
-/// The unfinalized data at which an owner stops sealing. The remainder of the quota is slack for
-/// peers that learn of finality later, and for a branch that the owner abandoned in a crash.
-pub const OWN_LANE_QUOTA_BYTES: usize = 48 << 20;
-
-/// Returns what a batch counts toward a quota. The minimum bounds the number of batches.
-pub fn get_quota_charge(header: &BatchHeader) -> usize {
-    (header.size_bytes as usize).max(16 << 10)
-}
+pub use interface::{
+    Action, Config, Dissemination, Input, PeerIndex, Priority, ReadRequest, Recovered,
+};
+pub use lane::{LANE_QUOTA_BYTES, LaneProgress, OWN_LANE_QUOTA_BYTES, get_quota_charge};
+pub use machine::Lanes;
+pub use message::{BatchRange, Message};

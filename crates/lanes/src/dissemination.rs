@@ -1,0 +1,237 @@
+//! The routes of the own lane's batches.
+//!
+//! A second hop costs a bulk delay, so the owner sends as many copies itself as its uplink allows,
+//! to the peers that acknowledge soonest. Those forward the remaining copies. A relay whose targets
+//! do not acknowledge is excluded for a while.
+
+use std::{collections::VecDeque, time::Duration};
+
+use vatrena_types::ValidatorIndex;
+
+use crate::{Dissemination, PeerIndex, peers::Peers, rate::RateMeter};
+
+/// The share of the uplink for own batches while the direct copies still reach a quorum.
+const DIRECT_LINK_SHARE: f64 = 0.72;
+/// The share once they cannot: further direct copies would then gain no latency.
+const RELAYED_LINK_SHARE: f64 = 0.45;
+const MIN_RELAY_COUNT: usize = 2;
+/// Added to two median round trips to give the time in which a relayed batch is acknowledged.
+const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(60);
+/// The exclusion of a relay doubles with every failure.
+const MIN_EXCLUSION: Duration = Duration::from_secs(2);
+const MAX_EXCLUSION: Duration = Duration::from_secs(120);
+
+/// A direct receiver, and the validators to which it forwards the batch.
+pub(crate) type Route = (PeerIndex, Vec<ValidatorIndex>);
+
+#[derive(Debug, Clone, Default)]
+struct Receiver {
+    acknowledged_height: u64,
+    excluded_until: Duration,
+    exclusion: Duration,
+}
+
+#[derive(Debug)]
+struct SentBatch {
+    height: u64,
+    sent_at: Duration,
+    relays: Vec<Route>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Disseminator {
+    mode: Dissemination,
+    link_bytes_per_second: f64,
+    quorum: usize,
+    receivers: Vec<Receiver>,
+    rate: RateMeter,
+    /// The batches whose acknowledgements are not due yet.
+    recent_batches: VecDeque<SentBatch>,
+    /// A peer that has not acknowledged this height is lagging.
+    due_height: u64,
+    rotation: usize,
+}
+
+impl Disseminator {
+    pub fn new(
+        mode: Dissemination,
+        link_bytes_per_second: f64,
+        validator_count: usize,
+        quorum: usize,
+    ) -> Self {
+        Self {
+            mode,
+            link_bytes_per_second,
+            quorum,
+            receivers: vec![Receiver::default(); validator_count],
+            rate: RateMeter::default(),
+            recent_batches: VecDeque::new(),
+            due_height: 0,
+            rotation: 0,
+        }
+    }
+
+    pub fn record_acknowledgement(&mut self, peer: PeerIndex, height: u64) {
+        let receiver = &mut self.receivers[peer];
+        receiver.acknowledged_height = receiver.acknowledged_height.max(height);
+    }
+
+    /// Forgets the acknowledgements of a peer that may have restarted; it sends them again.
+    pub fn reset_receiver(&mut self, peer: PeerIndex) {
+        self.receivers[peer].acknowledged_height = 0;
+    }
+
+    pub fn has_acknowledged(&self, peer: PeerIndex, height: u64) -> bool {
+        self.receivers[peer].acknowledged_height >= height
+    }
+
+    /// Returns the routes of a new batch, in sending order. `get_lane_rate` gives the byte rate of a
+    /// peer's own lane.
+    pub fn plan_routes(
+        &mut self,
+        now: Duration,
+        height: u64,
+        size_bytes: usize,
+        peers: &Peers,
+        get_lane_rate: impl Fn(PeerIndex) -> f64,
+    ) -> Vec<Route> {
+        self.review_relays(now, peers);
+        self.rate.add_bytes(now, size_bytes);
+        let mut targets: Vec<_> = peers.iter_sources().collect();
+        targets.sort_by_key(|&peer| {
+            (
+                !self.has_acknowledged(peer, self.due_height),
+                peers.get_round_trip(peer),
+            )
+        });
+
+        let get_copy_count = |link_share: f64| {
+            (link_share * self.link_bytes_per_second / self.rate.get_rate(now)) as usize
+        };
+        let mut routes = match get_copy_count(DIRECT_LINK_SHARE) {
+            copy_count if copy_count >= targets.len() || self.mode == Dissemination::Direct => {
+                targets.iter().map(|&peer| (peer, Vec::new())).collect()
+            }
+            copy_count => {
+                let has_spare_uplink = |peer| {
+                    get_lane_rate(peer) * (targets.len() as f64)
+                        < RELAYED_LINK_SHARE * self.link_bytes_per_second
+                };
+                let direct_count = if copy_count + 1 >= self.quorum {
+                    copy_count
+                } else {
+                    0
+                };
+                let relay_count = get_copy_count(RELAYED_LINK_SHARE).max(MIN_RELAY_COUNT);
+                let candidates =
+                    self.list_relay_candidates(now, &targets, direct_count, has_spare_uplink);
+                self.assign_relays(&targets, direct_count, &candidates, relay_count)
+            }
+        };
+        // The quorum completes when its most distant member has the batch, so that copy leaves first.
+        let quorum_length = routes.len().min(self.quorum);
+        routes[..quorum_length].reverse();
+        let relays = routes
+            .iter()
+            .filter(|(_, targets)| !targets.is_empty())
+            .cloned()
+            .collect();
+        self.recent_batches.push_back(SentBatch {
+            height,
+            sent_at: now,
+            relays,
+        });
+        routes
+    }
+
+    /// Returns the nearer half of the targets that are fit to relay; never an empty list.
+    fn list_relay_candidates(
+        &self,
+        now: Duration,
+        targets: &[PeerIndex],
+        direct_count: usize,
+        has_spare_uplink: impl Fn(PeerIndex) -> bool,
+    ) -> Vec<PeerIndex> {
+        let pool = if direct_count > 0 {
+            &targets[..direct_count]
+        } else {
+            targets
+        };
+        let is_fit = |&peer: &PeerIndex| {
+            self.receivers[peer].excluded_until <= now && has_spare_uplink(peer)
+        };
+        let mut candidates: Vec<_> = pool.iter().copied().filter(is_fit).collect();
+        if candidates.len() < MIN_RELAY_COUNT {
+            candidates = pool.to_vec();
+        }
+        candidates.truncate(targets.len().div_ceil(2).max(MIN_RELAY_COUNT));
+        candidates
+    }
+
+    /// Routes directly to the first `direct_count` targets and to `relay_count` rotating candidates,
+    /// and deals the other targets to those relays.
+    fn assign_relays(
+        &mut self,
+        targets: &[PeerIndex],
+        direct_count: usize,
+        candidates: &[PeerIndex],
+        relay_count: usize,
+    ) -> Vec<Route> {
+        let relay_count = relay_count.min(candidates.len());
+        let relays: Vec<_> = (0..relay_count)
+            .map(|offset| candidates[(self.rotation + offset) % candidates.len()])
+            .collect();
+        self.rotation = (self.rotation + relay_count) % candidates.len();
+
+        let is_direct =
+            |&(rank, peer): &(usize, PeerIndex)| rank < direct_count || relays.contains(&peer);
+        let (direct, relayed): (Vec<_>, Vec<_>) =
+            targets.iter().copied().enumerate().partition(is_direct);
+        let get_share = |relay_rank: usize| {
+            relayed
+                .iter()
+                .skip(relay_rank)
+                .step_by(relay_count)
+                .map(|&(_, peer)| peer as ValidatorIndex)
+                .collect()
+        };
+        let create_route = |(_, peer)| {
+            (
+                peer,
+                relays
+                    .iter()
+                    .position(|&relay| relay == peer)
+                    .map_or_else(Vec::new, get_share),
+            )
+        };
+        direct.into_iter().map(create_route).collect()
+    }
+
+    /// Excludes each relay most of whose targets stopped acknowledging exactly at its batch.
+    /// Acknowledgements are cumulative, so a target that stopped earlier says nothing about it.
+    fn review_relays(&mut self, now: Duration, peers: &Peers) {
+        let timeout = 2 * peers.get_median_round_trip() + ACKNOWLEDGEMENT_MARGIN;
+        while let Some(batch) = self
+            .recent_batches
+            .pop_front_if(|batch| batch.sent_at + timeout <= now)
+        {
+            self.due_height = batch.height;
+            for (relay, targets) in batch.relays {
+                let count_targets = |height| {
+                    targets
+                        .iter()
+                        .filter(|&&target| self.has_acknowledged(target.into(), height))
+                        .count()
+                };
+                let success_count = count_targets(batch.height);
+                let failure_count = count_targets(batch.height - 1) - success_count;
+                let receiver = &mut self.receivers[relay];
+                if failure_count > success_count && receiver.excluded_until <= now {
+                    receiver.exclusion =
+                        (receiver.exclusion * 2).clamp(MIN_EXCLUSION, MAX_EXCLUSION);
+                    receiver.excluded_until = now + receiver.exclusion;
+                }
+            }
+        }
+    }
+}

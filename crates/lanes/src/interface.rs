@@ -1,0 +1,111 @@
+//! What the state machine and its driver exchange. `L` is the driver's storage location of a batch.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatrena_types::{BatchId, BlockHeader, SignedBatchHeader, ValidatorIndex};
+
+use crate::{BatchRange, Message};
+
+/// A validator index, or a higher number for a follower or an upstream that is not a validator.
+pub type PeerIndex = usize;
+
+/// How a lane is disseminated when the uplink cannot carry a copy for every validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dissemination {
+    /// Send every copy directly, even if the uplink saturates.
+    Direct,
+    /// Send as many copies as the uplink allows, and have their receivers forward the others.
+    Relay,
+}
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// `None` on a follower.
+    pub own_lane: Option<ValidatorIndex>,
+    /// For each peer, whether it may be asked for batches.
+    pub sources: Vec<bool>,
+    /// The rate of the bulk link in each direction.
+    pub link_bytes_per_second: f64,
+    pub dissemination: Dissemination,
+}
+
+/// What the disk holds at start-up.
+#[derive(Debug, Clone)]
+pub struct Recovered<L> {
+    /// The last block whose body is complete.
+    pub assembled_height: u64,
+    /// Each lane's height in that block.
+    pub lane_heights: Vec<u64>,
+    /// The stored batches above those heights.
+    pub pending: Vec<(SignedBatchHeader, L)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    Live,
+    Repair,
+    CatchUp,
+}
+
+/// A batch to read for a peer: `range.tip`.
+#[derive(Debug, Clone)]
+pub struct ReadRequest<L> {
+    pub peer: PeerIndex,
+    pub range: BatchRange,
+    pub priority: Priority,
+    /// `None` if the batch can only be among the ordered ones.
+    pub location: Option<L>,
+}
+
+#[derive(Debug, Clone)]
+pub enum Input<L> {
+    Connected(PeerIndex),
+    Disconnected(PeerIndex),
+    RoundTrip(PeerIndex, Duration),
+    /// Whether the send queue to the peer is too long to add served batches.
+    Congested(PeerIndex, bool),
+    Message(PeerIndex, Message),
+    /// The owner sealed this batch. The driver stores it and reports [`Input::Stored`].
+    OwnBatch(SignedBatchHeader, Bytes),
+    /// The peer holds the own lane up to this height.
+    Acknowledged(ValidatorIndex, u64),
+    /// The newest finalized header. Heights may be skipped.
+    Finalized(BlockHeader),
+    /// The finalized header at [`crate::Lanes::get_next_block_height`].
+    NextBlock(BlockHeader),
+    /// The batch passed [`Action::Verify`], and is synced to disk.
+    Stored(BatchId, L),
+    /// The batch failed [`Action::Verify`].
+    Invalid(BatchId),
+    /// The result of [`Action::Read`]: the stored bytes, if any.
+    Read(ReadRequest<L>, Option<Bytes>),
+    /// These ordered batches are corrupt on disk.
+    Repair(BatchRange),
+}
+
+#[derive(Debug, Clone)]
+pub enum Action<L> {
+    Send(PeerIndex, Priority, Message),
+    /// Check the body against the header, and the owner's signature; then store the batch.
+    Verify {
+        id: BatchId,
+        bytes: Bytes,
+        /// Whether to check the network and the signature of every transaction too. That is
+        /// unnecessary at a finalized lane height: an honest holder has checked the ordered batch.
+        checks_transactions: bool,
+        is_catch_up: bool,
+    },
+    /// The batch and its ancestors above the lane's finalized height are verified and synced.
+    Held(BatchId),
+    /// The body of the next block is complete.
+    Assembled(BlockHeader, Vec<(SignedBatchHeader, L)>),
+    /// A corrupt ordered batch has been stored again.
+    Repaired(BatchId, L),
+    Read(ReadRequest<L>),
+    /// The owner must continue its lane from this batch, unless its lane is already as long.
+    OwnTip(BatchId),
+    /// The owner signed two batches for one height.
+    Fork(Box<[SignedBatchHeader; 2]>),
+}

@@ -1,0 +1,188 @@
+//! What this node sends: its own lane, and the batches that peers ask for.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatrena_types::{BatchId, SignedBatchHeader};
+
+use super::Lanes;
+use crate::{
+    Action, BatchRange, Message, PeerIndex, Priority, ReadRequest,
+    lane::{BatchState, Entry},
+    resumption::Step,
+};
+
+/// Added to four median round trips to give the time after which an unfinalized tip is sent again.
+const RESEND_MARGIN: Duration = Duration::from_secs(1);
+
+impl<L: Copy> Lanes<L> {
+    pub(super) fn send_own_batch(
+        &mut self,
+        now: Duration,
+        signed_header: SignedBatchHeader,
+        bytes: &Bytes,
+    ) {
+        let id = signed_header.header.compute_id();
+        let lane = &mut self.lanes[usize::from(id.lane)];
+        if id.height <= lane.progress.finalized_height || lane.get_entry(&id).is_some() {
+            return;
+        }
+        lane.insert_entry(
+            &id,
+            Entry {
+                signed_header,
+                state: BatchState::Verifying {
+                    sender: None,
+                    need: None,
+                },
+            },
+        );
+        let get_lane_rate = |peer: PeerIndex| self.traffic[peer].live_rate.get_rate(now);
+        for (peer, relay_targets) in
+            self.disseminator
+                .plan_routes(now, id.height, bytes.len(), &self.peers, get_lane_rate)
+        {
+            let message = Message::Batch {
+                relay_targets,
+                bytes: bytes.clone(),
+            };
+            self.actions
+                .push_back(Action::Send(peer, Priority::Live, message));
+        }
+    }
+
+    /// Tells a validator the tip of its lane, and sends it the own tip, whose ancestors it fetches.
+    pub(super) fn handle_connection(&mut self, peer: PeerIndex) {
+        self.peers.set_connected(peer, true);
+        if self.config.own_lane.is_some() && self.peers.is_source(peer) {
+            self.disseminator.reset_receiver(peer);
+            let tip = self.lanes[peer].get_held_tip().map(Box::new);
+            self.actions
+                .push_back(Action::Send(peer, Priority::Live, Message::Tip(tip)));
+            if let Some(own_tip) = self.get_own_tip() {
+                self.server.add_range(
+                    peer,
+                    BatchRange {
+                        tip: own_tip,
+                        first_height: own_tip.height,
+                    },
+                    Priority::Repair,
+                );
+            }
+        }
+    }
+
+    /// Returns the highest held, unfinalized batch of the own lane.
+    fn get_own_tip(&self) -> Option<BatchId> {
+        Some(
+            self.lanes[usize::from(self.config.own_lane?)]
+                .get_held_tip()?
+                .header
+                .compute_id(),
+        )
+    }
+
+    /// Sends the tip again to the peers that lack it, when the lane has stopped advancing. Without
+    /// this, nothing would reveal the loss of a lane's last batch.
+    pub(super) fn resend_stuck_lane(&mut self, now: Duration) {
+        if now < self.own_progress_at + 4 * self.peers.get_median_round_trip() + RESEND_MARGIN {
+            return;
+        }
+        self.own_progress_at = now;
+        if let Some(tip) = self.get_own_tip() {
+            for peer in self
+                .peers
+                .iter_sources()
+                .filter(|&peer| !self.disseminator.has_acknowledged(peer, tip.height))
+            {
+                self.server.add_range(
+                    peer,
+                    BatchRange {
+                        tip,
+                        first_height: tip.height,
+                    },
+                    Priority::Repair,
+                );
+            }
+        }
+    }
+
+    pub(super) fn advance_resumption(&mut self, now: Duration) {
+        let (Some(resumption), Some(own_lane)) = (&mut self.resumption, self.config.own_lane)
+        else {
+            return;
+        };
+        let progress = self.lanes[usize::from(own_lane)].progress;
+        match resumption.get_next_step(
+            now,
+            &self.committee,
+            progress.held_height.max(progress.finalized_height),
+        ) {
+            Step::Wait => {}
+            Step::Fetch(tip) => self.request_ancestors(tip, now),
+            Step::Finish => {
+                self.resumption = None;
+                let tip = self
+                    .get_own_tip()
+                    .unwrap_or(self.own_entry.get_tip_id(own_lane));
+                self.actions.push_back(Action::OwnTip(tip));
+            }
+        }
+    }
+
+    pub(super) fn start_reads(&mut self, now: Duration) {
+        while let Some((peer, range, priority)) = self.server.start_read(now) {
+            let lane = &self.lanes[usize::from(range.tip.lane)];
+            let request = ReadRequest {
+                peer,
+                range,
+                priority,
+                location: lane.get_location(&range.tip),
+            };
+            if request.location.is_some() || range.tip.height <= lane.progress.assembled_height {
+                self.actions.push_back(Action::Read(request));
+            } else {
+                self.send_read_batch(now, request, None);
+            }
+        }
+    }
+
+    pub(super) fn send_read_batch(
+        &mut self,
+        now: Duration,
+        request: ReadRequest<L>,
+        bytes: Option<Bytes>,
+    ) {
+        let ReadRequest {
+            peer,
+            range,
+            priority,
+            ..
+        } = request;
+        let header = bytes
+            .as_deref()
+            .and_then(|bytes| SignedBatchHeader::decode_prefix(bytes).ok())
+            .map(|signed| signed.header);
+        // The batch ordered at the requested height may be another fork.
+        let Some((header, bytes)) = header
+            .filter(|header| header.compute_id() == range.tip)
+            .zip(bytes)
+        else {
+            self.server.finish_read(now, peer, 0, None);
+            return self.actions.push_back(Action::Send(
+                peer,
+                Priority::Repair,
+                Message::Missing(range.tip),
+            ));
+        };
+        let remainder = BatchRange {
+            tip: header.get_parent_id(),
+            ..range
+        };
+        let remainder =
+            (remainder.tip.height >= range.first_height.max(1)).then_some((remainder, priority));
+        self.server.finish_read(now, peer, bytes.len(), remainder);
+        self.actions
+            .push_back(Action::Send(peer, priority, Message::Fetched { bytes }));
+    }
+}

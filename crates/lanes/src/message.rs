@@ -1,0 +1,78 @@
+//! The messages of the lanes channel. A batch travels after the encoded head, and is never copied.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use vatrena_types::{BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex};
+
+/// The maximum number of ranges in one `Fetch`.
+pub(crate) const MAX_FETCH_RANGES: usize = 256;
+
+/// A batch and its ancestors down to `first_height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchRange {
+    pub tip: BatchId,
+    pub first_height: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// A new batch, from its owner or a relay. The owner may name validators to forward it to.
+    Batch {
+        relay_targets: Vec<ValidatorIndex>,
+        #[borsh(skip)]
+        bytes: Bytes,
+    },
+    /// Asks for each range, tip first, so that every batch matches an already known digest.
+    Fetch {
+        ranges: Vec<BatchRange>,
+        is_urgent: bool,
+    },
+    /// One batch of a requested range.
+    Fetched {
+        #[borsh(skip)]
+        bytes: Bytes,
+    },
+    /// The sender does not store this requested batch.
+    Missing(BatchId),
+    /// The highest batch of the receiver's lane that the sender holds. Sent on every connection.
+    Tip(Option<Box<SignedBatchHeader>>),
+}
+
+impl Message {
+    /// Appends the head to `buffer`, and returns the bytes that follow it on the wire.
+    pub fn encode_parts(self, buffer: &mut Vec<u8>) -> Bytes {
+        self.serialize(buffer)
+            .expect("writing to a vector succeeds");
+        match self {
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } => bytes,
+            _ => Bytes::new(),
+        }
+    }
+
+    pub fn decode(frame: Bytes) -> Result<Self, DecodeError> {
+        let mut remainder = &frame[..];
+        let mut message = Self::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
+        match &mut message {
+            Self::Batch { relay_targets, .. } if relay_targets.len() > MAX_VALIDATORS => {
+                return Err(DecodeError::new::<Self>(format!(
+                    "{} relay targets",
+                    relay_targets.len()
+                )));
+            }
+            Self::Fetch { ranges, .. } if ranges.len() > MAX_FETCH_RANGES => {
+                return Err(DecodeError::new::<Self>(format!("{} ranges", ranges.len())));
+            }
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } => {
+                *bytes = frame.slice_ref(remainder)
+            }
+            _ if !remainder.is_empty() => {
+                return Err(DecodeError::new::<Self>(format!(
+                    "{} trailing bytes",
+                    remainder.len()
+                )));
+            }
+            _ => {}
+        }
+        Ok(message)
+    }
+}
