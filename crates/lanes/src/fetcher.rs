@@ -19,7 +19,7 @@ const WINDOW_BYTES: f64 = 24e6;
 const MAX_PENDING_BATCHES: u64 = 8_192;
 const MAX_BATCHES_PER_RANGE: u64 = 32;
 /// The share of the downlink that live and fetched batches together may fill during catch-up.
-const CATCH_UP_LINK_SHARE: f64 = 0.85;
+const CATCH_UP_LINK_SHARE: f64 = 0.8;
 /// The share of the downlink that catch-up gets whatever the live rate.
 const MIN_CATCH_UP_LINK_SHARE: f64 = 0.1;
 const URGENT_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
@@ -27,6 +27,8 @@ const CATCH_UP_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 /// After every source has failed, the request pauses; the pause doubles up to the maximum.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// An ancestor may not exist at all, so one attempt asks only this many peers, the owner included.
+const MAX_ANCESTOR_SOURCES: usize = 3;
 /// Each point of a source's penalty doubles its cost. One point expires per interval.
 const MAX_PENALTY: u32 = 10;
 const PENALTY_DECAY_INTERVAL: Duration = Duration::from_secs(2);
@@ -260,7 +262,7 @@ impl Fetcher {
         }
         let mut request = self.take_request(&id).expect("the request was just found");
         request.pending_peers.retain(|&pending| pending != peer);
-        self.penalize_source(peer, 1);
+        self.penalize_source(peer, u32::from(request.need.purpose != Purpose::Ancestor));
         self.ask_sources(now, id, request, peers);
     }
 
@@ -352,30 +354,8 @@ impl Fetcher {
     fn ask_sources(&mut self, now: Duration, id: BatchId, mut request: Request, peers: &Peers) {
         let is_urgent = !request.need.is_catch_up();
         let is_first_attempt = request.asked_peers.is_empty();
-        let recent_holder = self
-            .recent_holders
-            .get(&id.lane)
-            .copied()
-            .filter(|_| is_urgent);
         for _ in 0..if is_urgent && !is_first_attempt { 2 } else { 1 } {
-            let get_cost = |&peer: &PeerIndex| {
-                let source = &self.sources[peer];
-                // The owner comes last: its uplink or its honesty is why the batch is absent.
-                let penalty = source.penalty
-                    + if is_urgent && peer == usize::from(id.lane) {
-                        4
-                    } else {
-                        0
-                    };
-                let preference = if recent_holder == Some(peer) { 1 } else { 4 };
-                let delay_us = peers.get_round_trip(peer).as_micros() + 5_000;
-                (delay_us * u128::from(16 + source.pending_batch_count) * preference) << penalty
-            };
-            let Some(peer) = peers
-                .iter_sources()
-                .filter(|peer| !request.asked_peers.contains(peer))
-                .min_by_key(get_cost)
-            else {
+            let Some(peer) = self.select_source(&id, &request, peers) else {
                 break;
             };
             request.asked_peers.push(peer);
@@ -392,6 +372,29 @@ impl Fetcher {
             request.retry_delay = (request.retry_delay * 2).min(MAX_RETRY_DELAY);
         }
         self.put_request(id, request);
+    }
+
+    /// Returns the source not asked yet with the lowest product of delay, load and penalty.
+    fn select_source(&self, id: &BatchId, request: &Request, peers: &Peers) -> Option<PeerIndex> {
+        let owner = usize::from(id.lane);
+        let mut candidates = peers.iter_sources().filter(|peer| !request.asked_peers.contains(peer));
+        if request.need.purpose == Purpose::Ancestor {
+            match request.asked_peers.len() + 1 {
+                ..MAX_ANCESTOR_SOURCES => {}
+                MAX_ANCESTOR_SOURCES => return candidates.find(|&peer| peer == owner),
+                _ => return None,
+            }
+        }
+        let is_urgent = !request.need.is_catch_up();
+        let recent_holder = self.recent_holders.get(&id.lane).copied().filter(|_| is_urgent);
+        candidates.min_by_key(|&peer| {
+            let source = &self.sources[peer];
+            // The owner comes last: its uplink or its honesty is why a recent batch is absent.
+            let penalty = source.penalty + if is_urgent && peer == owner { 4 } else { 0 };
+            let preference = if recent_holder == Some(peer) { 1 } else { 4 };
+            let delay_us = peers.get_round_trip(peer).as_micros() + 5_000;
+            (delay_us * u128::from(16 + source.pending_batch_count) * preference) << penalty
+        })
     }
 
     /// Removes a request together with its timer and its share of the window.

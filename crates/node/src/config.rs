@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use vatrena_lanes::Dissemination;
 use vatrena_types::{Genesis, PublicKey};
 
 /// The files of one node. Deleting the data directory is the same as replacing the disk.
@@ -55,14 +56,6 @@ pub struct Upstream {
     pub bulk_address: String,
 }
 
-/// How a lane is disseminated when the uplink cannot carry a copy for every validator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Dissemination {
-    /// Always send every copy directly.
-    Direct,
-}
-
 /// Local settings. None of them affects agreement. Unknown keys are errors.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -82,6 +75,8 @@ pub struct NodeConfig {
     pub api_threads: usize,
     /// Further client connections are closed at once. Each costs about 50 KiB.
     pub max_api_connections: usize,
+    /// How long received batches are pooled, so that their signatures are verified together.
+    pub verification_pool_us: u64,
     pub dissemination: Dissemination,
     /// The keys of the followers that may read from this node.
     pub followers: Vec<PublicKey>,
@@ -101,6 +96,7 @@ impl Default for NodeConfig {
             batch_cache_mib: 256,
             api_threads: 3,
             max_api_connections: 50_000,
+            verification_pool_us: 2_000,
             dissemination: Dissemination::Direct,
             followers: Vec::new(),
             upstreams: Vec::new(),

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
-use vatrena_storage::{BatchReader, BlockStore, StorageError};
+use vatrena_storage::{BatchReader, BlockStore, Location, StorageError};
 use vatrena_types::{Batch, BatchId, FinalizedBlock, ValidatorIndex};
 
 /// Execution and live readers follow within milliseconds, so older batches only occupy memory.
@@ -136,8 +136,13 @@ impl Log {
         std::mem::take(&mut self.corrupt_batches.lock())
     }
 
-    pub(crate) fn get_batch_reader(&self) -> &BatchReader {
-        &self.batches
+    /// Returns the encoding of a stored batch that may not be ordered.
+    pub(crate) fn read_unordered_bytes(&self, id: BatchId, location: Location) -> Result<Bytes, LogError> {
+        let cached = self.cache.lock().entries.get(&(id.lane, id.height)).map(|entry| entry.batch.clone());
+        match cached.filter(|batch| batch.get_id() == id) {
+            Some(batch) => Ok(batch.get_bytes().clone()),
+            None => Ok(self.batches.read(location)?),
+        }
     }
 
     pub(crate) fn cache_batch(&self, batch: Arc<Batch>, now: Instant) {
@@ -146,9 +151,9 @@ impl Log {
     }
 
     /// Makes cached copies of `ids` visible to readers, after the batch store has indexed them.
-    pub(crate) fn mark_ordered(&self, ids: impl Iterator<Item = BatchId>) {
+    pub(crate) fn mark_ordered(&self, ids: &[BatchId]) {
         let mut cache = self.cache.lock();
-        for id in ids {
+        for &id in ids {
             if let Some(entry) = cache.entries.get_mut(&(id.lane, id.height)) {
                 entry.is_ordered = entry.batch.get_id() == id;
             }

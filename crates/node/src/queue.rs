@@ -36,6 +36,16 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Creates a queue whose owner bounds it by other means, for items that must not be dropped.
+    pub fn new_unbounded() -> Self {
+        Self::new(usize::MAX)
+    }
+
+    /// Appends to a queue made by [`Queue::new_unbounded`].
+    pub fn push(&self, item: T) {
+        assert!(self.try_push(item, 0).is_ok(), "the queue is unbounded");
+    }
+
     /// Registers the function that wakes a consumer which waits elsewhere, such as on sockets. It is
     /// called on the first push after [`Queue::try_pop`] has returned `None`.
     pub fn set_waker(&self, waker: impl Fn() + Send + Sync + 'static) {

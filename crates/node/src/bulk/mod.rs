@@ -1,12 +1,22 @@
 //! The bulk plane: dissemination, verification, storage and retrieval of batches.
+//!
+//! The `bulk` thread drives the mesh and the lanes state machine, and touches no batch body. Bodies
+//! pass through the `verify` threads to the `batch-writer`; the `batch-reader` loads them for peers.
 
+mod driver;
 mod own_lane;
+mod pipeline;
+mod repair;
+mod verifier;
+mod writer;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vatrena_types::{Batch, BlockHeader};
+use vatrena_network::BulkShares;
+use vatrena_types::{Batch, BlockHeader, ValidatorIndex};
 
+pub(crate) use self::driver::start_bulk;
 pub use self::own_lane::{AppendError, LaneBacklog, OwnLane, TARGET_BATCH_BYTES};
 use crate::context::{Context, PeerIndex};
 
@@ -26,11 +36,21 @@ pub enum BulkInput {
     Finalized(BlockHeader),
     /// The block store's contiguous height has risen.
     BlocksStored,
+    /// The validator holds the own lane up to `height`.
+    Acknowledged { peer: ValidatorIndex, height: u64 },
+    /// The shares of the link that leave room for control messages.
+    SetShares(BulkShares),
     Send {
         peer: PeerIndex,
         channel: Channel,
         payload: Bytes,
     },
+}
+
+impl Channel {
+    fn from_tag(tag: u8) -> Option<Self> {
+        [Self::Lanes, Self::Chain, Self::Execution].into_iter().find(|&channel| channel as u8 == tag)
+    }
 }
 
 impl Context {

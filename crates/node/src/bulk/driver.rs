@@ -1,0 +1,298 @@
+//! The bulk thread: connects the mesh, the lanes state machine and the pipeline.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
+use vatrena_network::{BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority};
+use vatrena_storage::{BatchWriter, Location};
+use vatrena_types::{SignedBatchHeader, ValidatorIndex};
+
+use super::{
+    BulkInput, Channel, pipeline::Pipeline, repair::find_repair_range, verifier::VerificationJob, writer::WriteJob,
+};
+use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEvent, PeerIndex};
+
+/// While this many received bytes await verification or a sync, TCP pushes back on the peers.
+const MAX_PIPELINE_BYTES: usize = 96 << 20;
+/// No batch is read for a peer whose send queue is this long.
+const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
+/// How often a congested send queue is checked.
+const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How often round trips and gauges are refreshed, and repairs started.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Binds the bulk port, and starts the bulk thread and its workers.
+pub(crate) fn start_bulk(
+    context: &Arc<Context>,
+    batch_writer: BatchWriter,
+    recovered: vatrena_storage::Recovered,
+    hooks: MeshHooks,
+) -> Result<()> {
+    let own_lane = context.signer.as_ref().map(|signer| signer.get_index());
+    // Of two validators, the one with the higher index dials. A follower dials its upstreams.
+    let peers = context.peers.iter().enumerate().map(|(index, peer)| PeerConfig {
+        key: peer.key,
+        dial_address: peer.bulk_address.clone().filter(|_| own_lane.is_none_or(|own| index < own.into())),
+    });
+    let (chain_id, listen_address) = (context.committee.get_chain_id(), Some(context.config.bulk_listen));
+    let mut mesh = Mesh::bind(MeshConfig::new_bulk(chain_id, &context.secret_key, listen_address, peers.collect()), hooks)?;
+    BulkShares::default().apply_to(&mut mesh, context.config.bulk_mbit_s);
+
+    context.status.assembled_height.set(recovered.assembled_height);
+    let config = Config {
+        own_lane,
+        sources: context.peers.iter().map(|peer| peer.is_source).collect(),
+        link_bytes_per_second: context.config.bulk_mbit_s as f64 * 125_000.0,
+        dissemination: context.config.dissemination,
+    };
+    let vatrena_storage::Recovered { assembled_height, lane_heights, pending } = recovered;
+    let lanes = Lanes::new(config, context.committee.clone(), Recovered { assembled_height, lane_heights, pending });
+
+    let pipeline = Pipeline::start_workers(context, batch_writer)?;
+    let (input_waker, completion_waker) = (mesh.get_waker(), mesh.get_waker());
+    context.queues.bulk.set_waker(move || input_waker.wake());
+    pipeline.completions.set_waker(move || completion_waker.wake());
+
+    let driver = Driver {
+        context: context.clone(),
+        mesh,
+        lanes,
+        pipeline,
+        own_lane,
+        started_at: Instant::now(),
+        next_maintenance: Duration::ZERO,
+        pipeline_bytes: 0,
+        is_paused: false,
+        congested_peers: BTreeSet::new(),
+    };
+    context.spawn_thread("bulk", |_| driver.run_loop())
+}
+
+struct Driver {
+    context: Arc<Context>,
+    mesh: Mesh,
+    lanes: Lanes<Location>,
+    pipeline: Arc<Pipeline>,
+    own_lane: Option<ValidatorIndex>,
+    started_at: Instant,
+    next_maintenance: Duration,
+    pipeline_bytes: usize,
+    is_paused: bool,
+    congested_peers: BTreeSet<PeerIndex>,
+}
+
+impl Driver {
+    fn run_loop(mut self) -> Result<()> {
+        let (context, pipeline) = (self.context.clone(), self.pipeline.clone());
+        let mut events = Vec::new();
+        while !context.is_stopping() {
+            let now = self.started_at.elapsed();
+            for event in events.drain(..) {
+                self.handle_event(now, event);
+            }
+            for input in context.queues.bulk.drain_items() {
+                self.handle_input(now, input);
+            }
+            for (input, pipeline_bytes) in pipeline.completions.drain_items() {
+                self.pipeline_bytes -= pipeline_bytes;
+                self.lanes.handle_input(now, input);
+            }
+            if now >= self.next_maintenance {
+                self.next_maintenance = now + MAINTENANCE_INTERVAL;
+                self.run_maintenance(now)?;
+            }
+            self.release_congested_peers(now);
+            let has_more_blocks = self.add_stored_blocks(now)?;
+            self.lanes.handle_timers(now);
+            while let Some(action) = self.lanes.poll_action() {
+                self.perform_action(now, action);
+            }
+            self.apply_backpressure();
+
+            let mut timeout = self.lanes.get_next_deadline(now).saturating_sub(now);
+            if has_more_blocks && self.lanes.get_next_block_height().is_some() {
+                timeout = Duration::ZERO;
+            } else if !self.congested_peers.is_empty() {
+                timeout = timeout.min(CONGESTION_POLL_INTERVAL);
+            }
+            self.mesh.poll_events(timeout, &mut events);
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, now: Duration, event: Event) {
+        match event {
+            Event::Connected(peer) => {
+                self.lanes.handle_input(now, Input::Connected(peer));
+                self.forward_event(Channel::Chain, PeerEvent::Connected(peer), 0);
+                self.forward_event(Channel::Execution, PeerEvent::Connected(peer), 0);
+            }
+            Event::Disconnected(peer) => {
+                self.lanes.handle_input(now, Input::Disconnected(peer));
+                self.forward_event(Channel::Chain, PeerEvent::Disconnected(peer), 0);
+                self.forward_event(Channel::Execution, PeerEvent::Disconnected(peer), 0);
+            }
+            Event::Message(peer, frame) => {
+                self.context.status.bulk_bytes_received.add(frame.len() as u64);
+                match frame.first().copied().and_then(Channel::from_tag) {
+                    Some(Channel::Lanes) => self.handle_lanes_message(now, peer, frame.slice(1..)),
+                    Some(channel) => self.forward_event(channel, PeerEvent::Message(peer, frame.slice(1..)), frame.len()),
+                    None => tracing::debug!(peer, "ignoring a bulk frame with an unknown channel"),
+                }
+            }
+        }
+    }
+
+    fn handle_lanes_message(&mut self, now: Duration, peer: PeerIndex, payload: Bytes) {
+        match Message::decode(payload) {
+            Ok(message) => {
+                if let Message::Fetched { bytes } = &message {
+                    self.context.status.fetched_bytes.add(bytes.len() as u64);
+                }
+                self.lanes.handle_input(now, Input::Message(peer, message));
+            }
+            Err(error) => tracing::debug!(peer, %error, "ignoring a bulk frame"),
+        }
+    }
+
+    fn forward_event(&self, channel: Channel, event: PeerEvent, heap_bytes: usize) {
+        let queues = &self.context.queues;
+        if channel == Channel::Chain {
+            _ = queues.chain.try_push(ChainInput::Peer(event), heap_bytes);
+        } else {
+            _ = queues.execution.try_push(ExecutionInput::Peer(event), heap_bytes);
+        }
+    }
+
+    fn handle_input(&mut self, now: Duration, input: BulkInput) {
+        match input {
+            BulkInput::OwnBatch(batch) => {
+                self.lanes.handle_input(now, Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()));
+                self.pipeline.writes.push(WriteJob::Append { batch, pipeline_bytes: 0 });
+            }
+            BulkInput::Finalized(header) => {
+                if let Some(own_lane) = self.own_lane {
+                    self.context.own_lane.release_finalized(header.lanes[usize::from(own_lane)].height);
+                }
+                self.lanes.handle_input(now, Input::Finalized(header));
+            }
+            // Every iteration of the loop looks for new blocks.
+            BulkInput::BlocksStored => {}
+            BulkInput::Acknowledged { peer, height } => self.lanes.handle_input(now, Input::Acknowledged(peer, height)),
+            BulkInput::SetShares(shares) => shares.apply_to(&mut self.mesh, self.context.config.bulk_mbit_s),
+            BulkInput::Send { peer, channel, payload } => {
+                let frame = Frame { head: vec![channel as u8].into(), body: payload };
+                _ = self.mesh.send(peer, Priority::Repair, frame);
+            }
+        }
+    }
+
+    /// Feeds stored headers to the state machine, and returns whether its look-ahead filled up.
+    fn add_stored_blocks(&mut self, now: Duration) -> Result<bool> {
+        let contiguous_height = self.context.log.get_block_store().get_contiguous_height();
+        while let Some(height) = self.lanes.get_next_block_height() {
+            let block = if height <= contiguous_height { self.context.log.get_block(height)? } else { None };
+            let Some(block) = block else { return Ok(false) };
+            self.lanes.handle_input(now, Input::NextBlock(block.header));
+        }
+        Ok(true)
+    }
+
+    fn perform_action(&mut self, now: Duration, action: Action<Location>) {
+        match action {
+            Action::Send(peer, priority, message) => self.send_message(now, peer, priority, message),
+            Action::Verify { id, bytes, checks_transactions, is_catch_up } => {
+                let size_bytes = bytes.len();
+                self.pipeline_bytes += size_bytes;
+                let jobs = if is_catch_up { &self.pipeline.catch_up_batches } else { &self.pipeline.live_batches };
+                _ = jobs.try_push(VerificationJob { id, bytes, checks_transactions }, size_bytes);
+            }
+            Action::Held(id) if self.own_lane.is_some() => _ = self.context.queues.control.try_push(ControlInput::Held(id), 0),
+            Action::Held(_) => {}
+            Action::Assembled(header, batches) => self.pipeline.writes.push(WriteJob::Assembled(header, batches)),
+            Action::Repaired(id, location) => self.pipeline.writes.push(WriteJob::Repaired(id, location)),
+            Action::Read(request) => self.pipeline.reads.push(request),
+            Action::OwnTip(tip) => self.context.own_lane.raise_tip(tip),
+            Action::Fork(headers) => self.report_fork(*headers),
+        }
+    }
+
+    fn send_message(&mut self, now: Duration, peer: PeerIndex, priority: vatrena_lanes::Priority, message: Message) {
+        let priority = match priority {
+            vatrena_lanes::Priority::Live => Priority::Live,
+            vatrena_lanes::Priority::Repair => Priority::Repair,
+            vatrena_lanes::Priority::CatchUp => Priority::CatchUp,
+        };
+        let mut head = vec![Channel::Lanes as u8];
+        let body = message.encode_parts(&mut head);
+        // The receiver fetches whatever is lost here.
+        _ = self.mesh.send(peer, priority, Frame { head: head.into(), body });
+        if priority != Priority::Live && self.is_congested(peer) && self.congested_peers.insert(peer) {
+            self.lanes.handle_input(now, Input::Congested(peer, true));
+        }
+    }
+
+    fn is_congested(&self, peer: PeerIndex) -> bool {
+        self.mesh.get_queued_bytes(peer) >= CONGESTED_QUEUE_BYTES
+    }
+
+    fn release_congested_peers(&mut self, now: Duration) {
+        let released: Vec<_> = self.congested_peers.iter().copied().filter(|&peer| !self.is_congested(peer)).collect();
+        for peer in released {
+            self.congested_peers.remove(&peer);
+            self.lanes.handle_input(now, Input::Congested(peer, false));
+        }
+    }
+
+    fn apply_backpressure(&mut self) {
+        let limit = if self.is_paused { MAX_PIPELINE_BYTES / 2 } else { MAX_PIPELINE_BYTES };
+        if self.is_paused != (self.pipeline_bytes > limit) {
+            self.is_paused = !self.is_paused;
+            (0..self.mesh.get_peer_count()).for_each(|peer| self.mesh.set_receive_paused(peer, self.is_paused));
+        }
+    }
+
+    /// Counts every fork, and stores the first of each lane since start-up.
+    fn report_fork(&self, headers: [SignedBatchHeader; 2]) {
+        let (lane, height) = (headers[0].header.lane, headers[0].header.height);
+        let fork_count = &self.context.status.lanes[usize::from(lane)].fork_count;
+        if fork_count.get() == 0 {
+            tracing::warn!(lane, height, "the owner of a lane signed two batches for one height");
+            self.pipeline.writes.push(WriteJob::Fork(Box::new(headers)));
+        }
+        fork_count.add(1);
+    }
+
+    fn run_maintenance(&mut self, now: Duration) -> Result<()> {
+        let status = &self.context.status;
+        for peer in 0..self.mesh.get_peer_count() {
+            let round_trip = self.mesh.get_round_trip(peer);
+            if let Some(round_trip) = round_trip {
+                self.lanes.handle_input(now, Input::RoundTrip(peer, round_trip));
+            }
+            if let Some(lane_status) = status.lanes.get(peer) {
+                let progress = self.lanes.get_lane_progress(peer as ValidatorIndex);
+                lane_status.is_connected.store(self.mesh.is_connected(peer), Ordering::Relaxed);
+                lane_status.round_trip_us.set(round_trip.unwrap_or_default().as_micros() as u64);
+                lane_status.held_height.set(progress.held_height);
+                lane_status.finalized_height.set(progress.finalized_height);
+                lane_status.assembled_height.set(progress.assembled_height);
+            }
+        }
+        status.median_bulk_round_trip_us.set(self.lanes.get_median_round_trip().as_micros() as u64);
+        status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
+
+        for position in self.context.log.take_corrupt_batches() {
+            if let Some(range) = find_repair_range(&self.context.log, position)? {
+                self.lanes.handle_input(now, Input::Repair(range));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Verification of received batches.
+//!
+//! A signature costs half as much in a batch of 512 as in a batch of 33, so the signatures of all
+//! lanes are pooled for a short time and verified together.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use vatrena_lanes::Input;
+use vatrena_types::{Batch, BatchHeader, BatchId, Committee, SignatureCheck, Statement, find_invalid_signatures};
+
+use super::{pipeline::Pipeline, writer::WriteJob};
+use crate::{
+    context::{Context, STOP_CHECK_INTERVAL},
+    queue::Queue,
+};
+
+/// A pool this large is verified without waiting for more: about 800 payments, or 4 ms of work.
+const POOL_BYTES: usize = 400 << 10;
+
+pub(super) struct VerificationJob {
+    pub id: BatchId,
+    pub bytes: Bytes,
+    pub checks_transactions: bool,
+}
+
+/// One thread at a time, the holder of `pool_lock`, collects a pool; the others verify theirs.
+pub(super) fn run_verifier(context: &Context, pipeline: &Pipeline, jobs: &Queue<VerificationJob>, pool_lock: &Mutex<()>) {
+    let pool_time = Duration::from_micros(context.config.verification_pool_us);
+    while !context.is_stopping() {
+        let pool = {
+            let _guard = pool_lock.lock();
+            collect_pool(jobs, pool_time)
+        };
+        for (job, batch) in pool.iter().zip(verify_pool(&context.committee, &pool)) {
+            match batch {
+                Some(batch) => pipeline.writes.push(WriteJob::Append { batch: Arc::new(batch), pipeline_bytes: job.bytes.len() }),
+                None => pipeline.completions.push((Input::Invalid(job.id), job.bytes.len())),
+            }
+        }
+    }
+}
+
+fn collect_pool(jobs: &Queue<VerificationJob>, pool_time: Duration) -> Vec<VerificationJob> {
+    let Some(first_job) = jobs.pop_with_timeout(STOP_CHECK_INTERVAL) else {
+        return Vec::new();
+    };
+    let mut size_bytes = first_job.bytes.len();
+    if size_bytes + jobs.get_queued_bytes() < POOL_BYTES {
+        // Sleeping, unlike waiting on the queue, costs one wake-up for the whole pool.
+        std::thread::sleep(pool_time);
+    }
+    let mut pool = vec![first_job];
+    while size_bytes < POOL_BYTES
+        && let Some(job) = jobs.try_pop()
+    {
+        size_bytes += job.bytes.len();
+        pool.push(job);
+    }
+    pool
+}
+
+/// Returns, for each job, its batch if it is valid.
+fn verify_pool(committee: &Committee, pool: &[VerificationJob]) -> Vec<Option<Batch>> {
+    let mut batches: Vec<_> = pool.iter().map(|job| decode_batch(committee, job)).collect();
+    let header_messages: Vec<_> =
+        batches.iter().map(|batch| batch.as_ref().map(|batch| committee.encode_statement(batch.get_header()))).collect();
+
+    let (mut checks, mut job_indexes) = (Vec::new(), Vec::new());
+    for (job_index, (batch, message)) in batches.iter().zip(&header_messages).enumerate() {
+        let (Some(batch), Some(message)) = (batch, message) else { continue };
+        let key = committee.get_key(batch.get_id().lane).expect("the state machine admits only existing lanes");
+        checks.push(SignatureCheck { key, domain: BatchHeader::DOMAIN, message, signature: &batch.get_signed_header().signature });
+        if pool[job_index].checks_transactions {
+            checks.extend(batch.get_transactions().iter().map(|transaction| transaction.get_signature_check()));
+        }
+        job_indexes.resize(checks.len(), job_index);
+    }
+    for check_index in find_invalid_signatures(&checks) {
+        if let Some(batch) = batches[job_indexes[check_index]].take() {
+            tracing::warn!(batch = ?batch.get_id(), "received a batch with an invalid signature");
+        }
+    }
+    batches
+}
+
+fn decode_batch(committee: &Committee, job: &VerificationJob) -> Option<Batch> {
+    let decode = || -> anyhow::Result<Batch> {
+        let batch = Batch::decode(job.bytes.clone())?;
+        for transaction in batch.get_transactions() {
+            transaction.check_network(committee.get_chain_id())?;
+        }
+        Ok(batch)
+    };
+    decode().inspect_err(|error| tracing::warn!(batch = ?job.id, %error, "received an invalid batch")).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::{Digest, Transaction, testing::TestNetwork};
+
+    use super::*;
+
+    fn create_job(network: &TestNetwork, transactions: Vec<Transaction>, alter_bytes: impl FnOnce(&mut Vec<u8>)) -> VerificationJob {
+        let batch = Batch::seal_transactions(&network.signers[1], 1, Digest::ZERO, transactions);
+        let mut bytes = batch.get_bytes().to_vec();
+        alter_bytes(&mut bytes);
+        VerificationJob { id: batch.get_id(), bytes: bytes.into(), checks_transactions: true }
+    }
+
+    #[test]
+    fn rejects_exactly_the_invalid_batches_of_a_pool() {
+        let network = TestNetwork::new(4);
+        let payments: Vec<_> = (0..20).map(|sequence| network.sign_payment("alice", sequence, "bob", 1)).collect();
+        let mut forged_bytes = payments[0].get_bytes().to_vec();
+        *forged_bytes.iter_mut().nth_back(40).unwrap() ^= 1;
+        let with_forgery = [payments.clone(), vec![Transaction::decode(forged_bytes.into()).unwrap()]].concat();
+        let foreign_payment = TestNetwork::new(3).sign_payment("alice", 0, "bob", 1);
+
+        let pool = [
+            create_job(&network, payments.clone(), |_| ()),
+            create_job(&network, with_forgery.clone(), |_| ()),
+            create_job(&network, vec![foreign_payment], |_| ()),
+            // A byte of the owner's signature, then a byte of the body.
+            create_job(&network, payments.clone(), |bytes| bytes[100] ^= 1),
+            create_job(&network, payments.clone(), |bytes| bytes[200] ^= 1),
+            VerificationJob { checks_transactions: false, ..create_job(&network, with_forgery, |_| ()) },
+            create_job(&network, payments, |_| ()),
+        ];
+        let verdicts: Vec<_> = verify_pool(&network.committee, &pool).iter().map(Option::is_some).collect();
+        assert_eq!(verdicts, [true, false, false, false, false, true, true]);
+    }
+}
