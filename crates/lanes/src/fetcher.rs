@@ -377,7 +377,9 @@ impl Fetcher {
     /// Returns the source not asked yet with the lowest product of delay, load and penalty.
     fn select_source(&self, id: &BatchId, request: &Request, peers: &Peers) -> Option<PeerIndex> {
         let owner = usize::from(id.lane);
-        let mut candidates = peers.iter_sources().filter(|peer| !request.asked_peers.contains(peer));
+        let mut candidates = peers
+            .iter_sources()
+            .filter(|peer| !request.asked_peers.contains(peer));
         if request.need.purpose == Purpose::Ancestor {
             match request.asked_peers.len() + 1 {
                 ..MAX_ANCESTOR_SOURCES => {}
@@ -386,7 +388,11 @@ impl Fetcher {
             }
         }
         let is_urgent = !request.need.is_catch_up();
-        let recent_holder = self.recent_holders.get(&id.lane).copied().filter(|_| is_urgent);
+        let recent_holder = self
+            .recent_holders
+            .get(&id.lane)
+            .copied()
+            .filter(|_| is_urgent);
         candidates.min_by_key(|&peer| {
             let source = &self.sources[peer];
             // The owner comes last: its uplink or its honesty is why a recent batch is absent.

@@ -137,8 +137,17 @@ impl Log {
     }
 
     /// Returns the encoding of a stored batch that may not be ordered.
-    pub(crate) fn read_unordered_bytes(&self, id: BatchId, location: Location) -> Result<Bytes, LogError> {
-        let cached = self.cache.lock().entries.get(&(id.lane, id.height)).map(|entry| entry.batch.clone());
+    pub(crate) fn read_unordered_bytes(
+        &self,
+        id: BatchId,
+        location: Location,
+    ) -> Result<Bytes, LogError> {
+        let cached = self
+            .cache
+            .lock()
+            .entries
+            .get(&(id.lane, id.height))
+            .map(|entry| entry.batch.clone());
         match cached.filter(|batch| batch.get_id() == id) {
             Some(batch) => Ok(batch.get_bytes().clone()),
             None => Ok(self.batches.read(location)?),

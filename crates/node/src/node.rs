@@ -41,7 +41,7 @@ impl Node {
         let start_subsystems = || -> Result<()> {
             // Each owner adds its start call here, in this order: chain, bulk, control, execution, api, operator.
             crate::chain::start_threads(&context)?;
-            let _ = (hooks, batch_writer, recovered);
+            crate::bulk::start_bulk(&context, batch_writer, recovered, hooks.bulk)?;
             crate::operator::start_thread(&context)?;
             Ok(())
         };

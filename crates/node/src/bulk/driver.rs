@@ -9,12 +9,15 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
-use vatrena_network::{BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority};
+use vatrena_network::{
+    BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority,
+};
 use vatrena_storage::{BatchWriter, Location};
 use vatrena_types::{SignedBatchHeader, ValidatorIndex};
 
 use super::{
-    BulkInput, Channel, pipeline::Pipeline, repair::find_repair_range, verifier::VerificationJob, writer::WriteJob,
+    BulkInput, Channel, pipeline::Pipeline, repair::find_repair_range, verifier::VerificationJob,
+    writer::WriteJob,
 };
 use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEvent, PeerIndex};
 
@@ -36,28 +39,63 @@ pub(crate) fn start_bulk(
 ) -> Result<()> {
     let own_lane = context.signer.as_ref().map(|signer| signer.get_index());
     // Of two validators, the one with the higher index dials. A follower dials its upstreams.
-    let peers = context.peers.iter().enumerate().map(|(index, peer)| PeerConfig {
-        key: peer.key,
-        dial_address: peer.bulk_address.clone().filter(|_| own_lane.is_none_or(|own| index < own.into())),
-    });
-    let (chain_id, listen_address) = (context.committee.get_chain_id(), Some(context.config.bulk_listen));
-    let mut mesh = Mesh::bind(MeshConfig::new_bulk(chain_id, &context.secret_key, listen_address, peers.collect()), hooks)?;
+    let peers = context
+        .peers
+        .iter()
+        .enumerate()
+        .map(|(index, peer)| PeerConfig {
+            key: peer.key,
+            dial_address: peer
+                .bulk_address
+                .clone()
+                .filter(|_| own_lane.is_none_or(|own| index < own.into())),
+        });
+    let (chain_id, listen_address) = (
+        context.committee.get_chain_id(),
+        Some(context.config.bulk_listen),
+    );
+    let mut mesh = Mesh::bind(
+        MeshConfig::new_bulk(
+            chain_id,
+            &context.secret_key,
+            listen_address,
+            peers.collect(),
+        ),
+        hooks,
+    )?;
     BulkShares::default().apply_to(&mut mesh, context.config.bulk_mbit_s);
 
-    context.status.assembled_height.set(recovered.assembled_height);
+    context
+        .status
+        .assembled_height
+        .set(recovered.assembled_height);
     let config = Config {
         own_lane,
         sources: context.peers.iter().map(|peer| peer.is_source).collect(),
         link_bytes_per_second: context.config.bulk_mbit_s as f64 * 125_000.0,
         dissemination: context.config.dissemination,
     };
-    let vatrena_storage::Recovered { assembled_height, lane_heights, pending } = recovered;
-    let lanes = Lanes::new(config, context.committee.clone(), Recovered { assembled_height, lane_heights, pending });
+    let vatrena_storage::Recovered {
+        assembled_height,
+        lane_heights,
+        pending,
+    } = recovered;
+    let lanes = Lanes::new(
+        config,
+        context.committee.clone(),
+        Recovered {
+            assembled_height,
+            lane_heights,
+            pending,
+        },
+    );
 
     let pipeline = Pipeline::start_workers(context, batch_writer)?;
     let (input_waker, completion_waker) = (mesh.get_waker(), mesh.get_waker());
     context.queues.bulk.set_waker(move || input_waker.wake());
-    pipeline.completions.set_waker(move || completion_waker.wake());
+    pipeline
+        .completions
+        .set_waker(move || completion_waker.wake());
 
     let driver = Driver {
         context: context.clone(),
@@ -139,10 +177,17 @@ impl Driver {
                 self.forward_event(Channel::Execution, PeerEvent::Disconnected(peer), 0);
             }
             Event::Message(peer, frame) => {
-                self.context.status.bulk_bytes_received.add(frame.len() as u64);
+                self.context
+                    .status
+                    .bulk_bytes_received
+                    .add(frame.len() as u64);
                 match frame.first().copied().and_then(Channel::from_tag) {
                     Some(Channel::Lanes) => self.handle_lanes_message(now, peer, frame.slice(1..)),
-                    Some(channel) => self.forward_event(channel, PeerEvent::Message(peer, frame.slice(1..)), frame.len()),
+                    Some(channel) => self.forward_event(
+                        channel,
+                        PeerEvent::Message(peer, frame.slice(1..)),
+                        frame.len(),
+                    ),
                     None => tracing::debug!(peer, "ignoring a bulk frame with an unknown channel"),
                 }
             }
@@ -166,28 +211,49 @@ impl Driver {
         if channel == Channel::Chain {
             _ = queues.chain.try_push(ChainInput::Peer(event), heap_bytes);
         } else {
-            _ = queues.execution.try_push(ExecutionInput::Peer(event), heap_bytes);
+            _ = queues
+                .execution
+                .try_push(ExecutionInput::Peer(event), heap_bytes);
         }
     }
 
     fn handle_input(&mut self, now: Duration, input: BulkInput) {
         match input {
             BulkInput::OwnBatch(batch) => {
-                self.lanes.handle_input(now, Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()));
-                self.pipeline.writes.push(WriteJob::Append { batch, pipeline_bytes: 0 });
+                self.lanes.handle_input(
+                    now,
+                    Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()),
+                );
+                self.pipeline.writes.push(WriteJob::Append {
+                    batch,
+                    pipeline_bytes: 0,
+                });
             }
             BulkInput::Finalized(header) => {
                 if let Some(own_lane) = self.own_lane {
-                    self.context.own_lane.release_finalized(header.lanes[usize::from(own_lane)].height);
+                    self.context
+                        .own_lane
+                        .release_finalized(header.lanes[usize::from(own_lane)].height);
                 }
                 self.lanes.handle_input(now, Input::Finalized(header));
             }
             // Every iteration of the loop looks for new blocks.
             BulkInput::BlocksStored => {}
-            BulkInput::Acknowledged { peer, height } => self.lanes.handle_input(now, Input::Acknowledged(peer, height)),
-            BulkInput::SetShares(shares) => shares.apply_to(&mut self.mesh, self.context.config.bulk_mbit_s),
-            BulkInput::Send { peer, channel, payload } => {
-                let frame = Frame { head: vec![channel as u8].into(), body: payload };
+            BulkInput::Acknowledged { peer, height } => self
+                .lanes
+                .handle_input(now, Input::Acknowledged(peer, height)),
+            BulkInput::SetShares(shares) => {
+                shares.apply_to(&mut self.mesh, self.context.config.bulk_mbit_s)
+            }
+            BulkInput::Send {
+                peer,
+                channel,
+                payload,
+            } => {
+                let frame = Frame {
+                    head: vec![channel as u8].into(),
+                    body: payload,
+                };
                 _ = self.mesh.send(peer, Priority::Repair, frame);
             }
         }
@@ -197,7 +263,11 @@ impl Driver {
     fn add_stored_blocks(&mut self, now: Duration) -> Result<bool> {
         let contiguous_height = self.context.log.get_block_store().get_contiguous_height();
         while let Some(height) = self.lanes.get_next_block_height() {
-            let block = if height <= contiguous_height { self.context.log.get_block(height)? } else { None };
+            let block = if height <= contiguous_height {
+                self.context.log.get_block(height)?
+            } else {
+                None
+            };
             let Some(block) = block else { return Ok(false) };
             self.lanes.handle_input(now, Input::NextBlock(block.header));
         }
@@ -206,24 +276,59 @@ impl Driver {
 
     fn perform_action(&mut self, now: Duration, action: Action<Location>) {
         match action {
-            Action::Send(peer, priority, message) => self.send_message(now, peer, priority, message),
-            Action::Verify { id, bytes, checks_transactions, is_catch_up } => {
+            Action::Send(peer, priority, message) => {
+                self.send_message(now, peer, priority, message)
+            }
+            Action::Verify {
+                id,
+                bytes,
+                checks_transactions,
+                is_catch_up,
+            } => {
                 let size_bytes = bytes.len();
                 self.pipeline_bytes += size_bytes;
-                let jobs = if is_catch_up { &self.pipeline.catch_up_batches } else { &self.pipeline.live_batches };
-                _ = jobs.try_push(VerificationJob { id, bytes, checks_transactions }, size_bytes);
+                let jobs = if is_catch_up {
+                    &self.pipeline.catch_up_batches
+                } else {
+                    &self.pipeline.live_batches
+                };
+                _ = jobs.try_push(
+                    VerificationJob {
+                        id,
+                        bytes,
+                        checks_transactions,
+                    },
+                    size_bytes,
+                );
             }
-            Action::Held(id) if self.own_lane.is_some() => _ = self.context.queues.control.try_push(ControlInput::Held(id), 0),
+            Action::Held(id) if self.own_lane.is_some() => {
+                _ = self
+                    .context
+                    .queues
+                    .control
+                    .try_push(ControlInput::Held(id), 0)
+            }
             Action::Held(_) => {}
-            Action::Assembled(header, batches) => self.pipeline.writes.push(WriteJob::Assembled(header, batches)),
-            Action::Repaired(id, location) => self.pipeline.writes.push(WriteJob::Repaired(id, location)),
+            Action::Assembled(header, batches) => self
+                .pipeline
+                .writes
+                .push(WriteJob::Assembled(header, batches)),
+            Action::Repaired(id, location) => {
+                self.pipeline.writes.push(WriteJob::Repaired(id, location))
+            }
             Action::Read(request) => self.pipeline.reads.push(request),
             Action::OwnTip(tip) => self.context.own_lane.raise_tip(tip),
             Action::Fork(headers) => self.report_fork(*headers),
         }
     }
 
-    fn send_message(&mut self, now: Duration, peer: PeerIndex, priority: vatrena_lanes::Priority, message: Message) {
+    fn send_message(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        priority: vatrena_lanes::Priority,
+        message: Message,
+    ) {
         let priority = match priority {
             vatrena_lanes::Priority::Live => Priority::Live,
             vatrena_lanes::Priority::Repair => Priority::Repair,
@@ -232,8 +337,18 @@ impl Driver {
         let mut head = vec![Channel::Lanes as u8];
         let body = message.encode_parts(&mut head);
         // The receiver fetches whatever is lost here.
-        _ = self.mesh.send(peer, priority, Frame { head: head.into(), body });
-        if priority != Priority::Live && self.is_congested(peer) && self.congested_peers.insert(peer) {
+        _ = self.mesh.send(
+            peer,
+            priority,
+            Frame {
+                head: head.into(),
+                body,
+            },
+        );
+        if priority != Priority::Live
+            && self.is_congested(peer)
+            && self.congested_peers.insert(peer)
+        {
             self.lanes.handle_input(now, Input::Congested(peer, true));
         }
     }
@@ -243,7 +358,12 @@ impl Driver {
     }
 
     fn release_congested_peers(&mut self, now: Duration) {
-        let released: Vec<_> = self.congested_peers.iter().copied().filter(|&peer| !self.is_congested(peer)).collect();
+        let released: Vec<_> = self
+            .congested_peers
+            .iter()
+            .copied()
+            .filter(|&peer| !self.is_congested(peer))
+            .collect();
         for peer in released {
             self.congested_peers.remove(&peer);
             self.lanes.handle_input(now, Input::Congested(peer, false));
@@ -251,10 +371,15 @@ impl Driver {
     }
 
     fn apply_backpressure(&mut self) {
-        let limit = if self.is_paused { MAX_PIPELINE_BYTES / 2 } else { MAX_PIPELINE_BYTES };
+        let limit = if self.is_paused {
+            MAX_PIPELINE_BYTES / 2
+        } else {
+            MAX_PIPELINE_BYTES
+        };
         if self.is_paused != (self.pipeline_bytes > limit) {
             self.is_paused = !self.is_paused;
-            (0..self.mesh.get_peer_count()).for_each(|peer| self.mesh.set_receive_paused(peer, self.is_paused));
+            (0..self.mesh.get_peer_count())
+                .for_each(|peer| self.mesh.set_receive_paused(peer, self.is_paused));
         }
     }
 
@@ -263,7 +388,11 @@ impl Driver {
         let (lane, height) = (headers[0].header.lane, headers[0].header.height);
         let fork_count = &self.context.status.lanes[usize::from(lane)].fork_count;
         if fork_count.get() == 0 {
-            tracing::warn!(lane, height, "the owner of a lane signed two batches for one height");
+            tracing::warn!(
+                lane,
+                height,
+                "the owner of a lane signed two batches for one height"
+            );
             self.pipeline.writes.push(WriteJob::Fork(Box::new(headers)));
         }
         fork_count.add(1);
@@ -274,18 +403,25 @@ impl Driver {
         for peer in 0..self.mesh.get_peer_count() {
             let round_trip = self.mesh.get_round_trip(peer);
             if let Some(round_trip) = round_trip {
-                self.lanes.handle_input(now, Input::RoundTrip(peer, round_trip));
+                self.lanes
+                    .handle_input(now, Input::RoundTrip(peer, round_trip));
             }
             if let Some(lane_status) = status.lanes.get(peer) {
                 let progress = self.lanes.get_lane_progress(peer as ValidatorIndex);
-                lane_status.is_connected.store(self.mesh.is_connected(peer), Ordering::Relaxed);
-                lane_status.round_trip_us.set(round_trip.unwrap_or_default().as_micros() as u64);
+                lane_status
+                    .is_connected
+                    .store(self.mesh.is_connected(peer), Ordering::Relaxed);
+                lane_status
+                    .round_trip_us
+                    .set(round_trip.unwrap_or_default().as_micros() as u64);
                 lane_status.held_height.set(progress.held_height);
                 lane_status.finalized_height.set(progress.finalized_height);
                 lane_status.assembled_height.set(progress.assembled_height);
             }
         }
-        status.median_bulk_round_trip_us.set(self.lanes.get_median_round_trip().as_micros() as u64);
+        status
+            .median_bulk_round_trip_us
+            .set(self.lanes.get_median_round_trip().as_micros() as u64);
         status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
 
         for position in self.context.log.take_corrupt_batches() {

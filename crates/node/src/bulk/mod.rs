@@ -37,7 +37,10 @@ pub enum BulkInput {
     /// The block store's contiguous height has risen.
     BlocksStored,
     /// The validator holds the own lane up to `height`.
-    Acknowledged { peer: ValidatorIndex, height: u64 },
+    Acknowledged {
+        peer: ValidatorIndex,
+        height: u64,
+    },
     /// The shares of the link that leave room for control messages.
     SetShares(BulkShares),
     Send {
@@ -49,7 +52,9 @@ pub enum BulkInput {
 
 impl Channel {
     fn from_tag(tag: u8) -> Option<Self> {
-        [Self::Lanes, Self::Chain, Self::Execution].into_iter().find(|&channel| channel as u8 == tag)
+        [Self::Lanes, Self::Chain, Self::Execution]
+            .into_iter()
+            .find(|&channel| channel as u8 == tag)
     }
 }
 

@@ -41,22 +41,31 @@ impl Pipeline {
             completions: Queue::new_unbounded(),
         });
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        for (name, thread_count, is_catch_up) in
-            [("verify", (core_count / 2).clamp(1, 4), false), ("verify-catch-up", (core_count / 4).clamp(1, 2), true)]
-        {
+        for (name, thread_count, is_catch_up) in [
+            ("verify", (core_count / 2).clamp(1, 4), false),
+            ("verify-catch-up", (core_count / 4).clamp(1, 2), true),
+        ] {
             let pool_lock = Arc::new(parking_lot::Mutex::new(()));
             for _ in 0..thread_count {
                 let (pipeline, pool_lock) = (pipeline.clone(), pool_lock.clone());
                 context.spawn_thread(name, move |context| {
-                    let jobs = if is_catch_up { &pipeline.catch_up_batches } else { &pipeline.live_batches };
+                    let jobs = if is_catch_up {
+                        &pipeline.catch_up_batches
+                    } else {
+                        &pipeline.live_batches
+                    };
                     run_verifier(context, &pipeline, jobs, &pool_lock);
                     Ok(())
                 })?;
             }
         }
         let (for_writer, for_reader) = (pipeline.clone(), pipeline.clone());
-        context.spawn_thread("batch-writer", move |context| run_writer(context, &for_writer, batch_writer))?;
-        context.spawn_thread("batch-reader", move |context| run_reader(context, &for_reader))?;
+        context.spawn_thread("batch-writer", move |context| {
+            run_writer(context, &for_writer, batch_writer)
+        })?;
+        context.spawn_thread("batch-reader", move |context| {
+            run_reader(context, &for_reader)
+        })?;
         Ok(pipeline)
     }
 }
@@ -74,7 +83,10 @@ fn run_reader(context: &Context, pipeline: &Pipeline) -> Result<()> {
     Ok(())
 }
 
-fn read_batch(context: &Context, request: &ReadRequest<Location>) -> Result<Option<Bytes>, LogError> {
+fn read_batch(
+    context: &Context,
+    request: &ReadRequest<Location>,
+) -> Result<Option<Bytes>, LogError> {
     let id = request.range.tip;
     let result = match request.location {
         Some(location) => context.log.read_unordered_bytes(id, location),

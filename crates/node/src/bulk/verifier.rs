@@ -8,7 +8,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_lanes::Input;
-use vatrena_types::{Batch, BatchHeader, BatchId, Committee, SignatureCheck, Statement, find_invalid_signatures};
+use vatrena_types::{
+    Batch, BatchHeader, BatchId, Committee, SignatureCheck, Statement, find_invalid_signatures,
+};
 
 use super::{pipeline::Pipeline, writer::WriteJob};
 use crate::{
@@ -26,7 +28,12 @@ pub(super) struct VerificationJob {
 }
 
 /// One thread at a time, the holder of `pool_lock`, collects a pool; the others verify theirs.
-pub(super) fn run_verifier(context: &Context, pipeline: &Pipeline, jobs: &Queue<VerificationJob>, pool_lock: &Mutex<()>) {
+pub(super) fn run_verifier(
+    context: &Context,
+    pipeline: &Pipeline,
+    jobs: &Queue<VerificationJob>,
+    pool_lock: &Mutex<()>,
+) {
     let pool_time = Duration::from_micros(context.config.verification_pool_us);
     while !context.is_stopping() {
         let pool = {
@@ -35,8 +42,13 @@ pub(super) fn run_verifier(context: &Context, pipeline: &Pipeline, jobs: &Queue<
         };
         for (job, batch) in pool.iter().zip(verify_pool(&context.committee, &pool)) {
             match batch {
-                Some(batch) => pipeline.writes.push(WriteJob::Append { batch: Arc::new(batch), pipeline_bytes: job.bytes.len() }),
-                None => pipeline.completions.push((Input::Invalid(job.id), job.bytes.len())),
+                Some(batch) => pipeline.writes.push(WriteJob::Append {
+                    batch: Arc::new(batch),
+                    pipeline_bytes: job.bytes.len(),
+                }),
+                None => pipeline
+                    .completions
+                    .push((Input::Invalid(job.id), job.bytes.len())),
             }
         }
     }
@@ -63,17 +75,40 @@ fn collect_pool(jobs: &Queue<VerificationJob>, pool_time: Duration) -> Vec<Verif
 
 /// Returns, for each job, its batch if it is valid.
 fn verify_pool(committee: &Committee, pool: &[VerificationJob]) -> Vec<Option<Batch>> {
-    let mut batches: Vec<_> = pool.iter().map(|job| decode_batch(committee, job)).collect();
-    let header_messages: Vec<_> =
-        batches.iter().map(|batch| batch.as_ref().map(|batch| committee.encode_statement(batch.get_header()))).collect();
+    let mut batches: Vec<_> = pool
+        .iter()
+        .map(|job| decode_batch(committee, job))
+        .collect();
+    let header_messages: Vec<_> = batches
+        .iter()
+        .map(|batch| {
+            batch
+                .as_ref()
+                .map(|batch| committee.encode_statement(batch.get_header()))
+        })
+        .collect();
 
     let (mut checks, mut job_indexes) = (Vec::new(), Vec::new());
     for (job_index, (batch, message)) in batches.iter().zip(&header_messages).enumerate() {
-        let (Some(batch), Some(message)) = (batch, message) else { continue };
-        let key = committee.get_key(batch.get_id().lane).expect("the state machine admits only existing lanes");
-        checks.push(SignatureCheck { key, domain: BatchHeader::DOMAIN, message, signature: &batch.get_signed_header().signature });
+        let (Some(batch), Some(message)) = (batch, message) else {
+            continue;
+        };
+        let key = committee
+            .get_key(batch.get_id().lane)
+            .expect("the state machine admits only existing lanes");
+        checks.push(SignatureCheck {
+            key,
+            domain: BatchHeader::DOMAIN,
+            message,
+            signature: &batch.get_signed_header().signature,
+        });
         if pool[job_index].checks_transactions {
-            checks.extend(batch.get_transactions().iter().map(|transaction| transaction.get_signature_check()));
+            checks.extend(
+                batch
+                    .get_transactions()
+                    .iter()
+                    .map(|transaction| transaction.get_signature_check()),
+            );
         }
         job_indexes.resize(checks.len(), job_index);
     }
@@ -93,7 +128,9 @@ fn decode_batch(committee: &Committee, job: &VerificationJob) -> Option<Batch> {
         }
         Ok(batch)
     };
-    decode().inspect_err(|error| tracing::warn!(batch = ?job.id, %error, "received an invalid batch")).ok()
+    decode()
+        .inspect_err(|error| tracing::warn!(batch = ?job.id, %error, "received an invalid batch"))
+        .ok()
 }
 
 #[cfg(test)]
@@ -102,20 +139,34 @@ mod tests {
 
     use super::*;
 
-    fn create_job(network: &TestNetwork, transactions: Vec<Transaction>, alter_bytes: impl FnOnce(&mut Vec<u8>)) -> VerificationJob {
+    fn create_job(
+        network: &TestNetwork,
+        transactions: Vec<Transaction>,
+        alter_bytes: impl FnOnce(&mut Vec<u8>),
+    ) -> VerificationJob {
         let batch = Batch::seal_transactions(&network.signers[1], 1, Digest::ZERO, transactions);
         let mut bytes = batch.get_bytes().to_vec();
         alter_bytes(&mut bytes);
-        VerificationJob { id: batch.get_id(), bytes: bytes.into(), checks_transactions: true }
+        VerificationJob {
+            id: batch.get_id(),
+            bytes: bytes.into(),
+            checks_transactions: true,
+        }
     }
 
     #[test]
     fn rejects_exactly_the_invalid_batches_of_a_pool() {
         let network = TestNetwork::new(4);
-        let payments: Vec<_> = (0..20).map(|sequence| network.sign_payment("alice", sequence, "bob", 1)).collect();
+        let payments: Vec<_> = (0..20)
+            .map(|sequence| network.sign_payment("alice", sequence, "bob", 1))
+            .collect();
         let mut forged_bytes = payments[0].get_bytes().to_vec();
         *forged_bytes.iter_mut().nth_back(40).unwrap() ^= 1;
-        let with_forgery = [payments.clone(), vec![Transaction::decode(forged_bytes.into()).unwrap()]].concat();
+        let with_forgery = [
+            payments.clone(),
+            vec![Transaction::decode(forged_bytes.into()).unwrap()],
+        ]
+        .concat();
         let foreign_payment = TestNetwork::new(3).sign_payment("alice", 0, "bob", 1);
 
         let pool = [
@@ -125,10 +176,16 @@ mod tests {
             // A byte of the owner's signature, then a byte of the body.
             create_job(&network, payments.clone(), |bytes| bytes[100] ^= 1),
             create_job(&network, payments.clone(), |bytes| bytes[200] ^= 1),
-            VerificationJob { checks_transactions: false, ..create_job(&network, with_forgery, |_| ()) },
+            VerificationJob {
+                checks_transactions: false,
+                ..create_job(&network, with_forgery, |_| ())
+            },
             create_job(&network, payments, |_| ()),
         ];
-        let verdicts: Vec<_> = verify_pool(&network.committee, &pool).iter().map(Option::is_some).collect();
+        let verdicts: Vec<_> = verify_pool(&network.committee, &pool)
+            .iter()
+            .map(Option::is_some)
+            .collect();
         assert_eq!(verdicts, [true, false, false, false, false, true, true]);
     }
 }

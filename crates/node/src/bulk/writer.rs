@@ -21,13 +21,20 @@ const MAX_GROUP_BYTES: usize = 8 << 20;
 const FORK_FILE_VERSION: u32 = 1;
 
 pub(super) enum WriteJob {
-    Append { batch: Arc<Batch>, pipeline_bytes: usize },
+    Append {
+        batch: Arc<Batch>,
+        pipeline_bytes: usize,
+    },
     Assembled(BlockHeader, Vec<(SignedBatchHeader, Location)>),
     Repaired(BatchId, Location),
     Fork(Box<[SignedBatchHeader; 2]>),
 }
 
-pub(super) fn run_writer(context: &Context, pipeline: &Pipeline, mut writer: BatchWriter) -> Result<()> {
+pub(super) fn run_writer(
+    context: &Context,
+    pipeline: &Pipeline,
+    mut writer: BatchWriter,
+) -> Result<()> {
     let mut last_block: Option<BlockHeader> = None;
     let mut last_checkpoint = Instant::now();
     let mut unsynced = Vec::new();
@@ -37,8 +44,14 @@ pub(super) fn run_writer(context: &Context, pipeline: &Pipeline, mut writer: Bat
         let now = Instant::now();
         for job in first_job.into_iter().chain(pipeline.writes.drain_items()) {
             match job {
-                WriteJob::Append { batch, pipeline_bytes } => {
-                    unsynced.push((Input::Stored(batch.get_id(), writer.append(&batch)?), pipeline_bytes));
+                WriteJob::Append {
+                    batch,
+                    pipeline_bytes,
+                } => {
+                    unsynced.push((
+                        Input::Stored(batch.get_id(), writer.append(&batch)?),
+                        pipeline_bytes,
+                    ));
                     group_bytes += batch.get_bytes().len();
                     context.log.cache_batch(batch, now);
                 }
@@ -47,7 +60,11 @@ pub(super) fn run_writer(context: &Context, pipeline: &Pipeline, mut writer: Bat
                     last_block = Some(header);
                 }
                 WriteJob::Repaired(id, location) => {
-                    tracing::info!(lane = id.lane, height = id.height, "stored a corrupt batch again");
+                    tracing::info!(
+                        lane = id.lane,
+                        height = id.height,
+                        "stored a corrupt batch again"
+                    );
                     writer.mark_ordered(id.lane, id.height, location);
                 }
                 WriteJob::Fork(headers) => store_fork(context, &headers)?,
@@ -57,7 +74,9 @@ pub(super) fn run_writer(context: &Context, pipeline: &Pipeline, mut writer: Bat
             }
         }
         writer.sync()?;
-        unsynced.drain(..).for_each(|completion| pipeline.completions.push(completion));
+        unsynced
+            .drain(..)
+            .for_each(|completion| pipeline.completions.push(completion));
 
         let is_stopping = context.is_stopping();
         if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL)
@@ -74,14 +93,24 @@ pub(super) fn run_writer(context: &Context, pipeline: &Pipeline, mut writer: Bat
 }
 
 /// Indexes the batches of a complete block, and then makes the block visible to readers.
-fn publish_block(context: &Context, writer: &mut BatchWriter, header: &BlockHeader, batches: &[(SignedBatchHeader, Location)]) {
+fn publish_block(
+    context: &Context,
+    writer: &mut BatchWriter,
+    header: &BlockHeader,
+    batches: &[(SignedBatchHeader, Location)],
+) {
     let status = &context.status;
     for (SignedBatchHeader { header, .. }, location) in batches {
         writer.mark_ordered(header.lane, header.height, *location);
-        status.assembled_transaction_count.add(header.transaction_count.into());
+        status
+            .assembled_transaction_count
+            .add(header.transaction_count.into());
         status.assembled_bytes.add(header.size_bytes.into());
     }
-    let ids: Vec<_> = batches.iter().map(|(signed, _)| signed.header.compute_id()).collect();
+    let ids: Vec<_> = batches
+        .iter()
+        .map(|(signed, _)| signed.header.compute_id())
+        .collect();
     context.log.mark_ordered(&ids);
     status.assembled_height.set(header.height);
     status.assembled_timestamp_ms.set(header.timestamp_ms);
@@ -93,5 +122,9 @@ fn store_fork(context: &Context, headers: &[SignedBatchHeader; 2]) -> Result<()>
     let directory = context.directory.get_evidence_directory();
     vatrena_storage::create_directory(&directory)?;
     let path = directory.join(format!("lane-{}.fork", headers[0].header.lane));
-    Ok(vatrena_storage::write_checksummed(&path, FORK_FILE_VERSION, headers)?)
+    Ok(vatrena_storage::write_checksummed(
+        &path,
+        FORK_FILE_VERSION,
+        headers,
+    )?)
 }
