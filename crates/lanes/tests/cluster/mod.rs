@@ -1,0 +1,283 @@
+//! Drives one state machine per validator in virtual time, with an instant disk.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatrena_lanes::{Action, Config, Dissemination, Input, Lanes, Message, Recovered};
+use vatrena_types::{
+    Batch, BatchId, BlockHeader, Digest, Transaction,
+    testing::{TestNetwork, extend_block},
+};
+
+pub const LINK_DELAY: Duration = Duration::from_millis(20);
+const TICK: Duration = Duration::from_millis(1);
+
+/// Returns what the receiver gets of a message, given the sender and the receiver.
+type Filter = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
+
+pub struct Node {
+    pub machine: Lanes<usize>,
+    pub disk: Vec<Bytes>,
+    pub ordered: BTreeMap<(u16, u64), usize>,
+    pub held: BTreeSet<BatchId>,
+    pub assembled_height: u64,
+    pub own_tip: Option<BatchId>,
+    pub fork_count: usize,
+    pub sent_bytes: usize,
+}
+
+pub struct Cluster {
+    pub network: TestNetwork,
+    pub nodes: Vec<Node>,
+    pub filter: Filter,
+    pub chain: Vec<BlockHeader>,
+    dissemination: Dissemination,
+    link_bytes_per_second: f64,
+    payment: Transaction,
+    now: Duration,
+    in_flight: BTreeMap<Duration, Vec<(usize, Input<usize>)>>,
+}
+
+impl Cluster {
+    pub fn new(size: usize) -> Self {
+        Self::with_link(size, Dissemination::Relay, 250e6)
+    }
+
+    pub fn with_link(
+        size: usize,
+        dissemination: Dissemination,
+        link_bytes_per_second: f64,
+    ) -> Self {
+        let network = TestNetwork::new(size);
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            filter: Box::new(|_, _, message| Some(message)),
+            chain: vec![BlockHeader::create_genesis(&network.committee)],
+            payment: network.sign_payment("alice", 0, "bob", 1),
+            now: Duration::ZERO,
+            in_flight: BTreeMap::new(),
+            network,
+            dissemination,
+            link_bytes_per_second,
+        };
+        cluster.nodes = (0..size).map(|index| cluster.create_node(index)).collect();
+        (0..size).for_each(|index| cluster.connect_node(index, 0..index));
+        cluster
+    }
+
+    fn create_node(&self, index: usize) -> Node {
+        let size = self.network.committee.get_size();
+        let config = Config {
+            own_lane: Some(index as u16),
+            sources: (0..size).map(|peer| peer != index).collect(),
+            link_bytes_per_second: self.link_bytes_per_second,
+            dissemination: self.dissemination,
+        };
+        let recovered = Recovered {
+            assembled_height: 0,
+            lane_heights: vec![0; size],
+            pending: Vec::new(),
+        };
+        Node {
+            machine: Lanes::new(config, self.network.committee.clone(), recovered),
+            disk: Vec::new(),
+            ordered: BTreeMap::new(),
+            held: BTreeSet::new(),
+            assembled_height: 0,
+            own_tip: None,
+            fork_count: 0,
+            sent_bytes: 0,
+        }
+    }
+
+    fn connect_node(&mut self, index: usize, peers: impl Iterator<Item = usize>) {
+        for (node, peer) in peers.flat_map(|peer| [(index, peer), (peer, index)]) {
+            self.deliver_input(node, Input::Connected(peer));
+            self.deliver_input(node, Input::RoundTrip(peer, 2 * LINK_DELAY));
+        }
+    }
+
+    /// Restarts a validator on an empty disk.
+    pub fn wipe_node(&mut self, index: usize) {
+        self.nodes[index] = self.create_node(index);
+        self.connect_node(
+            index,
+            (0..self.nodes.len()).filter(move |&peer| peer != index),
+        );
+    }
+
+    pub fn deliver_input(&mut self, index: usize, input: Input<usize>) {
+        self.nodes[index].machine.handle_input(self.now, input);
+    }
+
+    pub fn create_batch(
+        &self,
+        lane: usize,
+        parent: Option<BatchId>,
+        transaction_count: usize,
+    ) -> Batch {
+        let (height, parent) = parent.map_or((1, Digest::ZERO), |parent| {
+            (parent.height + 1, parent.digest)
+        });
+        Batch::seal_transactions(
+            &self.network.signers[lane],
+            height,
+            parent,
+            vec![self.payment.clone(); transaction_count],
+        )
+    }
+
+    /// Has the owner seal, store and send a batch.
+    pub fn append_batch(
+        &mut self,
+        lane: usize,
+        parent: Option<BatchId>,
+        transaction_count: usize,
+    ) -> BatchId {
+        let batch = self.create_batch(lane, parent, transaction_count);
+        self.deliver_input(
+            lane,
+            Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()),
+        );
+        self.store_batch(lane, batch.get_id(), batch.get_bytes().clone());
+        batch.get_id()
+    }
+
+    /// Appends `batch_count` batches, one every 20 ms, and returns the last.
+    pub fn append_chain(
+        &mut self,
+        lane: usize,
+        parent: Option<BatchId>,
+        batch_count: usize,
+        transaction_count: usize,
+    ) -> BatchId {
+        let tip = (0..batch_count).fold(parent, |parent, _| {
+            let id = self.append_batch(lane, parent, transaction_count);
+            self.run_for_ms(20);
+            Some(id)
+        });
+        tip.expect("batch_count is positive")
+    }
+
+    /// Delivers a batch as if its owner had sent it to `receiver` alone.
+    pub fn push_batch(&mut self, batch: &Batch, receiver: usize) {
+        let message = Message::Batch {
+            relay_targets: Vec::new(),
+            bytes: batch.get_bytes().clone(),
+        };
+        self.deliver_input(
+            receiver,
+            Input::Message(batch.get_id().lane.into(), message),
+        );
+    }
+
+    pub fn finalize_tips(&mut self, tips: &[BatchId]) {
+        let header = extend_block(
+            self.chain.last().expect("the chain starts with genesis"),
+            tips,
+        );
+        (0..self.nodes.len())
+            .for_each(|index| self.deliver_input(index, Input::Finalized(header.clone())));
+        self.chain.push(header);
+    }
+
+    pub fn count_holders(&self, id: BatchId) -> usize {
+        self.nodes
+            .iter()
+            .filter(|node| node.held.contains(&id))
+            .count()
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            for (index, input) in self.in_flight.remove(&self.now).unwrap_or_default() {
+                self.deliver_input(index, input);
+            }
+            (0..self.nodes.len()).for_each(|index| self.step_node(index));
+            self.now += TICK;
+        }
+    }
+
+    fn step_node(&mut self, index: usize) {
+        while let Some(header) = self.nodes[index]
+            .machine
+            .get_next_block_height()
+            .and_then(|height| self.chain.get(height as usize))
+        {
+            self.deliver_input(index, Input::NextBlock(header.clone()));
+        }
+        self.nodes[index].machine.handle_timers(self.now);
+        while let Some(action) = self.nodes[index].machine.poll_action() {
+            self.perform_action(index, action);
+        }
+    }
+
+    fn perform_action(&mut self, index: usize, action: Action<usize>) {
+        let node = &mut self.nodes[index];
+        match action {
+            Action::Send(peer, _, message) => {
+                let mut frame = Vec::new();
+                let body = message.encode_parts(&mut frame);
+                frame.extend_from_slice(&body);
+                node.sent_bytes += frame.len();
+                if let Some(message) =
+                    (self.filter)(index, peer, Message::decode(frame.into()).unwrap())
+                {
+                    self.in_flight
+                        .entry(self.now + LINK_DELAY)
+                        .or_default()
+                        .push((peer, Input::Message(index, message)));
+                }
+            }
+            Action::Verify { id, bytes, .. } => match Batch::decode(bytes.clone()) {
+                Ok(_) => self.store_batch(index, id, bytes),
+                Err(_) => self.deliver_input(index, Input::Invalid(id)),
+            },
+            Action::Held(id) => {
+                node.held.insert(id);
+                let acknowledgement =
+                    (id.lane.into(), Input::Acknowledged(index as u16, id.height));
+                self.in_flight
+                    .entry(self.now + TICK)
+                    .or_default()
+                    .push(acknowledgement);
+            }
+            Action::Assembled(header, batches) => {
+                assert_eq!(header.height, node.assembled_height + 1);
+                assert_eq!(batches.len(), header.iter_batches().count());
+                node.assembled_height = header.height;
+                node.ordered
+                    .extend(batches.iter().map(|(signed, location)| {
+                        ((signed.header.lane, signed.header.height), *location)
+                    }));
+            }
+            Action::Repaired(id, location) => {
+                _ = node.ordered.insert((id.lane, id.height), location)
+            }
+            Action::Read(request) => {
+                let tip = request.range.tip;
+                let location = request
+                    .location
+                    .or(node.ordered.get(&(tip.lane, tip.height)).copied());
+                let bytes = location.map(|location| node.disk[location].clone());
+                self.deliver_input(index, Input::Read(request, bytes));
+            }
+            Action::OwnTip(tip) => node.own_tip = Some(tip),
+            Action::Fork(_) => node.fork_count += 1,
+        }
+    }
+
+    fn store_batch(&mut self, index: usize, id: BatchId, bytes: Bytes) {
+        self.nodes[index].disk.push(bytes);
+        self.deliver_input(index, Input::Stored(id, self.nodes[index].disk.len() - 1));
+    }
+
+    /// Returns the bytes that a validator has as ordered at a position.
+    pub fn read_ordered(&self, index: usize, lane: u16, height: u64) -> &Bytes {
+        let node = &self.nodes[index];
+        &node.disk[node.ordered[&(lane, height)]]
+    }
+}

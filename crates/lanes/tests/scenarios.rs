@@ -1,0 +1,232 @@
+//! Scenarios of dissemination and retrieval, with lost, late, forked and forged batches.
+
+mod cluster;
+
+use bytes::Bytes;
+use cluster::Cluster;
+use proptest::prelude::*;
+use vatrena_lanes::{
+    BatchRange, Dissemination, Input, LANE_QUOTA_BYTES, Message, get_quota_charge,
+};
+use vatrena_types::Batch;
+
+fn corrupt_body(bytes: &Bytes) -> Bytes {
+    let mut altered = bytes.to_vec();
+    *altered.last_mut().unwrap() ^= 1;
+    altered.into()
+}
+
+#[test]
+fn holds_a_batch_only_with_its_unfinalized_ancestors() {
+    let mut cluster = Cluster::new(4);
+    let first = cluster.create_batch(0, None, 1);
+    let second = cluster.create_batch(0, Some(first.get_id()), 1);
+    for receiver in [1, 2] {
+        cluster.push_batch(&second, receiver);
+    }
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.count_holders(second.get_id()), 0);
+
+    // The other receiver fetches the parent; nobody else knows of either batch.
+    cluster.push_batch(&first, 1);
+    cluster.run_for_ms(5_000);
+    assert_eq!(cluster.count_holders(second.get_id()), 2);
+}
+
+#[test]
+fn finality_of_the_parent_height_makes_a_batch_held() {
+    let mut cluster = Cluster::new(4);
+    let first = cluster.create_batch(0, None, 1);
+    let second = cluster.create_batch(0, Some(first.get_id()), 1);
+    cluster.push_batch(&second, 1);
+    cluster.run_for_ms(10);
+    cluster.finalize_tips(&[first.get_id()]);
+    cluster.run_for_ms(1);
+    assert_eq!(cluster.count_holders(second.get_id()), 1);
+}
+
+#[test]
+fn everyone_obtains_a_body_that_only_two_honest_validators_hold() {
+    let mut cluster = Cluster::new(64);
+    // Validators 0 to 30 are silent.
+    cluster.filter = Box::new(|sender, _, message| (sender > 30).then_some(message));
+    let first = cluster.create_batch(0, None, 3);
+    let second = cluster.create_batch(0, Some(first.get_id()), 3);
+    for holder in [62, 63] {
+        cluster.push_batch(&first, holder);
+        cluster.push_batch(&second, holder);
+    }
+    cluster.finalize_tips(&[second.get_id()]);
+    cluster.run_for_ms(3_500);
+    for index in 31..64 {
+        assert_eq!(cluster.read_ordered(index, 0, 1), first.get_bytes());
+        assert_eq!(cluster.read_ordered(index, 0, 2), second.get_bytes());
+    }
+}
+
+#[test]
+fn assembles_the_ordered_branch_of_a_forked_lane() {
+    let mut cluster = Cluster::new(4);
+    let [rival, ordered] =
+        [1, 2].map(|transaction_count| cluster.create_batch(0, None, transaction_count));
+    cluster.push_batch(&rival, 1);
+    cluster.push_batch(&ordered, 2);
+    cluster.finalize_tips(&[ordered.get_id()]);
+    cluster.run_for_ms(1_000);
+    (0..4).for_each(|index| assert_eq!(cluster.read_ordered(index, 0, 1), ordered.get_bytes()));
+    assert_eq!(cluster.nodes[1].fork_count, 1);
+}
+
+#[test]
+fn a_full_quota_jams_only_its_own_lane_and_not_ordered_data() {
+    let mut cluster = Cluster::new(4);
+    let mut batches: Vec<Batch> = vec![cluster.create_batch(0, None, 1)];
+    let quota_count = LANE_QUOTA_BYTES / get_quota_charge(batches[0].get_header());
+    while batches.len() <= quota_count {
+        batches.push(cluster.create_batch(0, batches.last().map(Batch::get_id), 1));
+    }
+    batches
+        .iter()
+        .for_each(|batch| cluster.push_batch(batch, 1));
+    let other_lane = cluster.append_chain(2, None, 2, 1);
+    cluster.run_for_ms(50);
+    assert_eq!(
+        cluster.nodes[1].machine.get_lane_progress(0).held_height,
+        quota_count as u64
+    );
+    assert!(cluster.nodes[1].held.contains(&other_lane));
+
+    let fork = cluster.create_batch(0, None, 2);
+    cluster.push_batch(&fork, 2);
+    cluster.finalize_tips(&[fork.get_id()]);
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.read_ordered(1, 0, 1), fork.get_bytes());
+}
+
+#[test]
+fn catches_up_from_an_empty_disk_among_lying_and_silent_sources() {
+    let mut cluster = Cluster::new(9);
+    let mut tips = [None; 3];
+    for _ in 0..150 {
+        tips = [0, 1, 2].map(|lane| Some(cluster.append_batch(lane, tips[lane], 2)));
+        cluster.run_for_ms(25);
+        cluster.finalize_tips(&tips.map(Option::unwrap));
+    }
+    cluster.run_for_ms(100);
+    cluster.filter = Box::new(|sender, _, message| match (sender, message) {
+        (0 | 1, _) => None,
+        (2 | 3, Message::Fetched { bytes }) => Some(Message::Fetched {
+            bytes: corrupt_body(&bytes),
+        }),
+        (_, message) => Some(message),
+    });
+    cluster.wipe_node(8);
+    cluster.finalize_tips(&[]);
+    cluster.run_for_ms(3_000);
+    assert_eq!(cluster.nodes[8].assembled_height, 151);
+    for &(lane, height) in cluster.nodes[7].ordered.keys() {
+        assert_eq!(
+            cluster.read_ordered(8, lane, height),
+            cluster.read_ordered(7, lane, height)
+        );
+    }
+}
+
+#[test]
+fn an_owner_without_a_disk_resumes_the_longest_branch() {
+    let mut cluster = Cluster::new(4);
+    let finalized = cluster.append_chain(3, None, 2, 1);
+    cluster.finalize_tips(&[finalized]);
+    let unfinalized = cluster.append_chain(3, Some(finalized), 3, 1);
+    cluster.run_for_ms(50);
+    cluster.wipe_node(3);
+    cluster.run_for_ms(100);
+    assert_eq!(
+        cluster.nodes[3].own_tip, None,
+        "the finalized height is not known yet"
+    );
+    cluster.finalize_tips(&[]);
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.nodes[3].own_tip, Some(unfinalized));
+}
+
+#[test]
+fn resends_a_lost_tip() {
+    let mut cluster = Cluster::new(4);
+    cluster.filter = Box::new(|_, _, _| None);
+    let tip = cluster.append_chain(0, None, 3, 1);
+    cluster.filter = Box::new(|_, _, message| Some(message));
+    assert_eq!(cluster.count_holders(tip), 1);
+    cluster.run_for_ms(2_500);
+    assert_eq!(cluster.count_holders(tip), 4);
+}
+
+#[test]
+fn repairs_an_ordered_batch() {
+    let mut cluster = Cluster::new(4);
+    let tip = cluster.append_chain(0, None, 3, 1);
+    cluster.finalize_tips(&[tip]);
+    cluster.run_for_ms(100);
+    let location = cluster.nodes[1].ordered[&(0, 2)];
+    cluster.nodes[1].disk[location] = Bytes::new();
+    cluster.deliver_input(
+        1,
+        Input::Repair(BatchRange {
+            tip,
+            first_height: 2,
+        }),
+    );
+    cluster.run_for_ms(200);
+    assert_eq!(cluster.read_ordered(1, 0, 2), cluster.read_ordered(0, 0, 2));
+}
+
+#[test]
+fn relays_keep_a_hot_lane_within_the_uplink_and_avoid_bad_relays() {
+    const LINK_BYTES_PER_SECOND: f64 = 4e6;
+    let mut cluster = Cluster::with_link(16, Dissemination::Relay, LINK_BYTES_PER_SECOND);
+    // Validators 1 to 4 acknowledge, but forward nothing. The lane carries 0.5 MB/s.
+    cluster.filter = Box::new(|sender, _, message| match (sender, message) {
+        (1..=4, Message::Batch { .. }) => None,
+        (_, message) => Some(message),
+    });
+    let tip = cluster.append_chain(0, None, 50, 60);
+    let sent_before = cluster.nodes[0].sent_bytes;
+    let tip = cluster.append_chain(0, Some(tip), 25, 60);
+    let sent_bytes = cluster.nodes[0].sent_bytes - sent_before;
+    assert!(
+        (sent_bytes as f64) < 0.5 * LINK_BYTES_PER_SECOND,
+        "sent {sent_bytes} bytes in 0.5 s"
+    );
+    // Two hops after it was sealed, so without any fetch.
+    cluster.run_for_ms(22);
+    assert_eq!(cluster.count_holders(tip), 16);
+}
+
+proptest! {
+    #[test]
+    fn assembles_in_every_order_of_arrival(order in Just((0..5).collect::<Vec<usize>>()).prop_shuffle()) {
+        let mut cluster = Cluster::new(3);
+        cluster.filter = Box::new(|_, _, _| None);
+        let mut batches = vec![cluster.create_batch(0, None, 1)];
+        (1..4).for_each(|index| batches.push(cluster.create_batch(0, Some(batches[index - 1].get_id()), 1)));
+        for step in order {
+            prop_assert_eq!(cluster.nodes[1].assembled_height, 0);
+            match batches.get(step) {
+                Some(batch) => cluster.push_batch(batch, 1),
+                None => cluster.finalize_tips(&[batches[3].get_id()]),
+            }
+            cluster.run_for_ms(3);
+        }
+        prop_assert_eq!(cluster.nodes[1].assembled_height, 1);
+    }
+
+    #[test]
+    fn arbitrary_frames_hold_nothing(tag in 0..6_u8, tail in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..300)) {
+        let mut cluster = Cluster::new(3);
+        if let Ok(message) = Message::decode([&[tag], &tail[..]].concat().into()) {
+            cluster.deliver_input(0, Input::Message(1, message));
+        }
+        cluster.run_for_ms(5);
+        prop_assert!(cluster.nodes[0].held.is_empty());
+    }
+}

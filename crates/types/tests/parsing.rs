@@ -1,0 +1,134 @@
+//! Bad input is refused with its cause, and good input round-trips.
+
+use proptest::prelude::*;
+use vatrena_types::{
+    AmountError, Batch, Digest, Genesis, MAX_TRANSACTION_BYTES, SignedBatchHeader, Transaction,
+    TransactionError, encode, format_amount, parse_amount,
+    testing::{TestNetwork, derive_key},
+};
+
+#[test]
+fn amounts_are_exact_or_refused() {
+    assert_eq!(parse_amount("12.5", 2), Ok(1_250));
+    assert_eq!(parse_amount("007", 0), Ok(7));
+    assert!(matches!(
+        parse_amount("12.501", 2),
+        Err(AmountError::TooManyDecimals { .. })
+    ));
+    assert!(matches!(
+        parse_amount("92233720368547758.08", 2),
+        Err(AmountError::Overflow(_))
+    ));
+    for text in [
+        "", ".", "1.", ".5", "-1", "+1", "1,50", "1e3", "1 000", "1.2.3", "１",
+    ] {
+        assert_eq!(
+            parse_amount(text, 2),
+            Err(AmountError::Syntax(text.to_owned()))
+        );
+    }
+    assert_eq!(format_amount(-5, 2), "-0.05");
+}
+
+#[test]
+fn transaction_errors_name_the_cause() {
+    let network = TestNetwork::new(1);
+    let payment = network.sign_payment("alice", 1, "bob", 5);
+    let sign_with = |remittance_length, key| {
+        Transaction::sign_body(
+            *payment.get_body(),
+            &vec![7; remittance_length],
+            &derive_key(key),
+        )
+    };
+    let largest_remittance = MAX_TRANSACTION_BYTES - payment.get_bytes().len();
+
+    let largest = sign_with(largest_remittance, "alice").unwrap();
+    assert_eq!(largest.get_remittance().len(), largest_remittance);
+    assert_eq!(
+        Transaction::decode(largest.get_bytes().clone()),
+        Ok(largest)
+    );
+    assert_eq!(
+        sign_with(largest_remittance + 1, "alice"),
+        Err(TransactionError::TooLarge(65_537))
+    );
+    let forged = sign_with(0, "mallory").unwrap();
+    assert_eq!(
+        forged.verify_signature(network.committee.get_chain_id()),
+        Err(TransactionError::InvalidSignature)
+    );
+    assert!(matches!(
+        payment.verify_signature(Digest::ZERO),
+        Err(TransactionError::WrongNetwork { .. })
+    ));
+    assert_eq!(
+        Transaction::decode(vec![2; 200].into()),
+        Err(TransactionError::UnsupportedVersion(2))
+    );
+}
+
+#[test]
+fn a_changed_batch_byte_fails_decoding_or_the_owner_signature() {
+    let network = TestNetwork::new(2);
+    let payments = (0..3)
+        .map(|sequence| network.sign_payment("alice", sequence, "bob", 1))
+        .collect();
+    let batch = Batch::seal_transactions(&network.signers[1], 4, Digest([9; 32]), payments);
+    assert_eq!(
+        encode(batch.get_signed_header()).len(),
+        SignedBatchHeader::ENCODED_BYTES
+    );
+    let is_valid = |bytes: Vec<u8>| {
+        Batch::decode(bytes.into()).is_ok_and(|batch| {
+            batch
+                .get_signed_header()
+                .verify_signature(&network.committee)
+        })
+    };
+    assert!(is_valid(batch.get_bytes().to_vec()));
+    for index in 0..batch.get_bytes().len() {
+        let mut altered = batch.get_bytes().to_vec();
+        altered[index] ^= 1;
+        assert!(!is_valid(altered), "byte {index}");
+    }
+}
+
+#[test]
+fn genesis_errors_name_the_field() {
+    let genesis = TestNetwork::new(2).genesis;
+    let text = genesis.format_toml();
+    assert_eq!(Genesis::parse_toml(&text).unwrap(), genesis);
+    let [first_key, second_key] = [0, 1].map(|index| genesis.validators[index].key.to_string());
+    for (original, replacement, expected) in [
+        ("delta_ms", "detla_ms", "unknown field `detla_ms`"),
+        ("delta_ms = 50", "delta_ms = 0", "delta_ms is 0"),
+        ("version = 1", "version = 2", "version 2 is not supported"),
+        ("member-1", "member-0", "account member-0 twice"),
+        (&second_key, &first_key, "validator key"),
+        (&second_key, &"0".repeat(64), "small order"),
+        (&second_key, "12", "expected 64 hexadecimal digits"),
+    ] {
+        let error = Genesis::parse_toml(&text.replace(original, replacement))
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn the_chain_id_covers_parameters_but_not_addresses() {
+    let mut genesis = TestNetwork::new(2).genesis;
+    let chain_id = genesis.compute_chain_id();
+    genesis.validators[0].api_address = "bank.example:7402".to_owned();
+    assert_eq!(genesis.compute_chain_id(), chain_id);
+    genesis.parameters.delta_ms += 1;
+    assert_ne!(genesis.compute_chain_id(), chain_id);
+}
+
+proptest! {
+    #[test]
+    fn amounts_round_trip(minor_units in 0..=i64::MAX, decimals in 0..=9_u8) {
+        prop_assert_eq!(parse_amount(&format_amount(minor_units, decimals), decimals), Ok(minor_units.unsigned_abs()));
+    }
+}
