@@ -2,11 +2,11 @@
 //!
 //! A second hop costs a bulk delay, so the owner sends as many copies itself as its uplink allows,
 //! to the peers that acknowledge soonest. Those forward the remaining copies. A relay whose targets
-//! do not acknowledge is excluded for a while.
+//! do not report the delivery is excluded for a while.
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatrena_types::ValidatorIndex;
+use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use crate::{Dissemination, PeerIndex, peers::Peers, rate::RateMeter};
 
@@ -15,11 +15,13 @@ const DIRECT_LINK_SHARE: f64 = 0.72;
 /// The share once they cannot: further direct copies would then gain no latency.
 const RELAYED_LINK_SHARE: f64 = 0.45;
 const MIN_RELAY_COUNT: usize = 2;
-/// Added to two median round trips to give the time in which a relayed batch is acknowledged.
-const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(60);
+/// How often a validator reports relayed batches to their owners.
+pub(crate) const DELIVERY_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Added to three median round trips to give the time in which a delivery is reported.
+const REPORT_MARGIN: Duration = DELIVERY_REPORT_INTERVAL.saturating_mul(2);
 /// The exclusion of a relay doubles with every failure.
-const MIN_EXCLUSION: Duration = Duration::from_secs(2);
-const MAX_EXCLUSION: Duration = Duration::from_secs(120);
+const MIN_EXCLUSION: Duration = Duration::from_secs(10);
+const MAX_EXCLUSION: Duration = Duration::from_secs(600);
 
 /// A direct receiver, and the validators to which it forwards the batch.
 pub(crate) type Route = (PeerIndex, Vec<ValidatorIndex>);
@@ -27,6 +29,7 @@ pub(crate) type Route = (PeerIndex, Vec<ValidatorIndex>);
 #[derive(Debug, Clone, Default)]
 struct Receiver {
     acknowledged_height: u64,
+    reported_height: u64,
     excluded_until: Duration,
     exclusion: Duration,
 }
@@ -36,6 +39,7 @@ struct SentBatch {
     height: u64,
     sent_at: Duration,
     relays: Vec<Route>,
+    delivered: ValidatorSet,
 }
 
 #[derive(Debug)]
@@ -45,7 +49,7 @@ pub(crate) struct Disseminator {
     quorum: usize,
     receivers: Vec<Receiver>,
     rate: RateMeter,
-    /// The batches whose acknowledgements are not due yet.
+    /// The batches whose acknowledgements and delivery reports are not due yet.
     recent_batches: VecDeque<SentBatch>,
     /// A peer that has not acknowledged this height is lagging.
     due_height: u64,
@@ -74,6 +78,21 @@ impl Disseminator {
     pub fn record_acknowledgement(&mut self, peer: PeerIndex, height: u64) {
         let receiver = &mut self.receivers[peer];
         receiver.acknowledged_height = receiver.acknowledged_height.max(height);
+    }
+
+    pub fn record_deliveries(&mut self, peer: PeerIndex, heights: &[u64]) {
+        for &height in heights {
+            if let Ok(index) = self
+                .recent_batches
+                .binary_search_by_key(&height, |batch| batch.height)
+            {
+                self.recent_batches[index]
+                    .delivered
+                    .insert(peer as ValidatorIndex);
+                let receiver = &mut self.receivers[peer];
+                receiver.reported_height = receiver.reported_height.max(height);
+            }
+        }
     }
 
     /// Forgets the acknowledgements of a peer that may have restarted; it sends them again.
@@ -140,6 +159,7 @@ impl Disseminator {
             height,
             sent_at: now,
             relays,
+            delivered: ValidatorSet::default(),
         });
         routes
     }
@@ -207,26 +227,25 @@ impl Disseminator {
         direct.into_iter().map(create_route).collect()
     }
 
-    /// Excludes each relay most of whose targets stopped acknowledging exactly at its batch.
-    /// Acknowledgements are cumulative, so a target that stopped earlier says nothing about it.
+    /// Excludes each relay most of whose targets reported a later batch, but not the one it was given.
+    /// A target that reports nothing is down, slow or lying, and says nothing about its relay.
     fn review_relays(&mut self, now: Duration, peers: &Peers) {
-        let timeout = 2 * peers.get_median_round_trip() + ACKNOWLEDGEMENT_MARGIN;
+        let timeout = 3 * peers.get_median_round_trip() + REPORT_MARGIN;
         while let Some(batch) = self
             .recent_batches
             .pop_front_if(|batch| batch.sent_at + timeout <= now)
         {
             self.due_height = batch.height;
-            for (relay, targets) in batch.relays {
-                let count_targets = |height| {
-                    targets
-                        .iter()
-                        .filter(|&&target| self.has_acknowledged(target.into(), height))
-                        .count()
-                };
-                let success_count = count_targets(batch.height);
-                let failure_count = count_targets(batch.height - 1) - success_count;
+            for (relay, mut targets) in batch.relays {
+                targets.retain(|&target| {
+                    self.receivers[usize::from(target)].reported_height >= batch.height
+                });
+                let delivered_count = targets
+                    .iter()
+                    .filter(|&&target| batch.delivered.contains(target))
+                    .count();
                 let receiver = &mut self.receivers[relay];
-                if failure_count > success_count && receiver.excluded_until <= now {
+                if 2 * delivered_count < targets.len() && receiver.excluded_until <= now {
                     receiver.exclusion =
                         (receiver.exclusion * 2).clamp(MIN_EXCLUSION, MAX_EXCLUSION);
                     receiver.excluded_until = now + receiver.exclusion;

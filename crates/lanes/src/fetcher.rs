@@ -11,7 +11,7 @@ use std::{
 use vatrena_types::{BatchId, ValidatorIndex};
 
 use crate::{
-    BatchRange, Message, PeerIndex, message::MAX_FETCH_RANGES, peers::Peers, rate::RateMeter,
+    BatchRange, Message, PeerIndex, message::MAX_LIST_LENGTH, peers::Peers, rate::RateMeter,
 };
 
 /// The estimated bytes that may be requested and not yet received.
@@ -315,7 +315,7 @@ impl Fetcher {
         let mut messages = Vec::new();
         for (peer, source) in self.sources.iter_mut().enumerate() {
             for (ranges, is_urgent) in source.outbox.iter_mut().zip([false, true]) {
-                let chunks = ranges.chunks(MAX_FETCH_RANGES);
+                let chunks = ranges.chunks(MAX_LIST_LENGTH);
                 messages.extend(chunks.map(|ranges| {
                     (
                         peer,

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex};
 
-/// The maximum number of ranges in one `Fetch`.
-pub(crate) const MAX_FETCH_RANGES: usize = 256;
+/// The maximum number of ranges in one `Fetch`, and of heights in one `Delivered`.
+pub(crate) const MAX_LIST_LENGTH: usize = 256;
 
 /// A batch and its ancestors down to `first_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +36,9 @@ pub enum Message {
     Missing(BatchId),
     /// The highest batch of the receiver's lane that the sender holds. Sent on every connection.
     Tip(Option<Box<SignedBatchHeader>>),
+    /// Relays delivered the batches at these heights of the receiver's lane. Acknowledgements cannot
+    /// tell the owner that, because one lost batch withholds all later ones.
+    Delivered(Vec<u64>),
 }
 
 impl Message {
@@ -59,8 +62,14 @@ impl Message {
                     relay_targets.len()
                 )));
             }
-            Self::Fetch { ranges, .. } if ranges.len() > MAX_FETCH_RANGES => {
+            Self::Fetch { ranges, .. } if ranges.len() > MAX_LIST_LENGTH => {
                 return Err(DecodeError::new::<Self>(format!("{} ranges", ranges.len())));
+            }
+            Self::Delivered(heights) if heights.len() > MAX_LIST_LENGTH => {
+                return Err(DecodeError::new::<Self>(format!(
+                    "{} heights",
+                    heights.len()
+                )));
             }
             Self::Batch { bytes, .. } | Self::Fetched { bytes } => {
                 *bytes = frame.slice_ref(remainder)

@@ -35,6 +35,8 @@ struct LaneTraffic {
     relay_rate: RateMeter,
     /// Whether the lane's last needed batch had to be fetched, and none has arrived in time since.
     is_late: bool,
+    /// The heights that relays delivered since the last report to the owner.
+    delivered_heights: Vec<u64>,
 }
 
 /// The data plane of one node. `L` is the driver's storage location of a batch.
@@ -48,6 +50,7 @@ pub struct Lanes<L> {
     lanes: Vec<Lane<L>>,
     traffic: Vec<LaneTraffic>,
     live_rate: RateMeter,
+    next_delivery_report: Duration,
     peers: Peers,
     /// Until when a peer's unrequested batches of a lane are ignored, after an invalid one.
     bans: BTreeMap<(PeerIndex, ValidatorIndex), Duration>,
@@ -77,6 +80,7 @@ impl<L: Copy> Lanes<L> {
                 .collect(),
             traffic: vec![LaneTraffic::default(); committee.get_size()],
             live_rate: RateMeter::default(),
+            next_delivery_report: Duration::ZERO,
             peers: Peers::new(&config.sources),
             bans: BTreeMap::new(),
             fetcher: Fetcher::new(peer_count, link_rate),
@@ -152,6 +156,7 @@ impl<L: Copy> Lanes<L> {
         self.assemble_blocks();
         self.advance_resumption(now);
         self.resend_stuck_lane(now);
+        self.report_deliveries(now);
         let get_gap = |id: vatrena_types::BatchId, first_height| {
             self.lanes[usize::from(id.lane)].get_gap(id, first_height)
         };
@@ -215,6 +220,7 @@ impl<L: Copy> Lanes<L> {
             } => self.receive_live_batch(now, peer, &relay_targets, bytes),
             Message::Fetched { bytes } => self.receive_fetched_batch(now, peer, bytes),
             Message::Missing(id) => self.fetcher.handle_missing(now, peer, id, &self.peers),
+            Message::Delivered(heights) => self.disseminator.record_deliveries(peer, &heights),
             Message::Tip(tip) => {
                 if let (Some(resumption), Some(own_lane)) =
                     (&mut self.resumption, self.config.own_lane)

@@ -8,8 +8,10 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex, ValidatorSet};
 use super::Lanes;
 use crate::{
     Action, Message, PeerIndex, Priority,
+    dissemination::DELIVERY_REPORT_INTERVAL,
     fetcher::{Need, Purpose},
     lane::{BatchState, Entry},
+    message::MAX_LIST_LENGTH,
 };
 
 const BAN_DURATION: Duration = Duration::from_secs(10);
@@ -36,6 +38,9 @@ impl<L: Copy> Lanes<L> {
         };
         let lane = usize::from(id.lane);
         self.live_rate.add_bytes(now, bytes.len());
+        if peer != lane && self.traffic[lane].delivered_heights.len() < MAX_LIST_LENGTH {
+            self.traffic[lane].delivered_heights.push(id.height);
+        }
         if !self.accept_batch(now, peer, id, signed_header, &bytes) {
             return;
         }
@@ -148,6 +153,20 @@ impl<L: Copy> Lanes<L> {
                 };
                 self.actions
                     .push_back(Action::Send(target.into(), Priority::Live, message));
+            }
+        }
+    }
+
+    pub(super) fn report_deliveries(&mut self, now: Duration) {
+        if now < self.next_delivery_report {
+            return;
+        }
+        self.next_delivery_report = now + DELIVERY_REPORT_INTERVAL;
+        for (owner, traffic) in self.traffic.iter_mut().enumerate() {
+            if !traffic.delivered_heights.is_empty() {
+                let message = Message::Delivered(std::mem::take(&mut traffic.delivered_heights));
+                self.actions
+                    .push_back(Action::Send(owner, Priority::Live, message));
             }
         }
     }
