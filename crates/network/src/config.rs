@@ -154,7 +154,8 @@ impl MeshConfig {
             read_budget_bytes: 16 * max_frame_bytes,
             read_budget_frames: 64,
             handshake_timeout: (20 * delta).max(Duration::from_secs(5)),
-            probe_interval: Duration::from_millis(250),
+            // Slightly below the heartbeat period of Δ, so that probes need no packet of their own.
+            probe_interval: (3 * delta / 4).min(Duration::from_millis(100)),
             idle_timeout: (20 * delta).max(Duration::from_secs(2)),
             replacement_silence: 3 * delta,
             write_stall_timeout: Some(delta),

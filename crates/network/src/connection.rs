@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
-use crate::config::MeshConfig;
+use crate::config::{MeshConfig, Plane};
 use crate::decoder::{Decoded, Decoder};
 use crate::error::ConnectionError;
 use crate::frame::{ChunkHeader, Priority};
@@ -86,7 +86,7 @@ impl Connection {
             write_blocked_since: None,
         };
         // Frames may have arrived together with the end of the handshake.
-        connection.decode_plaintext(shared.clock)?;
+        connection.decode_plaintext(shared)?;
         Ok(connection)
     }
 
@@ -107,12 +107,13 @@ impl Connection {
         while !records.is_empty() {
             check_read(self.tls.read_tls(&mut records))?;
             self.tls.process_new_packets()?;
-            self.decode_plaintext(shared.clock)?;
+            self.decode_plaintext(shared)?;
         }
         Ok(Some(byte_count))
     }
 
-    fn decode_plaintext(&mut self, clock: Clock) -> Result<(), ConnectionError> {
+    fn decode_plaintext(&mut self, shared: &SharedState) -> Result<(), ConnectionError> {
+        let (clock, plane) = (shared.clock, shared.config.plane);
         let mut reader = self.tls.reader();
         while let Some(mut plaintext) = ignore_would_block(reader.fill_buf())? {
             let byte_count = plaintext.len();
@@ -125,7 +126,10 @@ impl Connection {
                     Decoded::Probe(probe) => {
                         let now = Instant::now();
                         self.prober.handle_probe(probe, now, clock);
-                        self.received_grant.set_rate(probe.grant, now);
+                        // A grant must not let a peer hold back control messages.
+                        if plane == Plane::Bulk {
+                            self.received_grant.set_rate(probe.grant, now);
+                        }
                     }
                 }
             }

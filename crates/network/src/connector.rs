@@ -245,7 +245,7 @@ impl Connector {
             {
                 self.handshakes.remove(&oldest_token);
             }
-            let transport = Transport::new(stream, address, config.dscp)?;
+            let transport = Transport::new(stream, address, config)?;
             self.register_handshake(Handshake::new(transport, None, now), registry)?;
         }
         Ok(())
@@ -263,7 +263,7 @@ impl Connector {
             && let Some(address) = dialer.address.poll_address(now)?
         {
             dialer.next_attempt_at = None;
-            let transport = Transport::new(TcpStream::connect(address)?, address, config.dscp)?;
+            let transport = Transport::new(TcpStream::connect(address)?, address, config)?;
             self.register_handshake(Handshake::new(transport, Some(peer), now), registry)?;
         }
         Ok(())

@@ -166,6 +166,15 @@ impl Prober {
         Some(convert_to_duration(outbound.latest_us + inbound.latest_us))
     }
 
+    /// Returns the time since the round trip was last measured.
+    pub(crate) fn get_estimate_age(&self, now: Instant, clock: Clock) -> Option<Duration> {
+        Some(Duration::from_micros(
+            clock
+                .get_time_us(now)
+                .saturating_sub(self.estimate?.updated_at_us),
+        ))
+    }
+
     /// Returns the peer's clock minus the own clock, assuming equal minimum delays both ways.
     pub(crate) fn get_offset_us(&self) -> Option<i64> {
         let Estimate {

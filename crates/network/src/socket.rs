@@ -8,13 +8,16 @@ use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Type};
 
+use crate::config::{MeshConfig, Plane};
 use crate::hooks::Link;
 
 const LISTEN_BACKLOG: i32 = 1024;
 /// Unsent bytes that the kernel accepts. The rest stays in the send queue, where a higher priority
 /// can overtake it.
-#[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// Takes a whole state exchange at once on a new connection, before the kernel has tuned the
+/// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
+const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -37,16 +40,18 @@ pub struct Socket {
 }
 
 impl Socket {
-    fn new(stream: TcpStream, remote_address: SocketAddr, dscp: u8) -> io::Result<Self> {
+    fn new(stream: TcpStream, remote_address: SocketAddr, config: &MeshConfig) -> io::Result<Self> {
         let options = SockRef::from(&stream);
         options.set_tcp_nodelay(true)?;
-        let traffic_class = u32::from(dscp) << 2;
+        let traffic_class = u32::from(config.dscp) << 2;
         match remote_address.ip().to_canonical().is_ipv4() {
             true => options.set_tos_v4(traffic_class)?,
             false => options.set_tclass_v6(traffic_class)?,
         }
-        #[cfg(target_os = "linux")]
-        options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        match config.plane {
+            Plane::Control => options.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?,
+            Plane::Bulk => options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?,
+        }
         Ok(Self {
             stream,
             is_readable: false,
@@ -109,8 +114,12 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub(crate) fn new(stream: TcpStream, remote_address: SocketAddr, dscp: u8) -> io::Result<Self> {
-        let socket = Socket::new(stream, remote_address, dscp)?;
+    pub(crate) fn new(
+        stream: TcpStream,
+        remote_address: SocketAddr,
+        config: &MeshConfig,
+    ) -> io::Result<Self> {
+        let socket = Socket::new(stream, remote_address, config)?;
         Ok(Self {
             socket,
             link: None,

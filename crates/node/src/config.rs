@@ -43,6 +43,10 @@ impl NodeDirectory {
         self.get_data_directory().join("blocks")
     }
 
+    pub fn get_wal_directory(&self) -> PathBuf {
+        self.get_data_directory().join("wal")
+    }
+
     pub fn get_evidence_directory(&self) -> PathBuf {
         self.get_data_directory().join("evidence")
     }

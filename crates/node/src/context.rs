@@ -54,8 +54,12 @@ pub enum PeerEvent {
 pub enum ControlInput {
     /// The batch and its ancestors above the lane's finalized height are verified and synced.
     Held(BatchId),
-    /// The block store durably holds every header up to `contiguous_height`.
-    LogStored { contiguous_height: u64 },
+    /// The block store durably holds every header up to `contiguous_height`, and every
+    /// [`ChainInput::Finalized`] up to `received_height`.
+    LogStored {
+        contiguous_height: u64,
+        received_height: u64,
+    },
     /// No peer's block store has this finalized header; ask their write-ahead logs. The answer is a
     /// [`ChainInput::Header`].
     RequestHeader { height: u64, hash: Digest },
@@ -150,8 +154,9 @@ impl Context {
         })
     }
 
-    /// Hands a block that consensus finalized to the threads that act on finality.
-    pub fn publish_finalized(&self, block: &FinalizedBlock) {
+    /// Hands a block that consensus finalized to the threads that act on finality. Returns whether
+    /// the chain thread's queue accepted it.
+    pub fn publish_finalized(&self, block: &FinalizedBlock) -> bool {
         let signature_bytes = block
             .certificate
             .as_ref()
@@ -162,14 +167,15 @@ impl Context {
             .finalized_timestamp_ms
             .set(block.header.timestamp_ms);
         _ = self.queues.receipts.try_push(block.clone(), heap_bytes);
-        _ = self
-            .queues
-            .chain
-            .try_push(ChainInput::Finalized(block.clone()), heap_bytes);
+
         _ = self
             .queues
             .bulk
             .try_push(BulkInput::Finalized(block.header.clone()), heap_bytes);
+        self.queues
+            .chain
+            .try_push(ChainInput::Finalized(block.clone()), heap_bytes)
+            .is_ok()
     }
 
     /// Starts a thread. If `body` fails, the node stops and reports the error.

@@ -42,6 +42,7 @@ impl Node {
             // Each owner adds its start call here, in this order: chain, bulk, control, execution, api, operator.
             crate::chain::start_threads(&context)?;
             crate::bulk::start_bulk(&context, batch_writer, recovered, hooks.bulk)?;
+            crate::control::start_threads(&context, hooks.control)?;
             crate::operator::start_thread(&context)?;
             Ok(())
         };

@@ -6,7 +6,6 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use vatrena_network::BulkShares;
 
 use crate::control::ControlReport;
 
@@ -62,6 +61,10 @@ pub struct Status {
     /// `None` on a follower. The control thread never waits for this lock.
     pub control: Mutex<Option<Arc<ControlReport>>>,
 
+    // Chain thread.
+    /// The last block from consensus that was written to the block store.
+    pub chain_received_height: Gauge,
+
     // Bulk thread.
     pub lanes: Vec<LaneStatus>,
     /// The height up to which the node stores every block with its body.
@@ -90,16 +93,5 @@ impl Status {
             lanes: (0..lane_count).map(|_| LaneStatus::default()).collect(),
             ..Self::default()
         }
-    }
-
-    /// Returns the shares of the link rate that the control thread currently leaves to bulk data.
-    pub fn get_bulk_shares(&self) -> BulkShares {
-        self.control
-            .lock()
-            .as_ref()
-            .map_or_else(BulkShares::default, |control| BulkShares {
-                egress_percent: control.bulk_egress_percent,
-                ingress_percent: control.bulk_ingress_percent,
-            })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::Mesh;
-use crate::error::SendError;
+use crate::error::{ConnectionError, SendError};
 use crate::frame::{Frame, Priority};
 use crate::hooks::FilterOutput;
 use crate::token_bucket::TokenBucket;
@@ -46,6 +46,26 @@ impl Mesh {
                 break;
             };
             self.write_to_peer(peer, now, Priority::CatchUp, WRITE_QUANTUM_BYTES);
+        }
+    }
+
+    /// Writes all queued frames regardless of pacing, except lazy ones to otherwise idle peers, and
+    /// closes each connection whose socket cannot take them.
+    pub fn flush_or_disconnect(&mut self) {
+        let now = Instant::now();
+        while let Some(peer) = self.write_queue.pop_index() {
+            self.write_to_peer(peer, now, Priority::CatchUp, usize::MAX);
+        }
+        for peer in 0..self.peers.len() {
+            if let Some(since) = self
+                .get_connection(peer)
+                .and_then(|connection| connection.write_blocked_since)
+            {
+                self.close_connection(
+                    peer,
+                    ConnectionError::WriteStall(now.saturating_duration_since(since)),
+                );
+            }
         }
     }
 
@@ -180,7 +200,7 @@ impl Mesh {
     }
 
     /// Returns how long a probe may wait for other output before it is written alone.
-    fn get_max_probe_interval(&self) -> Duration {
+    pub(super) fn get_max_probe_interval(&self) -> Duration {
         2 * self.shared.config.probe_interval
     }
 

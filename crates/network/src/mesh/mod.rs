@@ -140,6 +140,22 @@ impl Mesh {
         self.get_connection(peer)?.prober.get_round_trip()
     }
 
+    /// Whether no probe has returned for longer than the probe schedule and `max_round_trip` explain.
+    pub fn is_probe_overdue(&self, peer: usize, now: Instant, max_round_trip: Duration) -> bool {
+        let max_age = 2 * self.get_max_probe_interval() + MAINTENANCE_INTERVAL + max_round_trip;
+        let prober = self
+            .get_connection(peer)
+            .map(|connection| &connection.prober);
+        prober
+            .and_then(|prober| prober.get_estimate_age(now, self.shared.clock))
+            .is_none_or(|age| age > max_age)
+    }
+
+    /// Whether a peer used its whole read budget in the last poll, so that more frames may wait.
+    pub fn has_pending_input(&self) -> bool {
+        !self.read_queue.is_empty()
+    }
+
     pub fn get_queueing_delay(&self, peer: usize) -> Option<QueueingDelay> {
         self.get_connection(peer)?.prober.get_queueing_delay()
     }

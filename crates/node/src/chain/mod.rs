@@ -76,7 +76,11 @@ fn run_synchronizer(context: &Context, requests: &RequestQueue) -> Result<()> {
     while !context.is_stopping() {
         match context.queues.chain.pop_with_timeout(FETCH_POLL_INTERVAL) {
             Some(ChainInput::Finalized(block)) if block.header.height > 0 => {
-                _ = store.put(&block)?
+                store.put(&block)?;
+                context
+                    .status
+                    .chain_received_height
+                    .set(block.header.height);
             }
             Some(ChainInput::Header(header)) => synchronizer.handle_header(header)?,
             Some(ChainInput::Peer(event)) => {
@@ -126,7 +130,7 @@ fn handle_peer_event(
                 if context.signer.is_none() {
                     new_blocks
                         .iter()
-                        .for_each(|block| context.publish_finalized(block));
+                        .for_each(|block| _ = context.publish_finalized(block));
                 }
             }
             Err(error) => tracing::debug!(peer, %error, "dropping a chain message"),
@@ -171,12 +175,16 @@ fn run_sync_loop(context: &Context) -> Result<()> {
         }
         synced_at = Instant::now();
         let contiguous_height = store.get_contiguous_height();
+        let received_height = context.status.chain_received_height.get();
         store.sync()?;
         if context.signer.is_some() {
-            _ = context
-                .queues
-                .control
-                .try_push(ControlInput::LogStored { contiguous_height }, 0);
+            _ = context.queues.control.try_push(
+                ControlInput::LogStored {
+                    contiguous_height,
+                    received_height,
+                },
+                0,
+            );
         }
     }
     Ok(())

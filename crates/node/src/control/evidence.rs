@@ -3,10 +3,35 @@
 use std::{io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
-use vatrena_types::ValidatorIndex;
+use vatrena_consensus::Equivocation;
+use vatrena_storage::{create_directory, read_checksummed, write_checksummed};
+use vatrena_types::{Committee, ValidatorIndex};
 
+const FILE_VERSION: u32 = 1;
 const FILE_PREFIX: &str = "equivocation-";
 const FILE_SUFFIX: &str = ".evidence";
+
+/// Stores `evidence`, replacing any earlier evidence against the same validator.
+pub(super) fn write_file(
+    directory: &Path,
+    committee: &Committee,
+    evidence: &Equivocation,
+) -> Result<()> {
+    let validator = committee.get_leader(evidence.get_view());
+    create_directory(directory)?;
+    let path = directory.join(format!("{FILE_PREFIX}{validator}{FILE_SUFFIX}"));
+    Ok(write_checksummed(&path, FILE_VERSION, evidence)?)
+}
+
+/// Reads an evidence file and verifies it against `committee`. Returns the validator that it
+/// convicts, and the evidence.
+pub fn verify_file(path: &Path, committee: &Committee) -> Result<(ValidatorIndex, Equivocation)> {
+    let evidence: Equivocation = read_checksummed(path, FILE_VERSION)?
+        .with_context(|| format!("{} does not exist", path.display()))?;
+    let validator = (evidence.verify_evidence(committee))
+        .with_context(|| format!("{} is not valid evidence", path.display()))?;
+    Ok((validator, evidence))
+}
 
 /// Returns the accused validator and the name of each evidence file in `directory`.
 pub fn list_files(directory: &Path) -> Result<Vec<(ValidatorIndex, String)>> {

@@ -1,11 +1,65 @@
-//! The control plane: the thread that drives consensus, and its write-ahead log.
+//! The control plane of a validator: the thread that drives consensus, and its write-ahead log.
+//!
+//! The control thread owns the control mesh and the state machine. It never waits for a lock, a
+//! disk or another thread; all of its other input and output goes through non-blocking queues.
 
+mod driver;
 pub mod evidence;
 mod latency;
+mod links;
 mod report;
+mod wal_thread;
 pub mod wire;
 
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result};
+use vatrena_consensus::get_message_limit;
+use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig};
+
+use self::{driver::Driver, wire::ENVELOPE_BYTES};
 pub use self::{
     latency::{BUCKET_BOUNDS_MS, HISTORY_SECONDS, LatencySecond, LatencyStatistics},
     report::{ControlLinkReport, ControlReport, Phase},
 };
+use crate::context::Context;
+
+/// The nice value of the control and write-ahead log threads.
+const THREAD_NICE_VALUE: i32 = -15;
+
+/// Replays the write-ahead log and starts the control threads. Does nothing on a follower.
+pub(crate) fn start_threads(context: &Arc<Context>, hooks: MeshHooks) -> Result<()> {
+    let Some(signer) = context.signer.clone() else {
+        return Ok(());
+    };
+    let validators = context.genesis.validators.iter();
+    let members = validators.map(|validator| (validator.key, &validator.control_address));
+    let config = MeshConfig::new_control(
+        context.committee.get_chain_id(),
+        &context.secret_key,
+        Some(context.config.control_listen),
+        PeerConfig::list_full_mesh(signer.get_index().into(), members),
+        ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
+        Duration::from_millis(context.genesis.parameters.delta_ms),
+    );
+    let mesh = Mesh::bind(config, hooks).context("cannot use control_listen")?;
+    let waker = mesh.get_waker();
+    context.queues.control.set_waker(move || waker.wake());
+    let (wal, records) = wal_thread::start_thread(context, mesh.get_waker())?;
+    let mut driver = Driver::new(context.clone(), signer, mesh, wal, records)?;
+    context.spawn_thread("control", move |context| {
+        raise_thread_priority();
+        while !context.is_stopping() {
+            driver.run_iteration()?;
+        }
+        Ok(())
+    })
+}
+
+/// Lets the calling thread run ahead of bulk work on a busy machine, if the process may do so.
+fn raise_thread_priority() {
+    // On Linux, the nice value is an attribute of a thread, and `None` selects the calling one.
+    if let Err(error) = rustix::process::setpriority_process(None, THREAD_NICE_VALUE) {
+        tracing::info!(%error, "keeping the default thread priority; raising it needs RLIMIT_NICE");
+    }
+}

@@ -63,7 +63,7 @@ impl Value<'_> {
                 let bounds = BUCKET_BOUNDS_MS
                     .iter()
                     .map(|&bound| bound as f64 / 1e3)
-                    .chain([f64::MAX]);
+                    .chain([f64::INFINITY]);
                 let buckets: Vec<_> = bounds.zip(statistics.bucket_counts).collect();
                 let sum = statistics.sum_us as f64 / 1e6;
                 encoder.encode_histogram::<NoLabelSet>(sum, statistics.count, &buckets, None)

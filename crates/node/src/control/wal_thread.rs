@@ -1,0 +1,142 @@
+//! The thread that performs the disk writes of consensus, with group commit.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context as _, Result, anyhow};
+use vatrena_consensus::{Equivocation, SyncToken, WalRecord};
+use vatrena_network::Waker;
+use vatrena_storage::Wal;
+
+use super::evidence;
+use crate::{
+    context::{Context, STOP_CHECK_INTERVAL},
+    queue::Queue,
+};
+
+/// Several minutes of records. A disk that falls further behind counts as failed.
+const QUEUE_CAPACITY_BYTES: usize = 256 << 20;
+
+pub(super) enum WalCommand {
+    Append(WalRecord),
+    Rewrite(Vec<WalRecord>),
+    Sync(SyncToken),
+    StoreEvidence(Box<Equivocation>),
+}
+
+pub(super) struct SyncCompletion {
+    pub token: SyncToken,
+    pub duration: Duration,
+}
+
+struct Queues {
+    commands: Queue<Vec<WalCommand>>,
+    completions: Queue<SyncCompletion>,
+}
+
+/// The control thread's end of the queues.
+pub(super) struct WalHandle {
+    queues: Arc<Queues>,
+    pending_commands: Vec<WalCommand>,
+    max_record_bytes: usize,
+}
+
+impl WalHandle {
+    pub fn push_command(&mut self, command: WalCommand) {
+        self.pending_commands.push(command);
+    }
+
+    /// Hands the pushed commands to the thread, with one wake-up.
+    pub fn submit_commands(&mut self) -> Result<()> {
+        if self.pending_commands.is_empty() {
+            return Ok(());
+        }
+        let commands = std::mem::take(&mut self.pending_commands);
+        let count_records = |command: &WalCommand| match command {
+            WalCommand::Rewrite(records) => records.len(),
+            _ => 1,
+        };
+        let heap_bytes = commands.iter().map(count_records).sum::<usize>() * self.max_record_bytes;
+        (self.queues.commands.try_push(commands, heap_bytes)).map_err(|_| {
+            anyhow!("{QUEUE_CAPACITY_BYTES} bytes wait for the write-ahead log; its disk does not respond")
+        })
+    }
+
+    pub fn pop_completion(&self) -> Option<SyncCompletion> {
+        self.queues.completions.try_pop()
+    }
+}
+
+/// Opens the log and starts its thread. Returns the handle and the replayed records.
+pub(super) fn start_thread(
+    context: &Arc<Context>,
+    waker: Waker,
+) -> Result<(WalHandle, Vec<WalRecord>)> {
+    let directory = context.directory.get_wal_directory();
+    let (mut wal, records) = Wal::open(&directory)?;
+    let records = records
+        .iter()
+        .map(|record| WalRecord::decode_record(record));
+    let records = (records.collect::<Result<_, _>>())
+        .with_context(|| format!("cannot replay {}", directory.display()))?;
+    let queues = Arc::new(Queues {
+        commands: Queue::new(QUEUE_CAPACITY_BYTES),
+        completions: Queue::new(QUEUE_CAPACITY_BYTES),
+    });
+    queues.completions.set_waker(move || waker.wake());
+    let handle = WalHandle {
+        queues: queues.clone(),
+        pending_commands: Vec::new(),
+        max_record_bytes: vatrena_consensus::get_message_limit(context.committee.get_size()),
+    };
+    context.spawn_thread("wal", move |context| {
+        super::raise_thread_priority();
+        while !context.is_stopping() {
+            let first_commands = queues.commands.pop_with_timeout(STOP_CHECK_INTERVAL);
+            let commands: Vec<_> = first_commands
+                .into_iter()
+                .chain(queues.commands.drain_items())
+                .flatten()
+                .collect();
+            if let Some(completion) = execute_commands(context, &mut wal, commands)? {
+                // A later completion stands in for a dropped one.
+                _ = queues.completions.try_push(completion, 0);
+            }
+        }
+        Ok(())
+    })?;
+    Ok((handle, records))
+}
+
+/// Executes `commands` in order, with at most one sync after all of them.
+fn execute_commands(
+    context: &Context,
+    wal: &mut Wal,
+    commands: Vec<WalCommand>,
+) -> Result<Option<SyncCompletion>> {
+    let started_at = Instant::now();
+    let mut last_token = None;
+    for command in commands {
+        match command {
+            WalCommand::Append(record) => wal.append(&record.encode_record())?,
+            WalCommand::Rewrite(records) => {
+                wal.rewrite(records.iter().map(WalRecord::encode_record))?
+            }
+            WalCommand::Sync(token) => last_token = Some(token),
+            WalCommand::StoreEvidence(equivocation) => {
+                let directory = context.directory.get_evidence_directory();
+                evidence::write_file(&directory, &context.committee, &equivocation)?;
+            }
+        }
+    }
+    let Some(token) = last_token else {
+        return Ok(None);
+    };
+    wal.sync()?;
+    Ok(Some(SyncCompletion {
+        token,
+        duration: started_at.elapsed(),
+    }))
+}
