@@ -1,0 +1,202 @@
+//! Writes the network of a plan. The files depend on nothing but the plan.
+
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
+use vatrena_node::config::NodeConfig;
+use vatrena_node::setup::{PortBlock, write_node_directory};
+use vatrena_storage::write_atomically;
+use vatrena_types::{AccountId, Currency, Digest, GENESIS_VERSION, Genesis, Parameters};
+
+use crate::history::INITIAL_BALANCE;
+use crate::host::remove_path;
+use crate::identity::{derive_key, format_account_id, get_currency};
+use crate::plan::{Plan, RunDirectory};
+use crate::random::Stream;
+use crate::workload::{Workload, merge_tables};
+
+const CURRENCY_DECIMALS: u8 = 2;
+
+/// The link rate that a validator is configured with when the workload has no cap.
+const UNCAPPED_MBIT_S: u64 = 100_000;
+
+/// Below Linux's ephemeral ports, which outgoing connections could take first.
+const FREE_PORT_SEARCH_RANGE: std::ops::Range<u16> = 16_000..20_000;
+const FREE_PORT_ATTEMPTS: usize = 100;
+
+/// Writes the genesis file and the validator directories of host `only_host`, or of all hosts.
+pub fn generate_network(
+    plan: &Plan,
+    directory: &RunDirectory,
+    only_host: Option<&str>,
+) -> Result<()> {
+    let workload = &plan.workload;
+    let validators = match only_host {
+        Some(name) => plan.find_host(name)?.validators.clone(),
+        None => 0..workload.validators,
+    };
+    let parameters = build_parameters(workload).context("invalid protocol parameters")?;
+    let configs: Result<Vec<_>> = validators
+        .clone()
+        .map(|validator| build_node_config(plan, validator))
+        .collect();
+    let configs = configs.context("invalid validator settings")?;
+    let (accounts, accounts_sha256) = build_accounts_file(workload);
+    let genesis = build_genesis(plan, parameters, accounts_sha256)?;
+
+    prepare_directory(directory)
+        .with_context(|| format!("cannot use directory {}", directory.0.display()))?;
+    write_atomically(
+        &directory.get_plan_path(),
+        &serde_json::to_vec_pretty(plan)?,
+    )?;
+    write_atomically(
+        &directory.get_genesis_path(),
+        genesis.format_toml().as_bytes(),
+    )?;
+    let accounts_path = directory.get_accounts_path();
+    if !validators.is_empty() {
+        write_atomically(&accounts_path, &accounts)?;
+    }
+    validators
+        .into_par_iter()
+        .zip(configs)
+        .try_for_each(|(validator, config)| {
+            let key = derive_key(workload.seed, Stream::ValidatorKey, validator);
+            write_node_directory(
+                &directory.get_node_directory(validator),
+                &genesis,
+                Some(&accounts_path),
+                &config,
+                &key,
+            )
+        })
+}
+
+/// Returns a base port for which all ports of `validator_count` validators are free on loopback.
+pub fn find_free_ports(validator_count: usize) -> Result<u16> {
+    let port_count = validator_count as u16 * PortBlock::PORT_COUNT;
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    let base_ports = FREE_PORT_SEARCH_RANGE.start..FREE_PORT_SEARCH_RANGE.end - port_count;
+    (0..FREE_PORT_ATTEMPTS)
+        .map(|_| rand::random_range(base_ports.clone()))
+        .find(|&base_port| (base_port..base_port + port_count).all(is_free))
+        .with_context(|| format!("no {port_count} consecutive ports are free in {FREE_PORT_SEARCH_RANGE:?}; pass --base-port"))
+}
+
+/// Creates the directory, or removes an earlier run from it. Any other network in it is an error.
+fn prepare_directory(directory: &RunDirectory) -> Result<()> {
+    std::fs::create_dir_all(&directory.0)?;
+    let holds_earlier_run = directory.get_plan_path().exists();
+    let root_files = [directory.get_genesis_path(), directory.get_accounts_path()];
+    for entry in directory.0.read_dir()? {
+        let entry = entry?;
+        if entry
+            .file_name()
+            .as_encoded_bytes()
+            .starts_with(b"validator-")
+            || root_files.contains(&entry.path())
+        {
+            ensure!(
+                holds_earlier_run,
+                "it contains {}, which no benchmark run wrote",
+                entry.file_name().display()
+            );
+            remove_path(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns `value` with the keys in `overrides` replaced.
+fn override_fields<T: Serialize + DeserializeOwned>(
+    value: T,
+    overrides: &toml::Table,
+) -> Result<T> {
+    let mut table = toml::Table::try_from(value)?;
+    merge_tables(&mut table, overrides);
+    Ok(table.try_into()?)
+}
+
+fn build_parameters(workload: &Workload) -> Result<Parameters> {
+    let mut parameters = Parameters::recommend_for_delta(workload.delta_ms);
+    parameters.block_interval_ms = workload
+        .block_interval_ms
+        .unwrap_or(parameters.block_interval_ms);
+    let mut overrides = workload.parameters.clone();
+    overrides
+        .extend((workload.commit_rule.clone()).map(|rule| ("commit_rule".into(), rule.into())));
+    override_fields(parameters, &overrides)
+}
+
+fn build_node_config(plan: &Plan, validator: usize) -> Result<NodeConfig> {
+    let host_address = plan.get_validator_host(validator).parse().ok();
+    let listen_address = host_address
+        .filter(IpAddr::is_loopback)
+        .unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+    let mut config = plan.get_ports(validator)?.create_config(listen_address);
+    config.bulk_mbit_s = (plan.workload.get_bulk_mbit_s(validator))
+        .map_or(UNCAPPED_MBIT_S, |mbit_s| mbit_s.ceil() as u64);
+    override_fields(config, &plan.workload.node)
+}
+
+fn format_member_name(validator: usize) -> AccountId {
+    format!("bank-{validator}")
+        .parse()
+        .expect("a valid account name")
+}
+
+fn build_accounts_file(workload: &Workload) -> (Vec<u8>, Digest) {
+    let keys: Vec<_> = (0..workload.accounts as usize)
+        .into_par_iter()
+        .map(|index| derive_key(workload.seed, Stream::AccountKey, index).get_public_key())
+        .collect();
+    let members: Vec<_> = (0..workload.validators).map(format_member_name).collect();
+    let mut writer = AccountsWriter::default();
+    for ((index, key), &member) in (0..).zip(keys).zip(members.iter().cycle()) {
+        let row = AccountRow {
+            account: format_account_id(index),
+            member,
+            currency: get_currency(),
+            key,
+            balance: INITIAL_BALANCE,
+            credit_limit: 0,
+        };
+        writer.write_row(&row, CURRENCY_DECIMALS);
+    }
+    writer.finish_file()
+}
+
+fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -> Result<Genesis> {
+    let derive_public_key =
+        |stream, index| derive_key(plan.workload.seed, stream, index).get_public_key();
+    let describe_validator = |validator| {
+        Ok(plan.get_ports(validator)?.describe_validator(
+            plan.get_validator_host(validator),
+            format_member_name(validator),
+            derive_public_key(Stream::ValidatorKey, validator),
+            derive_public_key(Stream::AdminKey, validator),
+        ))
+    };
+    let genesis = Genesis {
+        version: GENESIS_VERSION,
+        name: "benchmark".into(),
+        accounts_sha256: Some(accounts_sha256),
+        parameters,
+        currencies: vec![Currency {
+            code: get_currency(),
+            decimals: CURRENCY_DECIMALS,
+            issuer: "issuer".parse()?,
+            issuer_key: derive_public_key(Stream::IssuerKey, 0),
+        }],
+        validators: (0..plan.workload.validators)
+            .map(describe_validator)
+            .collect::<Result<_>>()?,
+    };
+    genesis.validate_fields()?;
+    Ok(genesis)
+}

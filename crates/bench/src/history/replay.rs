@@ -1,0 +1,109 @@
+//! A reference ledger for the generated payments, independent of the product's.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::payments::{PaymentRecorder, StreamHistory};
+use super::serials::Approximation;
+use super::{PaymentRecord, Verdict};
+
+/// Every account's genesis balance in minor units. It covers all funded payments of a run.
+pub const INITIAL_BALANCE: u64 = 100_000_000_000;
+
+/// How many of the busiest accounts, and how many evenly spaced ones, have their balance checked.
+const TRACKED_ACCOUNT_COUNT: u32 = 128;
+
+/// Returns the accounts whose final balance clients read and the replay reports.
+pub fn list_tracked_accounts(account_count: u32) -> impl Iterator<Item = u32> {
+    let stride = account_count.div_ceil(TRACKED_ACCOUNT_COUNT);
+    (0..account_count).filter(move |index| *index < TRACKED_ACCOUNT_COUNT || index % stride == 0)
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(super) struct AccountState {
+    pub balance: u64,
+    pub changed_height: u64,
+}
+
+/// The result of replaying one validator's log up to `height`.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Replay {
+    pub validator: usize,
+    pub height: u64,
+    /// Occurrences of a payment after its first: planned duplicates, retries and hedged copies.
+    pub repeated_count: u64,
+    /// Transactions that no load process can have generated.
+    pub(super) foreign_count: u64,
+    pub(super) streams: Vec<StreamHistory>,
+    pub(super) accounts: BTreeMap<u32, AccountState>,
+}
+
+pub struct Replayer {
+    accounts: Vec<AccountState>,
+    payments: PaymentRecorder,
+    height: u64,
+    repeated_count: u64,
+    foreign_count: u64,
+}
+
+impl Replayer {
+    pub fn new(account_count: u32) -> Self {
+        let initial_state = AccountState {
+            balance: INITIAL_BALANCE,
+            changed_height: 0,
+        };
+        Self {
+            accounts: vec![initial_state; account_count as usize],
+            payments: PaymentRecorder::default(),
+            height: 0,
+            repeated_count: 0,
+            foreign_count: 0,
+        }
+    }
+
+    /// Applies the next block. `None` stands for a transaction that is not a generated payment.
+    pub fn apply_block(&mut self, transactions: impl IntoIterator<Item = Option<PaymentRecord>>) {
+        self.height += 1;
+        for transaction in transactions {
+            let account_count = self.accounts.len() as u32;
+            match transaction.filter(|payment| payment.payer.max(payment.payee) < account_count) {
+                Some(payment) => self.apply_payment(&payment),
+                None => self.foreign_count += 1,
+            }
+        }
+    }
+
+    fn apply_payment(&mut self, payment: &PaymentRecord) {
+        // The generator assigns tags and (payer, sequence) pairs one to one.
+        if !self.payments.record_commit(payment.tag) {
+            self.repeated_count += 1;
+            return;
+        }
+        let payer = &mut self.accounts[payment.payer as usize];
+        let verdict = if payer.balance < payment.amount {
+            Verdict::InsufficientFunds
+        } else {
+            payer.balance -= payment.amount;
+            payer.changed_height = self.height;
+            let payee = &mut self.accounts[payment.payee as usize];
+            payee.balance += payment.amount;
+            payee.changed_height = self.height;
+            Verdict::Settled
+        };
+        self.payments.record_outcome(payment, self.height, verdict);
+    }
+
+    pub fn build_replay(&self, validator: usize) -> Replay {
+        Replay {
+            validator,
+            height: self.height,
+            repeated_count: self.repeated_count,
+            foreign_count: self.foreign_count,
+            streams: self.payments.build_history(Approximation::Superset),
+            accounts: list_tracked_accounts(self.accounts.len() as u32)
+                .map(|index| (index, self.accounts[index as usize]))
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Turns one validator's status reports into the figures of the benchmark's report.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use vatrena_node::operator::StatusReport;
+
+use crate::clock::RunClock;
+use crate::schedule::FaultSchedule;
+use crate::workload::FaultKind;
+
+/// A validator has caught up once its log is at most this far behind the wall clock.
+const CATCH_UP_LAG_S: f64 = 1.0;
+
+/// The one-way delays of a set of control messages.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct ControlDelays {
+    pub message_count: u64,
+    pub breach_count: u64,
+    pub max_delay_us: u64,
+}
+
+impl ControlDelays {
+    pub fn get_max_delay_ms(&self) -> f64 {
+        self.max_delay_us as f64 / 1e3
+    }
+}
+
+impl std::iter::Sum for ControlDelays {
+    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+        items.fold(Self::default(), |total, item| Self {
+            message_count: total.message_count + item.message_count,
+            breach_count: total.breach_count + item.breach_count,
+            max_delay_us: total.max_delay_us.max(item.max_delay_us),
+        })
+    }
+}
+
+/// What one validator did between the start of the first phase and the end of the load.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Observations {
+    pub bulk_bytes_sent: u64,
+    pub control_bytes_sent: u64,
+    /// By second of the run: the messages received while both ends of their link were non-faulty.
+    pub control_delays: BTreeMap<usize, ControlDelays>,
+    /// The view at the start; `None` if the validator was not running then.
+    pub initial_view: Option<u64>,
+    /// When each later view was first seen.
+    pub view_times_s: BTreeMap<u64, f64>,
+    /// The longest time from a fault's end until the validator held the log's head.
+    pub catch_up_s: Option<f64>,
+    /// The same for the finalized header, which is all that voting needs.
+    pub rejoin_s: Option<f64>,
+}
+
+#[derive(Default)]
+pub struct Monitor {
+    validator: usize,
+    /// The bulk and the control bytes that the current process had sent at its last report.
+    previous_bytes_sent: [u64; 2],
+    /// By second and peer. A later report of the same second replaces an entry.
+    link_delays: BTreeMap<(usize, usize), ControlDelays>,
+    catch_up: RecoveryTimer,
+    rejoin: RecoveryTimer,
+    observations: Observations,
+}
+
+impl Monitor {
+    pub fn new(validator: usize) -> Self {
+        Self {
+            validator,
+            ..Self::default()
+        }
+    }
+
+    /// The counters of a new process start from zero.
+    pub fn handle_restart(&mut self) {
+        self.previous_bytes_sent = [0; 2];
+    }
+
+    /// Handles a report from before the start of the first phase.
+    pub fn handle_early_status(&mut self, status: &StatusReport) {
+        self.observations.initial_view = Some(status.view);
+        self.previous_bytes_sent = list_bytes_sent(status);
+    }
+
+    /// Counts the traffic, control delays and views of a report from the measured interval.
+    pub fn measure_status(&mut self, status: &StatusReport, clock: &RunClock) {
+        let observations = &mut self.observations;
+        let [bulk_bytes, control_bytes] = list_bytes_sent(status);
+        observations.bulk_bytes_sent += bulk_bytes - self.previous_bytes_sent[0];
+        observations.control_bytes_sent += control_bytes - self.previous_bytes_sent[1];
+        self.previous_bytes_sent = [bulk_bytes, control_bytes];
+        if Some(status.view) > observations.initial_view {
+            observations
+                .view_times_s
+                .entry(status.view)
+                .or_insert(clock.get_time_s());
+        }
+        for (peer, link) in status.iter_control_links() {
+            for second in &link.delay.history {
+                let time_s = clock.convert_timestamp(second.unix_time_s * 1000).round();
+                let delays = ControlDelays {
+                    message_count: second.count,
+                    breach_count: second.breach_count,
+                    max_delay_us: second.max_us,
+                };
+                if time_s >= 0.0 {
+                    self.link_delays.insert((time_s as usize, peer), delays);
+                }
+            }
+        }
+    }
+
+    /// Times the validator's recovery from its latest fault.
+    pub fn track_recovery(
+        &mut self,
+        status: &StatusReport,
+        clock: &RunClock,
+        schedule: &FaultSchedule,
+    ) {
+        let time_s = clock.get_time_s();
+        let fault_end_s = (schedule.faults.iter())
+            .filter(|fault| fault.kind != FaultKind::Byzantine && fault.start_s <= time_s)
+            .filter(|fault| fault.affects_validator(self.validator))
+            .map(|fault| fault.end_s)
+            .reduce(f64::max);
+        let Some(fault_end_s) = fault_end_s else {
+            return;
+        };
+        for (timer, position) in [
+            (&mut self.catch_up, status.assembled),
+            (&mut self.rejoin, status.finalized),
+        ] {
+            timer.handle_lag(
+                fault_end_s,
+                time_s,
+                time_s - clock.convert_timestamp(position.timestamp_ms),
+            );
+        }
+    }
+
+    pub fn build_observations(mut self, schedule: &FaultSchedule) -> Observations {
+        for (&(second, peer), &delays) in &self.link_delays {
+            let is_faulty = |validator| {
+                schedule.is_faulty_between(validator, second as f64, second as f64 + 1.0)
+            };
+            if !is_faulty(self.validator) && !is_faulty(peer) {
+                let total = self.observations.control_delays.entry(second).or_default();
+                *total = [*total, delays].into_iter().sum();
+            }
+        }
+        Observations {
+            catch_up_s: self.catch_up.get_worst_s(),
+            rejoin_s: self.rejoin.get_worst_s(),
+            ..self.observations
+        }
+    }
+}
+
+fn list_bytes_sent(status: &StatusReport) -> [u64; 2] {
+    [
+        status.bulk_bytes_sent,
+        status.get_bytes_sent() - status.bulk_bytes_sent,
+    ]
+}
+
+/// Measures the time from the end of each fault until the lag falls to [`CATCH_UP_LAG_S`].
+#[derive(Default)]
+struct RecoveryTimer {
+    /// The end of the last fault from which the validator recovered.
+    recovered_fault_end_s: Option<f64>,
+    is_pending: bool,
+    worst_s: Option<f64>,
+}
+
+impl RecoveryTimer {
+    fn handle_lag(&mut self, fault_end_s: f64, time_s: f64, lag_s: f64) {
+        if self.recovered_fault_end_s == Some(fault_end_s) {
+            return;
+        }
+        self.is_pending = time_s < fault_end_s || lag_s > CATCH_UP_LAG_S;
+        if !self.is_pending {
+            self.recovered_fault_end_s = Some(fault_end_s);
+            self.worst_s = Some(self.worst_s.unwrap_or(0.0).max(time_s - fault_end_s));
+        }
+    }
+
+    /// Returns `None` if there was no fault, or no recovery from the last one.
+    fn get_worst_s(&self) -> Option<f64> {
+        self.worst_s.filter(|_| !self.is_pending)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_is_timed_from_the_end_of_each_fault() {
+        let mut timer = RecoveryTimer::default();
+        for (time_s, lag_s) in [(4.0, 0.1), (5.5, 3.0), (7.0, 0.5), (8.0, 2.0)] {
+            timer.handle_lag(5.0, time_s, lag_s);
+        }
+        assert_eq!(timer.get_worst_s(), Some(2.0));
+        timer.handle_lag(10.0, 10.5, 1.5);
+        assert_eq!(timer.get_worst_s(), None);
+        timer.handle_lag(10.0, 11.0, 0.2);
+        assert_eq!(timer.get_worst_s(), Some(2.0));
+    }
+}

@@ -1,0 +1,24 @@
+//! Load generator, fault injector and history checker for the Vatrena ledger.
+//!
+//! A run has three steps: [`generate`] writes the network from a [`plan`], each [`host`] runs its
+//! [`validator`] and [`load`] processes and writes a [`result`], and the results are merged into a
+//! [`report`]. A run on one machine is the same three steps with one host. `docs/benchmark.md` is
+//! the manual.
+
+mod clock;
+mod counters;
+pub mod generate;
+mod histogram;
+mod history;
+pub mod host;
+mod identity;
+pub mod load;
+pub mod plan;
+pub mod plot;
+mod random;
+pub mod report;
+pub mod result;
+mod schedule;
+pub mod system;
+pub mod validator;
+pub mod workload;

@@ -1,0 +1,139 @@
+//! The clients of one load process.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use vatrena_client::{Client, ClientGroup, ClientOptions};
+use vatrena_types::{AccountId, Genesis, Outcome, ValidatorIndex};
+
+use super::traffic::ZipfIndex;
+use super::{StartSignal, run_until_start};
+use crate::counters::Counters;
+use crate::plan::Plan;
+use crate::random::{Stream, create_generator};
+
+const MAX_CONCURRENT_HANDSHAKES: usize = 128;
+pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const VALIDATOR_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Clients connect this long before the start at the latest, even if some validator is not up.
+const CONNECT_LEAD_S: f64 = 4.0;
+
+/// A verified outcome that a later lookup must reproduce.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct KnownOutcome {
+    pub payer: AccountId,
+    pub sequence: u64,
+    pub height: u64,
+    pub outcome: Outcome,
+}
+
+/// A client, and what it has returned so far, tracked independently of the library.
+pub struct TrackedClient {
+    /// The index among the clients of all processes.
+    pub index: usize,
+    pub client: Client,
+    pub preferred_validator: usize,
+    pub last_outcome: Mutex<Option<KnownOutcome>>,
+    seen_height: AtomicU64,
+}
+
+impl TrackedClient {
+    pub fn get_seen_height(&self) -> u64 {
+        self.seen_height.load(Ordering::Acquire)
+    }
+
+    pub fn raise_seen_height(&self, height: u64) {
+        self.seen_height.fetch_max(height, Ordering::AcqRel);
+    }
+}
+
+pub struct ClientPool {
+    pub clients: Vec<TrackedClient>,
+    groups: Vec<ClientGroup>,
+    connect_error_count: AtomicU64,
+}
+
+impl ClientPool {
+    pub fn new(plan: &Plan, process: usize, genesis: &Genesis) -> Self {
+        let workload = &plan.workload;
+        let ingress = ZipfIndex::new(workload.validators as u32, workload.traffic.ingress_zipf);
+        let mut groups = Vec::new();
+        let create_client = |index: usize| {
+            if groups.is_empty() || !workload.share_certificates {
+                groups.push(ClientGroup::new(genesis));
+            }
+            let mut generator = create_generator(workload.seed, Stream::Ingress, index as u64);
+            let preferred_validator = ingress.draw_index(&mut generator) as usize;
+            TrackedClient {
+                index,
+                client: create_client(&groups[groups.len() - 1], preferred_validator),
+                preferred_validator,
+                last_outcome: Mutex::default(),
+                seen_height: AtomicU64::new(0),
+            }
+        };
+        let indexes = plan.list_process_share(process, workload.clients);
+        Self {
+            clients: indexes.into_iter().map(create_client).collect(),
+            groups,
+            connect_error_count: AtomicU64::new(0),
+        }
+    }
+
+    pub async fn connect_clients(&self) {
+        let connect_client = async |tracked: &TrackedClient| {
+            if tracked.client.connect().await.is_err() {
+                self.connect_error_count.fetch_add(1, Ordering::Relaxed);
+            }
+        };
+        (stream::iter(&self.clients)
+            .for_each_concurrent(MAX_CONCURRENT_HANDSHAKES, &connect_client))
+        .await;
+    }
+
+    pub fn add_counters(&self, counters: &mut Counters) {
+        counters.add_count(
+            "connect_errors",
+            self.connect_error_count.load(Ordering::Relaxed),
+        );
+        for statistics in self.groups.iter().map(ClientGroup::get_statistics) {
+            counters.add_count("connections", statistics.connection_count);
+            counters.add_count("hedges", statistics.hedge_count);
+            counters.add_count("retries", statistics.retry_count);
+            counters.add_count("refusals", statistics.refusal_count);
+            counters.add_count("probes", statistics.probe_count);
+            counters.add_count("settlement_lookups", statistics.settlement_lookup_count);
+            counters.add_count("certificate_fetches", statistics.certificate_fetch_count);
+        }
+    }
+}
+
+pub fn create_client(group: &ClientGroup, preferred_validator: usize) -> Client {
+    group.create_client(ClientOptions {
+        preferred_validator: Some(preferred_validator as ValidatorIndex),
+        timeout: READ_TIMEOUT,
+        ..ClientOptions::default()
+    })
+}
+
+/// Waits until every validator accepts payments, so that clients connect to their first choice.
+pub async fn wait_for_validators(genesis: &Genesis, start: &StartSignal) {
+    // A separate group keeps these failed attempts out of the clients' judgment of the validators.
+    let client = create_client(&ClientGroup::new(genesis), 0);
+    let wait_for_validator = async |validator| {
+        while !client
+            .get_status(validator)
+            .await
+            .is_ok_and(|status| status.settled_height > 0 && status.refusal.is_none())
+        {
+            tokio::time::sleep(VALIDATOR_POLL_INTERVAL).await;
+        }
+    };
+    let validators = client.get_group().get_committee().iter_validators();
+    let wait_for_all = async { drop(join_all(validators.map(&wait_for_validator)).await) };
+    run_until_start(start, CONNECT_LEAD_S, wait_for_all).await;
+}

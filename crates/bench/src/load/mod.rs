@@ -1,0 +1,196 @@
+//! A load process: open-loop payments and reads through the client library.
+//!
+//! It writes [`LoadReady`] and later [`LoadResult`] to its standard output, and reads the Unix
+//! start time from its standard input, each as one line of JSON.
+
+mod clients;
+mod payments;
+mod reads;
+mod signing;
+mod statistics;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+use tokio::sync::{oneshot, watch};
+use vatrena_node::config::read_genesis;
+use vatrena_types::Genesis;
+
+pub use signing::describe_payment;
+pub use statistics::LoadStatistics;
+
+use self::clients::ClientPool;
+use self::signing::PaymentSigner;
+use crate::clock::RunClock;
+use crate::history::{ClientHistory, ClientRecorder};
+use crate::plan::{Plan, RunDirectory};
+use crate::system::{ResourceUsage, UsageMeter};
+
+/// A payment without a receipt this long after the last phase is unresolved.
+pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Signals that the clients are connected and the first payments are signed.
+#[derive(Deserialize, Serialize)]
+pub struct LoadReady;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct LoadResult {
+    pub statistics: LoadStatistics,
+    pub history: ClientHistory,
+    pub usage: ResourceUsage,
+}
+
+impl LoadResult {
+    pub fn merge_with(mut self, other: Self) -> Self {
+        self.statistics.merge_from(&other.statistics);
+        self.history.merge_from(&other.history);
+        self.usage.merge_from(&other.usage);
+        self
+    }
+}
+
+#[derive(Default)]
+struct Records {
+    statistics: LoadStatistics,
+    history: ClientRecorder,
+}
+
+/// What the tasks of a load process share.
+struct LoadContext {
+    plan: Plan,
+    process: usize,
+    genesis: Genesis,
+    clock: RunClock,
+    run_duration: Duration,
+    pool: ClientPool,
+    records: Mutex<Records>,
+}
+
+/// Runs load process `process` of the plan in `directory`.
+pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> {
+    let plan = Plan::read_file(directory)?;
+    let genesis = read_genesis(&directory.get_genesis_path())?;
+    let host = (plan
+        .hosts
+        .iter()
+        .find(|host| host.load_processes.contains(&process)))
+    .with_context(|| format!("the plan has no load process {process}"))?;
+    let core_count = std::thread::available_parallelism()?
+        .get()
+        .div_ceil(host.load_processes.len());
+    let runtime = build_runtime("client", core_count.min(4))?;
+    let start = spawn_start_reader();
+
+    let pool = ClientPool::new(&plan, process, &genesis);
+    let (signed_sender, signed_receiver) = oneshot::channel();
+    let payments = PaymentSigner::new(&plan.workload, genesis.compute_chain_id()).spawn_pipeline(
+        plan.workload.clone(),
+        process as u16,
+        pool.clients.len(),
+        core_count,
+        move || _ = signed_sender.send(()),
+    )?;
+    let prepare_clients = async {
+        clients::wait_for_validators(&genesis, &start).await;
+        pool.connect_clients().await;
+        _ = signed_receiver.await;
+    };
+    // Lateness is charged to the payments: their latency runs from the agreed schedule.
+    runtime.block_on(run_until_start(&start, 0.0, prepare_clients));
+    println!("{}", serde_json::to_string(&LoadReady)?);
+    let clock = runtime
+        .block_on(wait_for_clock(&start))
+        .context("no start time on standard input")?;
+
+    let context = Arc::new(LoadContext {
+        run_duration: plan.workload.get_duration(),
+        records: Mutex::default(),
+        plan,
+        process,
+        genesis,
+        clock,
+        pool,
+    });
+    let usage = runtime.spawn(measure_usage(context.clone()));
+    let lookups = runtime.spawn(reads::run_lookups(context.clone()));
+    // Verifying whole blocks must not delay the payments' receipts.
+    let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
+    let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
+    payments::submit_payments(&context, &runtime, payments);
+    let usage = runtime.block_on(async {
+        tokio::try_join!(lookups, log_readers)?;
+        reads::read_final_balances(&context).await;
+        usage.await
+    })?;
+
+    let Records {
+        mut statistics,
+        history,
+    } = std::mem::take(&mut *context.records.lock());
+    statistics.reserve_seconds(context.run_duration.as_secs_f64().ceil() as usize);
+    statistics.record_unresolved();
+    context.pool.add_counters(&mut statistics.counters);
+    let history = history.build_history();
+    println!(
+        "{}",
+        serde_json::to_string(&LoadResult {
+            statistics,
+            history,
+            usage
+        })?
+    );
+    runtime.shutdown_background();
+    Ok(())
+}
+
+fn build_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    Ok(builder
+        .worker_threads(thread_count)
+        .thread_name(thread_name)
+        .enable_all()
+        .build()?)
+}
+
+type StartSignal = watch::Receiver<Option<RunClock>>;
+
+fn spawn_start_reader() -> StartSignal {
+    let (sender, receiver) = watch::channel(None);
+    std::thread::spawn(move || {
+        let line = std::io::stdin().lines().next().and_then(Result::ok);
+        sender.send_replace(line.and_then(|line| line.parse().ok()).map(RunClock::new));
+    });
+    receiver
+}
+
+async fn wait_for_clock(start: &StartSignal) -> Option<RunClock> {
+    *start.clone().wait_for(Option::is_some).await.ok()?
+}
+
+/// Runs `task`, but not beyond `lead_s` seconds before the start, once that is known.
+async fn run_until_start(start: &StartSignal, lead_s: f64, task: impl Future<Output = ()>) {
+    let wait_for_start = async {
+        if let Some(clock) = wait_for_clock(start).await {
+            tokio::time::sleep(clock.get_remaining(-lead_s)).await;
+        }
+    };
+    tokio::select! {
+        () = task => {}
+        () = wait_for_start => {}
+    }
+}
+
+/// Returns this process's resource usage during the phases.
+async fn measure_usage(context: Arc<LoadContext>) -> ResourceUsage {
+    let mut meter = UsageMeter::default();
+    for (time_s, counts_cpu) in [(0.0, false), (context.run_duration.as_secs_f64(), true)] {
+        tokio::time::sleep(context.clock.get_remaining(time_s)).await;
+        meter.sample_process(std::process::id(), counts_cpu);
+    }
+    meter.usage
+}

@@ -1,0 +1,168 @@
+//! Submits each payment at its scheduled time, however many are outstanding.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use tokio::runtime::Runtime;
+use tokio::time::Instant;
+use vatrena_client::{Submission, SubmitError};
+use vatrena_types::{Outcome, ValidatorIndex};
+
+use super::clients::KnownOutcome;
+use super::signing::{SignedPayment, describe_payment};
+use super::traffic::PlannedPayment;
+use super::{LoadContext, RECEIPT_TIMEOUT};
+use crate::history::{PaymentClass, Verdict, get_hash_prefix};
+
+/// The dispatcher sleeps at least this long, which bounds its wake-ups. The lag counts as latency.
+const MIN_SLEEP: Duration = Duration::from_micros(250);
+
+/// Returns once every payment has a settlement receipt, has been refused or has timed out.
+pub fn submit_payments(
+    context: &Arc<LoadContext>,
+    runtime: &Runtime,
+    payments: Receiver<Vec<SignedPayment>>,
+) {
+    let remaining = context
+        .clock
+        .get_remaining((context.run_duration + RECEIPT_TIMEOUT).as_secs_f64());
+    let deadline = Instant::now() + remaining;
+    // Each task holds a sender, so the channel closes when the last one ends.
+    let (task_token, completion) = channel::<()>();
+    for payment in payments.into_iter().flatten() {
+        let remaining = context
+            .clock
+            .get_remaining(payment.planned.submit_time.as_secs_f64());
+        if !remaining.is_zero() {
+            std::thread::sleep(remaining.max(MIN_SLEEP));
+        }
+        let (context, task_token) = (context.clone(), task_token.clone());
+        runtime.spawn(async move {
+            run_payment(&context, payment, deadline).await;
+            drop(task_token);
+        });
+    }
+    drop(task_token);
+    _ = completion.recv();
+}
+
+async fn run_payment(context: &LoadContext, payment: SignedPayment, deadline: Instant) {
+    let planned = payment.planned;
+    let tracked = &context.pool.clients[planned.client_index];
+    let is_valid = planned.tag.class != PaymentClass::InvalidSignature;
+    {
+        let mut records = context.records.lock();
+        records.history.record_submission(planned.tag);
+        let statistics = &mut records.statistics;
+        statistics
+            .scheduling_lag
+            .record_latency(get_latency(context, &planned));
+        match is_valid {
+            true => statistics.record_submission(planned.submit_time),
+            false => statistics.counters.add_count("invalid_sent", 1),
+        }
+        if planned.duplicate_offset.is_some() {
+            statistics.counters.add_count("duplicates_sent", 1);
+        }
+    }
+    let mut submission = tracked.client.submit(payment.transaction);
+    submission.set_deadline(deadline);
+    if let Some(offset) = planned.duplicate_offset {
+        let validator = (tracked.preferred_validator + offset) % context.plan.workload.validators;
+        submission.send_copy_to(validator as ValidatorIndex);
+    }
+    if !is_valid {
+        return wait_for_refusal(context, &planned, submission).await;
+    }
+    if let Err(error) = wait_for_receipts(context, &planned, submission).await {
+        let mut records = context.records.lock();
+        match error {
+            SubmitError::Unknown { .. } => records.statistics.counters.add_count("timeouts", 1),
+            _ => (records.history).add_violation(
+                "P6",
+                format!("valid payment {:?} failed: {error}", planned.tag),
+            ),
+        }
+    }
+}
+
+fn get_latency(context: &LoadContext, planned: &PlannedPayment) -> Duration {
+    context.clock.get_elapsed(planned.submit_time.as_secs_f64())
+}
+
+async fn wait_for_refusal(
+    context: &LoadContext,
+    planned: &PlannedPayment,
+    mut submission: Submission,
+) {
+    let result = submission.wait_for_commit().await;
+    let mut records = context.records.lock();
+    match result {
+        Ok(_) => {
+            let message = format!("payment {:?} has a commit receipt", planned.tag);
+            records.history.add_violation("P6", message);
+        }
+        Err(SubmitError::Invalid(_)) => records.statistics.counters.add_count("invalid_refused", 1),
+        Err(_) => {}
+    }
+}
+
+async fn wait_for_receipts(
+    context: &LoadContext,
+    planned: &PlannedPayment,
+    mut submission: Submission,
+) -> Result<(), SubmitError> {
+    let tracked = &context.pool.clients[planned.client_index];
+    let record = describe_payment(submission.get_transaction()).expect("a generated payment");
+    let body = *submission.get_transaction().get_body();
+
+    let committed = submission.wait_for_commit().await?;
+    let latency = get_latency(context, planned);
+    let (height, hash) = (
+        committed.get_height(),
+        get_hash_prefix(&committed.get_block_hash().0),
+    );
+    let block_time_s =
+        (context.clock).convert_timestamp(committed.receipt.proof.get_block().timestamp_ms);
+    tracked.raise_seen_height(height);
+    {
+        let mut records = context.records.lock();
+        records.history.record_commit(planned.tag, height, hash);
+        let statistics = &mut records.statistics;
+        statistics.record_commit(planned.submit_time, latency, context.run_duration);
+        statistics
+            .block_to_receipt
+            .record_latency(context.clock.get_elapsed(block_time_s));
+    }
+
+    let settled = submission.wait_for_settlement().await?;
+    let latency = get_latency(context, planned);
+    let (header, outcome) = (&settled.receipt.proof.header, settled.get_outcome());
+    let verdict = match outcome {
+        Outcome::Settled => Verdict::Settled,
+        Outcome::InsufficientFunds => Verdict::InsufficientFunds,
+        _ => Verdict::Other,
+    };
+    tracked.raise_seen_height(header.height);
+    *tracked.last_outcome.lock() = Some(KnownOutcome {
+        payer: body.payer,
+        sequence: body.sequence,
+        height: header.height,
+        outcome,
+    });
+    let mut records = context.records.lock();
+    (records.history).record_settlement(
+        &record,
+        header.height,
+        get_hash_prefix(&header.block_hash.0),
+        verdict,
+    );
+    records
+        .statistics
+        .record_settlement(planned.submit_time, latency);
+    if verdict != Verdict::Settled {
+        records.statistics.counters.add_count("rejected", 1);
+    }
+    Ok(())
+}

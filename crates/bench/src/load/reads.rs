@@ -1,0 +1,193 @@
+//! Lookups, balance reads and log readers, each checked against what its client saw before.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use rand::RngExt;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use vatrena_client::{ClientGroup, LogContent};
+
+use super::LoadContext;
+use super::clients::{KnownOutcome, READ_TIMEOUT, TrackedClient, create_client};
+use super::traffic::{Arrivals, ZipfIndex};
+use crate::history::{BalanceRead, ReadMonitor, get_hash_prefix, list_tracked_accounts};
+use crate::identity::format_account_id;
+use crate::random::{Stream, create_generator};
+use crate::workload::Phase;
+
+const VALIDATOR_SWITCH_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_BALANCE_READS: usize = 32;
+
+/// Runs this process's share of the lookups: half payment lookups, half balance reads.
+pub async fn run_lookups(context: Arc<LoadContext>) {
+    let workload = &context.plan.workload;
+    let phase = Phase {
+        duration_s: context.run_duration.as_secs_f64(),
+        rate: workload.traffic.lookups_per_second,
+        end_rate: None,
+    };
+    let share = 1.0 / context.plan.load_process_count as f64;
+    let [arrival_generator, mut generator] = [Stream::LookupArrivals, Stream::Lookups]
+        .map(|stream| create_generator(workload.seed, stream, context.process as u64));
+    let accounts = ZipfIndex::new(workload.accounts, workload.traffic.payer_zipf);
+    let mut tasks = JoinSet::new();
+    for time in Arrivals::new(&[phase], share, arrival_generator) {
+        sleep(context.clock.get_remaining(time.as_secs_f64())).await;
+        while tasks.try_join_next().is_some() {}
+        let client_index = generator.random_range(0..context.pool.clients.len());
+        let (account, is_payment_lookup) =
+            (accounts.draw_index(&mut generator), generator.random());
+        let context = context.clone();
+        tasks.spawn(async move {
+            let tracked = &context.pool.clients[client_index];
+            let known = tracked.last_outcome.lock().filter(|_| is_payment_lookup);
+            let is_answered = match known {
+                Some(known) => look_up_payment(&context, tracked, known).await,
+                None => read_balance(&context, tracked, account).await.is_some(),
+            };
+            let latency = context.clock.get_elapsed(time.as_secs_f64());
+            let statistics = &mut context.records.lock().statistics;
+            match (is_answered, known) {
+                (false, _) => statistics.counters.add_count("lookup_timeouts", 1),
+                (true, Some(_)) => statistics.payment_lookup.record_latency(latency),
+                (true, None) => statistics.balance_lookup.record_latency(latency),
+            }
+        });
+    }
+    tasks.join_all().await;
+}
+
+/// Looks up a payment whose receipt the client holds, and returns whether there was an answer.
+async fn look_up_payment(
+    context: &LoadContext,
+    tracked: &TrackedClient,
+    known: KnownOutcome,
+) -> bool {
+    let Ok(answer) = tracked
+        .client
+        .get_settlement(known.payer, known.sequence)
+        .await
+    else {
+        return false;
+    };
+    let actual = answer.map(|settled| (settled.get_height(), settled.get_outcome()));
+    if actual != Some((known.height, known.outcome)) {
+        let message = format!(
+            "client {} holds {known:?}, but a lookup gave {actual:?}",
+            tracked.index
+        );
+        context.records.lock().history.add_violation("P3", message);
+    }
+    true
+}
+
+async fn read_balance(
+    context: &LoadContext,
+    tracked: &TrackedClient,
+    account: u32,
+) -> Option<BalanceRead> {
+    let seen_height = tracked.get_seen_height();
+    let answer = tracked
+        .client
+        .get_account(format_account_id(account))
+        .await
+        .ok()?;
+    let history = &mut context.records.lock().history;
+    let Some(proof) = answer else {
+        history.add_violation(
+            "P3",
+            format!("genesis account {account} was reported as absent"),
+        );
+        return None;
+    };
+    let height = proof.certificate.statement.height;
+    history.record_read(tracked.index, seen_height, height);
+    tracked.raise_seen_height(height);
+    Some(BalanceRead {
+        account,
+        height,
+        balance: proof.account.balance,
+    })
+}
+
+/// Reads the tracked accounts at a state that includes every payment of this process.
+pub async fn read_final_balances(context: &LoadContext) {
+    let clients = &context.pool.clients;
+    let Some(tracked) = clients
+        .iter()
+        .max_by_key(|tracked| tracked.get_seen_height())
+    else {
+        return;
+    };
+    let read_account = |account| async move {
+        if let Some(read) = read_balance(context, tracked, account).await {
+            context.records.lock().history.record_balance(read);
+        }
+    };
+    let accounts = stream::iter(list_tracked_accounts(context.plan.workload.accounts));
+    // The report shows how many balances were compared.
+    _ = timeout(
+        READ_TIMEOUT,
+        accounts.for_each_concurrent(MAX_CONCURRENT_BALANCE_READS, read_account),
+    )
+    .await;
+}
+
+/// Runs this process's log readers during the phases.
+pub async fn run_log_readers(context: Arc<LoadContext>) {
+    sleep(context.clock.get_remaining(0.0)).await;
+    let indexes = (context.plan)
+        .list_process_share(context.process, context.plan.workload.traffic.log_readers);
+    let mut readers: JoinSet<_> = indexes
+        .into_iter()
+        .map(|index| follow_log(context.clone(), index))
+        .collect();
+    sleep(
+        context
+            .clock
+            .get_remaining(context.run_duration.as_secs_f64()),
+    )
+    .await;
+    readers.shutdown().await;
+}
+
+async fn follow_log(context: Arc<LoadContext>, index: usize) {
+    let client = create_client(
+        &ClientGroup::new(&context.genesis),
+        index % context.plan.workload.validators,
+    );
+    let mut reader = client.read_log(1, LogContent::Transactions);
+    let mut monitor = ReadMonitor::default();
+    let mut switched_at = Instant::now();
+    loop {
+        if switched_at.elapsed() >= VALIDATOR_SWITCH_INTERVAL {
+            reader.switch_validator();
+            switched_at = Instant::now();
+        }
+        let block = reader.read_block().await;
+        let mut records = context.records.lock();
+        let Ok(block) = block else {
+            records
+                .statistics
+                .counters
+                .add_count("log_read_timeouts", 1);
+            continue;
+        };
+        let header = &block.header;
+        let [hash, parent] =
+            [header.get_hash(), header.parent].map(|digest| get_hash_prefix(&digest.0));
+        records
+            .history
+            .record_log_block(&mut monitor, header.height, hash, parent);
+        records.statistics.counters.add_count("log_blocks_read", 1);
+        let block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
+        if block_time_s >= 0.0 {
+            records
+                .statistics
+                .log_read_lag
+                .record_latency(context.clock.get_elapsed(block_time_s));
+        }
+    }
+}

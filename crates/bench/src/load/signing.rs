@@ -1,0 +1,197 @@
+//! Signs the planned payments ahead of their submit times.
+
+use std::sync::OnceLock;
+use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+
+use anyhow::Result;
+use rand::Rng;
+use rayon::prelude::*;
+use vatrena_types::{Digest, Operation, SecretKey, Transaction, TransactionBody};
+
+use super::traffic::{PaymentPlanner, PlannedPayment};
+use crate::clock::get_unix_time_s;
+use crate::history::{PaymentClass, PaymentRecord, PaymentTag};
+use crate::identity::{derive_key, format_account_id, get_currency, parse_account_index};
+use crate::random::{Stream, create_generator};
+use crate::workload::Workload;
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// Bounds the memory of payments that are signed but not yet due.
+const MAX_AHEAD_BYTES: usize = 512 << 20;
+
+/// No payment expires during a run that starts within this time of its load process.
+const EXPIRY_MARGIN_S: f64 = 3_600.0;
+
+/// Signing must not delay the threads that measure latency.
+const SIGNER_NICENESS: i32 = 10;
+
+const SIGNATURE_BYTES: usize = 64;
+
+pub struct SignedPayment {
+    pub planned: PlannedPayment,
+    pub transaction: Transaction,
+}
+
+/// Extracts what the history checker needs. `None` if `transaction` is not a generated payment.
+pub fn describe_payment(transaction: &Transaction) -> Option<PaymentRecord> {
+    let body = transaction.get_body();
+    let Operation::Pay { payee, amount, .. } = body.operation else {
+        return None;
+    };
+    let signature = transaction.get_bytes().last_chunk::<SIGNATURE_BYTES>()?;
+    Some(PaymentRecord {
+        tag: PaymentTag::decode_bytes(transaction.get_remittance())?,
+        payer: parse_account_index(&body.payer)?,
+        payee: parse_account_index(&payee)?,
+        amount,
+        sequence: body.sequence,
+        signature_prefix: u64::from_le_bytes(*signature.first_chunk()?),
+    })
+}
+
+pub struct PaymentSigner {
+    seed: u64,
+    chain_id: Digest,
+    expires_at_ms: u64,
+    /// Each payer's key, derived on first use.
+    keys: Vec<OnceLock<Box<SecretKey>>>,
+}
+
+impl PaymentSigner {
+    pub fn new(workload: &Workload, chain_id: Digest) -> Self {
+        let expires_at_s =
+            get_unix_time_s() + workload.get_duration().as_secs_f64() + EXPIRY_MARGIN_S;
+        Self {
+            seed: workload.seed,
+            chain_id,
+            expires_at_ms: (expires_at_s * 1e3) as u64,
+            keys: vec![OnceLock::new(); workload.accounts as usize],
+        }
+    }
+
+    pub fn sign_payment(&self, planned: PlannedPayment) -> SignedPayment {
+        let payer = planned.payer as usize;
+        let key = self.keys[payer]
+            .get_or_init(|| Box::new(derive_key(self.seed, Stream::AccountKey, payer)));
+        let body = TransactionBody {
+            chain_id: self.chain_id,
+            key: key.get_public_key(),
+            payer: format_account_id(planned.payer),
+            sequence: planned.sequence,
+            expires_at_ms: self.expires_at_ms,
+            operation: Operation::Pay {
+                payee: format_account_id(planned.payee),
+                currency: get_currency(),
+                amount: planned.amount,
+            },
+        };
+        let tag_bytes = planned.tag.encode_bytes();
+        let tag_number = tag_bytes
+            .iter()
+            .fold(0, |number, &byte| number << 8 | u64::from(byte));
+        let mut remittance = vec![0; planned.size_bytes - Transaction::compute_length(&body, 0)];
+        create_generator(self.seed, Stream::Remittance, tag_number).fill_bytes(&mut remittance);
+        remittance[..tag_bytes.len()].copy_from_slice(&tag_bytes);
+        let mut transaction =
+            Transaction::sign_body(body, &remittance, key).expect("the size was validated");
+        if planned.tag.class == PaymentClass::InvalidSignature {
+            // The lowest bit of the scalar: the signature stays well-formed and costs a full check.
+            let mut bytes = transaction.get_bytes().to_vec();
+            bytes[planned.size_bytes - SIGNATURE_BYTES / 2] ^= 1;
+            transaction = Transaction::decode(bytes.into()).expect("only the signature changed");
+        }
+        SignedPayment {
+            planned,
+            transaction,
+        }
+    }
+
+    /// Starts signing the payments of load process `process`. `report_ready` is called once all are
+    /// signed or [`MAX_AHEAD_BYTES`] of them wait in the returned queue.
+    pub fn spawn_pipeline(
+        self,
+        workload: Workload,
+        process: u16,
+        client_count: usize,
+        thread_count: usize,
+        report_ready: impl FnOnce() + Send + 'static,
+    ) -> Result<Receiver<Vec<SignedPayment>>> {
+        let (sender, receiver) = sync_channel(MAX_AHEAD_BYTES / CHUNK_BYTES);
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(|_| "signer".into())
+            // On Linux this sets the calling thread's priority. Lowering it needs no privilege.
+            .start_handler(|_| _ = rustix::process::setpriority_process(None, SIGNER_NICENESS))
+            .build()?;
+        std::thread::Builder::new()
+            .name("signer".into())
+            .spawn(move || {
+                let planner = PaymentPlanner::new(&workload, process, client_count);
+                pool.install(|| self.sign_chunks(planner, &sender, report_ready));
+            })?;
+        Ok(receiver)
+    }
+
+    fn sign_chunks(
+        &self,
+        mut planner: PaymentPlanner,
+        sender: &SyncSender<Vec<SignedPayment>>,
+        report_ready: impl FnOnce(),
+    ) {
+        let mut report_ready = Some(report_ready);
+        loop {
+            let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
+            while chunk_bytes < CHUNK_BYTES
+                && let Some(planned) = planner.next()
+            {
+                chunk_bytes += planned.size_bytes + size_of::<SignedPayment>();
+                chunk.push(planned);
+            }
+            if chunk.is_empty() {
+                break;
+            }
+            let signed = chunk
+                .into_par_iter()
+                .map(|planned| self.sign_payment(planned));
+            if let Err(TrySendError::Full(signed)) = sender.try_send(signed.collect()) {
+                report_ready.take().into_iter().for_each(|report| report());
+                // The receiver lives until the process exits.
+                _ = sender.send(signed);
+            }
+        }
+        report_ready.into_iter().for_each(|report| report());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::PaymentSize;
+    use crate::workload::tests::build_workload;
+
+    #[test]
+    fn payments_have_the_planned_size_content_and_validity() {
+        let mut workload = build_workload("");
+        workload.accounts = 2_000_000;
+        workload.traffic.invalid_percent = 30.0;
+        workload.traffic.payment_bytes = [200, 65_536]
+            .map(|size| PaymentSize { size, weight: 1.0 })
+            .into();
+        let signer = PaymentSigner::new(&workload, Digest::ZERO);
+        for planned in PaymentPlanner::new(&workload, 1, 10).take(50) {
+            let transaction = signer.sign_payment(planned).transaction;
+            assert_eq!(transaction.get_bytes().len(), planned.size_bytes);
+            let record = describe_payment(&transaction).unwrap();
+            assert_eq!(
+                (record.tag, record.payer, record.payee),
+                (planned.tag, planned.payer, planned.payee)
+            );
+            let is_valid = transaction.verify_signature(Digest::ZERO).is_ok();
+            assert_eq!(
+                is_valid,
+                planned.tag.class != PaymentClass::InvalidSignature
+            );
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Latencies and counters of one or more load processes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::counters::Counters;
+use crate::histogram::LatencyHistogram;
+
+/// Payments scheduled earlier are excluded from the steady-state figures.
+pub const WARM_UP: Duration = Duration::from_secs(5);
+
+/// A commit counts toward the throughput only if it arrives within this time of the last phase's
+/// end. Otherwise a backlog that drains after the run would pass for sustained throughput.
+const THROUGHPUT_GRACE: Duration = Duration::from_secs(1);
+
+/// The commit and settle latencies of a set of correctly signed payments.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct PaymentLatencies {
+    pub submitted_count: u64,
+    pub commit: LatencyHistogram,
+    pub settle: LatencyHistogram,
+}
+
+impl PaymentLatencies {
+    fn create_coarse() -> Self {
+        Self {
+            submitted_count: 0,
+            commit: LatencyHistogram::create_coarse(),
+            settle: LatencyHistogram::create_coarse(),
+        }
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.submitted_count += other.submitted_count;
+        self.commit.merge_from(&other.commit);
+        self.settle.merge_from(&other.settle);
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct LoadStatistics {
+    pub total: PaymentLatencies,
+    pub steady: PaymentLatencies,
+    /// Indexed by the second of the scheduled submit time.
+    pub seconds: Vec<PaymentLatencies>,
+    /// From a payment's scheduled submit time to its hand-over to the client library.
+    pub scheduling_lag: LatencyHistogram,
+    /// From a block's timestamp to the verification of a commit receipt in it.
+    pub block_to_receipt: LatencyHistogram,
+    pub payment_lookup: LatencyHistogram,
+    pub balance_lookup: LatencyHistogram,
+    /// From a block's timestamp to its verification by a log reader.
+    pub log_read_lag: LatencyHistogram,
+    /// Commits that count toward the throughput.
+    pub timely_commit_count: u64,
+    pub counters: Counters,
+}
+
+impl LoadStatistics {
+    fn update_latencies(&mut self, submit_time: Duration, update: impl Fn(&mut PaymentLatencies)) {
+        let second = submit_time.as_secs() as usize;
+        self.reserve_seconds(second + 1);
+        update(&mut self.seconds[second]);
+        update(&mut self.total);
+        if submit_time >= WARM_UP {
+            update(&mut self.steady);
+        }
+    }
+
+    pub fn reserve_seconds(&mut self, second_count: usize) {
+        if self.seconds.len() < second_count {
+            (self.seconds).resize_with(second_count, PaymentLatencies::create_coarse);
+        }
+    }
+
+    pub fn record_submission(&mut self, submit_time: Duration) {
+        self.update_latencies(submit_time, |latencies| latencies.submitted_count += 1);
+    }
+
+    pub fn record_commit(
+        &mut self,
+        submit_time: Duration,
+        latency: Duration,
+        run_duration: Duration,
+    ) {
+        self.update_latencies(submit_time, |set| set.commit.record_latency(latency));
+        if submit_time + latency <= run_duration + THROUGHPUT_GRACE {
+            self.timely_commit_count += 1;
+        }
+    }
+
+    pub fn record_settlement(&mut self, submit_time: Duration, latency: Duration) {
+        self.update_latencies(submit_time, |set| set.settle.record_latency(latency));
+    }
+
+    /// Counts every submitted payment without a receipt as infinitely slow.
+    pub fn record_unresolved(&mut self) {
+        for set in (self.seconds.iter_mut()).chain([&mut self.total, &mut self.steady]) {
+            set.commit.fill_with_infinite(set.submitted_count);
+            set.settle.fill_with_infinite(set.submitted_count);
+        }
+    }
+
+    pub fn merge_from(&mut self, other: &Self) {
+        self.total.merge_from(&other.total);
+        self.steady.merge_from(&other.steady);
+        self.reserve_seconds(other.seconds.len());
+        for (target, source) in self.seconds.iter_mut().zip(&other.seconds) {
+            target.merge_from(source);
+        }
+        self.scheduling_lag.merge_from(&other.scheduling_lag);
+        self.block_to_receipt.merge_from(&other.block_to_receipt);
+        self.payment_lookup.merge_from(&other.payment_lookup);
+        self.balance_lookup.merge_from(&other.balance_lookup);
+        self.log_read_lag.merge_from(&other.log_read_lag);
+        self.timely_commit_count += other.timely_commit_count;
+        self.counters.merge_from(&other.counters);
+    }
+}

@@ -1,0 +1,124 @@
+//! The JSON report of a run. `docs/benchmark.md` defines every field.
+
+mod merge;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use merge::merge_results;
+
+use crate::counters::Counters;
+use crate::histogram::Percentiles;
+use crate::history::CheckCoverage;
+use crate::schedule::FaultSchedule;
+use crate::system::Hardware;
+use crate::workload::Workload;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub submitted: u64,
+    pub committed: u64,
+    pub unresolved: u64,
+    pub offered_per_second: f64,
+    pub committed_per_second: f64,
+    pub commit_ms: Percentiles,
+    pub settle_ms: Percentiles,
+    pub steady_commit_ms: Percentiles,
+    pub steady_settle_ms: Percentiles,
+    pub block_to_receipt_ms: Percentiles,
+    pub block_bytes: BlockBytes,
+    pub ledger_bytes: u64,
+    pub view_changes: u64,
+    pub view_change_times_s: Vec<f64>,
+    pub control_delay_max_ms: f64,
+    pub delta_breaches: u64,
+    pub control_messages: u64,
+    pub violations: Vec<String>,
+    pub checked: CheckCoverage,
+    /// Lies that Byzantine validators sent, by kind.
+    pub lies: Counters,
+    pub faults: FaultSchedule,
+    /// Hosts that started after the first phase did.
+    pub restarted_hosts: Vec<String>,
+    pub load: LoadReport,
+    pub hardware: Vec<HardwareGroup>,
+    /// The program in which the validators ran.
+    pub validator_program: String,
+    pub workload: Workload,
+    pub timeline: Vec<TimelineEntry>,
+    pub validators: Vec<ValidatorReport>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct BlockBytes {
+    pub p50: u64,
+    pub max: u64,
+}
+
+/// The payments scheduled in one second.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct TimelineEntry {
+    pub second: usize,
+    pub submitted: u64,
+    pub commit_p50_ms: Option<f64>,
+    pub commit_p99_ms: Option<f64>,
+    pub commit_max_ms: Option<f64>,
+    pub settle_p99_ms: Option<f64>,
+    pub control_delay_max_ms: f64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ValidatorReport {
+    pub index: usize,
+    pub host: String,
+    pub cpu_seconds: f64,
+    pub cpu_cores: f64,
+    pub thread_cpu_cores: BTreeMap<String, f64>,
+    pub peak_rss_bytes: u64,
+    pub bytes_sent: u64,
+    pub control_bytes_sent: u64,
+    pub control_delay_max_ms: f64,
+    pub delta_breaches: u64,
+    pub catch_up_s: Option<f64>,
+    pub rejoin_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct LoadReport {
+    pub process_count: usize,
+    /// Summed over all load processes.
+    pub cpu_cores: f64,
+    pub thread_cpu_cores: BTreeMap<String, f64>,
+    pub scheduling_lag_ms: Percentiles,
+    pub payment_lookup_ms: Percentiles,
+    pub balance_lookup_ms: Percentiles,
+    pub log_read_lag_ms: Percentiles,
+    pub counters: Counters,
+}
+
+/// Hosts with identical hardware.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct HardwareGroup {
+    pub host_count: usize,
+    #[serde(flatten)]
+    pub hardware: Hardware,
+}
+
+impl Report {
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, serde_json::to_string_pretty(self)? + "\n")
+            .with_context(|| format!("cannot write report {}", path.display()))
+    }
+
+    pub fn read_file(path: &Path) -> Result<Self> {
+        std::fs::read(path)
+            .map_err(anyhow::Error::from)
+            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+            .with_context(|| format!("cannot read report {}", path.display()))
+    }
+}

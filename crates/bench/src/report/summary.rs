@@ -1,0 +1,182 @@
+//! The report as a few lines of text.
+
+use std::collections::BTreeMap;
+use std::fmt::{Display, Formatter, Result};
+
+use super::Report;
+use crate::histogram::Percentiles;
+
+/// The timeline is summarized in at most this many columns.
+const TIMELINE_COLUMN_COUNT: usize = 40;
+
+impl Display for Percentiles {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let [p50, p99, p999, max] =
+            [self.p50, self.p99, self.p999, self.max].map(|ms| ms.unwrap_or(f64::INFINITY));
+        write!(
+            formatter,
+            "p50 {p50:.1}  p99 {p99:.1}  p99.9 {p999:.1}  max {max:.1} ms"
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let mut write_row = |label: &str, text: String| writeln!(formatter, "{label:<14}{text}");
+        let (workload, load) = (&self.workload, &self.load);
+        write_row(
+            "workload",
+            format!(
+                "{}: {} validators, {} clients, {:?}",
+                self.name,
+                workload.validators,
+                workload.clients,
+                workload.get_duration()
+            ),
+        )?;
+        for group in &self.hardware {
+            let hardware = &group.hardware;
+            write_row(
+                "hardware",
+                format!(
+                    "{} x {}, {} cores, {} GiB, {}",
+                    group.host_count,
+                    hardware.cpu_model,
+                    hardware.core_count,
+                    hardware.memory_gib,
+                    hardware.file_system
+                ),
+            )?;
+        }
+        write_row(
+            "payments",
+            format!(
+                "{} submitted, {} committed ({:.0}/s), {} unresolved, {} repeated in the log",
+                self.submitted,
+                self.committed,
+                self.committed_per_second,
+                self.unresolved,
+                self.checked.repeated_count
+            ),
+        )?;
+        write_row("commit", self.commit_ms.to_string())?;
+        write_row("settle", self.settle_ms.to_string())?;
+        if self.steady_commit_ms.max != Some(0.0) {
+            write_row("steady commit", self.steady_commit_ms.to_string())?;
+            write_row("steady settle", self.steady_settle_ms.to_string())?;
+        }
+        write_row("commit p99", self.format_timeline())?;
+        write_row(
+            "blocks",
+            format!(
+                "{}, p50 {} bytes, max {} bytes; timestamp to receipt {}",
+                self.checked.log_height,
+                self.block_bytes.p50,
+                self.block_bytes.max,
+                self.block_to_receipt_ms
+            ),
+        )?;
+        write_row(
+            "control",
+            format!(
+                "{} view changes {:.1?}, {} messages, max delay {:.1} ms, {} over Δ",
+                self.view_changes,
+                self.view_change_times_s,
+                self.control_messages,
+                self.control_delay_max_ms,
+                self.delta_breaches
+            ),
+        )?;
+        write_row("validators", self.format_resources())?;
+        write_row("mean cores", self.format_threads())?;
+        write_row(
+            "load",
+            format!(
+                "{} processes, {:.2} cores, lag {}",
+                load.process_count, load.cpu_cores, load.scheduling_lag_ms
+            ),
+        )?;
+        write_row("clients", load.counters.to_string())?;
+        if workload.traffic.lookups_per_second > 0.0 {
+            write_row("lookups", load.payment_lookup_ms.to_string())?;
+            write_row("balances", load.balance_lookup_ms.to_string())?;
+        }
+        if workload.traffic.log_readers > 0 {
+            write_row("log lag", load.log_read_lag_ms.to_string())?;
+        }
+        let catch_up_times: Vec<_> = (self.validators.iter())
+            .filter_map(|validator| {
+                Some(format!(
+                    "{}: {:.1} s",
+                    validator.index, validator.catch_up_s?
+                ))
+            })
+            .collect();
+        if !catch_up_times.is_empty() {
+            write_row("catch-up", catch_up_times.join(", "))?;
+        }
+        if !self.lies.is_empty() {
+            write_row("lies", self.lies.to_string())?;
+        }
+        write_row(
+            "checked",
+            format!(
+                "{} logs, {} outcomes, {} balances: {} violations",
+                self.checked.log_count,
+                self.checked.outcome_count,
+                self.checked.balance_count,
+                self.violations.len()
+            ),
+        )?;
+        (self.violations.iter()).try_for_each(|violation| write_row("VIOLATION", violation.clone()))
+    }
+}
+
+impl Report {
+    /// Lists the worst per-second commit p99 of each interval.
+    fn format_timeline(&self) -> String {
+        let interval_s = self.timeline.len().div_ceil(TIMELINE_COLUMN_COUNT).max(1);
+        let columns: Vec<_> = (self.timeline.chunks(interval_s))
+            .map(|entries| {
+                let latencies = entries
+                    .iter()
+                    .map(|entry| entry.commit_p99_ms.unwrap_or(f64::INFINITY));
+                format!("{:.0}", latencies.fold(0.0, f64::max))
+            })
+            .collect();
+        format!("per {interval_s} s: {}", columns.join(" "))
+    }
+
+    fn format_resources(&self) -> String {
+        let validators = self.validators.iter();
+        let cores = validators.clone().map(|validator| validator.cpu_cores);
+        let max_rss_bytes = validators
+            .clone()
+            .map(|validator| validator.peak_rss_bytes)
+            .max();
+        let max_bytes_sent = validators.map(|validator| validator.bytes_sent).max();
+        format!(
+            "cores mean {:.2}, max {:.2}; max RSS {} MiB; max sent {:.2} x ledger",
+            cores.clone().sum::<f64>() / self.validators.len() as f64,
+            cores.fold(0.0, f64::max),
+            max_rss_bytes.unwrap_or(0) >> 20,
+            max_bytes_sent.unwrap_or(0) as f64 / self.ledger_bytes as f64,
+        )
+    }
+
+    fn format_threads(&self) -> String {
+        let mut mean_cores = BTreeMap::<_, f64>::new();
+        for (name, cores) in self
+            .validators
+            .iter()
+            .flat_map(|validator| &validator.thread_cpu_cores)
+        {
+            *mean_cores.entry(name).or_default() += cores / self.validators.len() as f64;
+        }
+        let entries = mean_cores.iter().filter(|(_, cores)| **cores >= 0.001);
+        let entries: Vec<_> = entries
+            .map(|(name, cores)| format!("{name} {cores:.3}"))
+            .collect();
+        entries.join(", ")
+    }
+}

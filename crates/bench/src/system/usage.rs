@@ -1,0 +1,61 @@
+//! CPU time and memory of a process, accumulated over its restarts.
+
+use std::collections::{BTreeMap, HashMap};
+
+use procfs::ProcResult;
+use procfs::process::{Process, Stat};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct ResourceUsage {
+    pub cpu_seconds: f64,
+    /// Keyed by thread name without a numeric suffix.
+    pub thread_cpu_seconds: BTreeMap<String, f64>,
+    pub peak_rss_bytes: u64,
+}
+
+impl ResourceUsage {
+    pub fn merge_from(&mut self, other: &Self) {
+        self.cpu_seconds += other.cpu_seconds;
+        for (name, cpu_seconds) in &other.thread_cpu_seconds {
+            *self.thread_cpu_seconds.entry(name.clone()).or_default() += cpu_seconds;
+        }
+        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+    }
+}
+
+#[derive(Default)]
+pub struct UsageMeter {
+    pub usage: ResourceUsage,
+    process_ticks: HashMap<i32, u64>,
+    thread_ticks: HashMap<i32, u64>,
+}
+
+impl UsageMeter {
+    /// Samples `process_id`. The CPU time since its previous sample is added if `counts_cpu` is set.
+    pub fn sample_process(&mut self, process_id: u32, counts_cpu: bool) {
+        // The process or one of its threads may exit at any time; the previous sample then stands.
+        let _ = self.read_process(process_id as i32, counts_cpu);
+    }
+
+    fn read_process(&mut self, process_id: i32, counts_cpu: bool) -> ProcResult<()> {
+        let take_seconds = |previous_ticks: &mut HashMap<i32, u64>, stat: &Stat| {
+            let ticks = stat.utime + stat.stime;
+            let elapsed = ticks.saturating_sub(previous_ticks.insert(stat.pid, ticks).unwrap_or(0));
+            f64::from(counts_cpu) * elapsed as f64 / procfs::ticks_per_second() as f64
+        };
+        let process = Process::new(process_id)?;
+        self.usage.cpu_seconds += take_seconds(&mut self.process_ticks, &process.stat()?);
+        let peak_rss_bytes = process.status()?.vmhwm.unwrap_or(0) * 1024;
+        self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(peak_rss_bytes);
+        for stat in process.tasks()?.flatten().flat_map(|task| task.stat()) {
+            let name = (stat.comm).trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
+            *self
+                .usage
+                .thread_cpu_seconds
+                .entry(name.into())
+                .or_default() += take_seconds(&mut self.thread_ticks, &stat);
+        }
+        Ok(())
+    }
+}

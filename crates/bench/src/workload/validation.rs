@@ -1,0 +1,130 @@
+//! Range checks of a parsed workload.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Fault, FaultKind, FaultTarget, Network, Traffic, Workload};
+
+const MAX_VALIDATORS: usize = 256;
+const MAX_ACCOUNTS: u32 = 50_000_000;
+const MAX_CLIENTS: usize = 1_000_000;
+const MAX_DURATION_S: f64 = 86_400.0;
+const MAX_RATE: f64 = 1e7;
+const DELAY_RANGE_MS: RangeInclusive<f64> = 0.0..=600_000.0;
+const BANDWIDTH_RANGE_MBIT_S: RangeInclusive<f64> = 0.1..=1e6;
+const PAYMENT_SIZE_RANGE: RangeInclusive<usize> = 200..=65_536;
+
+pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
+    check_range("validators", workload.validators, 1..=MAX_VALIDATORS)?;
+    check_range("clients", workload.clients, 1..=MAX_CLIENTS)?;
+    check_range("accounts", workload.accounts, 2..=MAX_ACCOUNTS)?;
+    check_indexes(&workload.audit, workload.validators).context("invalid audit list")?;
+    validate_traffic(&workload.traffic)?;
+    ensure!(!workload.phases.is_empty(), "there is no [[phase]]");
+    for phase in &workload.phases {
+        check_range("phase duration_s", phase.duration_s, 0.001..=MAX_DURATION_S)?;
+        check_range("phase rate", phase.rate, 0.0..=MAX_RATE)?;
+        check_range("end_rate", phase.end_rate.unwrap_or(0.0), 0.0..=MAX_RATE)?;
+    }
+    if let Some(network) = &workload.network {
+        validate_network(network, workload.validators).context("invalid [network]")?;
+    }
+    for (index, fault) in workload.faults.iter().enumerate() {
+        validate_fault(fault, workload)
+            .with_context(|| format!("invalid [[fault]] number {}", index + 1))?;
+    }
+    Ok(())
+}
+
+fn validate_traffic(traffic: &Traffic) -> Result<()> {
+    check_range("payer_zipf", traffic.payer_zipf, 0.0..=10.0)?;
+    check_range("payee_zipf", traffic.payee_zipf, 0.0..=10.0)?;
+    check_range("ingress_zipf", traffic.ingress_zipf, 0.0..=10.0)?;
+    check_range("duplicate_percent", traffic.duplicate_percent, 0.0..=100.0)?;
+    check_range("overdraft_percent", traffic.overdraft_percent, 0.0..=100.0)?;
+    let max_invalid_percent = 100.0 - traffic.overdraft_percent;
+    check_range(
+        "invalid_percent",
+        traffic.invalid_percent,
+        0.0..=max_invalid_percent,
+    )?;
+    check_range("log_readers", traffic.log_readers, 0..=10_000)?;
+    check_range(
+        "lookups_per_second",
+        traffic.lookups_per_second,
+        0.0..=MAX_RATE,
+    )?;
+    for entry in &traffic.payment_bytes {
+        check_range("payment_bytes size", entry.size, PAYMENT_SIZE_RANGE)?;
+        check_range("payment_bytes weight", entry.weight, 0.0..=1e9)?;
+    }
+    ensure!(
+        traffic.payment_bytes.iter().any(|entry| entry.weight > 0.0),
+        "payment_bytes has no entry with a positive weight"
+    );
+    Ok(())
+}
+
+fn validate_network(network: &Network, validator_count: usize) -> Result<()> {
+    check_delay_range("control_delay_ms", network.control_delay_ms)?;
+    check_delay_range("bulk_delay_ms", network.bulk_delay_ms)?;
+    check_range("bulk_jitter_ms", network.bulk_jitter_ms, DELAY_RANGE_MS)?;
+    for slow in &network.slow {
+        check_indexes(&slow.validators, validator_count)?;
+        check_delay_range("slow bulk_delay_ms", slow.bulk_delay_ms.unwrap_or_default())?;
+    }
+    let slow_caps = network.slow.iter().filter_map(|slow| slow.bulk_mbit_s);
+    slow_caps
+        .chain(network.bulk_mbit_s)
+        .try_for_each(|cap| check_range("bulk_mbit_s", cap, BANDWIDTH_RANGE_MBIT_S))
+}
+
+fn validate_fault(fault: &Fault, workload: &Workload) -> Result<()> {
+    let run_duration_s = workload.get_duration().as_secs_f64();
+    check_range("at_s", fault.at_s, 0.0..=run_duration_s)?;
+    let duration_s = fault.duration_s.unwrap_or(0.0);
+    check_range("duration_s", duration_s, 0.0..=MAX_DURATION_S)?;
+    check_range("delay_ms", fault.delay_ms.unwrap_or(0.0), DELAY_RANGE_MS)?;
+    match &fault.validators {
+        FaultTarget::List(indexes) => check_indexes(indexes, workload.validators)?,
+        FaultTarget::Random { random } => check_range("random", *random, 0..=workload.validators)?,
+        FaultTarget::Role(_) => {}
+    }
+    ensure!(
+        fault.delay_ms.is_some()
+            == matches!(fault.kind, FaultKind::SlowBulk | FaultKind::SlowControl),
+        "delay_ms is required for kinds slow_bulk and slow_control, and invalid for any other"
+    );
+    ensure!(
+        fault.behavior.is_some() == (fault.kind == FaultKind::Byzantine),
+        "behavior is required for kind byzantine, and invalid for any other"
+    );
+    Ok(())
+}
+
+fn check_indexes(indexes: &[usize], validator_count: usize) -> Result<()> {
+    indexes
+        .iter()
+        .try_for_each(|&index| check_range("validator index", index, 0..=validator_count - 1))
+}
+
+fn check_delay_range(name: &str, [min, max]: [f64; 2]) -> Result<()> {
+    check_range(&format!("{name} maximum"), max, DELAY_RANGE_MS)?;
+    check_range(&format!("{name} minimum"), min, 0.0..=max)
+}
+
+fn check_range<T: Display + PartialOrd>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<()> {
+    ensure!(
+        range.contains(&value),
+        "{name} is {value}; expected {} to {}",
+        range.start(),
+        range.end()
+    );
+    Ok(())
+}
