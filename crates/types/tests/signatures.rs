@@ -7,6 +7,8 @@ use vatrena_types::{
     testing::{TestNetwork, derive_key},
 };
 
+type Signatures = Vec<(u16, Signature)>;
+
 const DOMAIN: &str = "vatrena/1/test";
 
 /// The eight points of small order, then six non-canonical encodings of such points (ZIP-215).
@@ -116,7 +118,7 @@ fn refuses_short_long_repeated_junk_wrong_type_and_wrong_network_certificates() 
     let statement = CommitVote(BlockHeader::create_genesis(&network.committee).get_ref());
     let valid = network.certify_statement(statement);
     assert_eq!(valid.verify_quorum(&network.committee), Ok(()));
-    let verify_altered = |alter: &dyn Fn(&mut Vec<(u16, Signature)>)| {
+    let verify_altered = |alter: &dyn Fn(&mut Signatures)| {
         let mut signatures = valid.signatures.clone();
         alter(&mut signatures);
         Certificate {

@@ -23,6 +23,8 @@ use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEven
 
 /// While this many received bytes await verification or a sync, TCP pushes back on the peers.
 const MAX_PIPELINE_BYTES: usize = 96 << 20;
+/// Peers' frames may fill only half of another thread's queue, so that they cannot displace local input.
+const MAX_FORWARDED_BYTES: usize = 32 << 20;
 /// No batch is read for a peer whose send queue is this long.
 const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
 /// How often a congested send queue is checked.
@@ -208,9 +210,10 @@ impl Driver {
 
     fn forward_event(&self, channel: Channel, event: PeerEvent, heap_bytes: usize) {
         let queues = &self.context.queues;
-        if channel == Channel::Chain {
+        let has_room = |queued_bytes| heap_bytes == 0 || queued_bytes < MAX_FORWARDED_BYTES;
+        if channel == Channel::Chain && has_room(queues.chain.get_queued_bytes()) {
             _ = queues.chain.try_push(ChainInput::Peer(event), heap_bytes);
-        } else {
+        } else if channel == Channel::Execution && has_room(queues.execution.get_queued_bytes()) {
             _ = queues
                 .execution
                 .try_push(ExecutionInput::Peer(event), heap_bytes);
