@@ -104,6 +104,17 @@ impl Disseminator {
         self.receivers[peer].acknowledged_height >= height
     }
 
+    /// Returns whether a new batch must be sent as shards, and if so accounts for it.
+    pub fn select_erasure(&mut self, now: Duration, size_bytes: usize, peers: &Peers) -> bool {
+        let direct_rate = self.rate.get_rate(now) * peers.iter_sources().count() as f64;
+        let is_selected = self.mode == Dissemination::Erasure
+            && direct_rate > DIRECT_LINK_SHARE * self.link_bytes_per_second;
+        if is_selected {
+            self.rate.add_bytes(now, size_bytes);
+        }
+        is_selected
+    }
+
     /// Returns the routes of a new batch, in sending order. `get_lane_rate` gives the byte rate of a
     /// peer's own lane.
     pub fn plan_routes(
@@ -128,7 +139,7 @@ impl Disseminator {
             (link_share * self.link_bytes_per_second / self.rate.get_rate(now)) as usize
         };
         let mut routes = match get_copy_count(DIRECT_LINK_SHARE) {
-            copy_count if copy_count >= targets.len() || self.mode == Dissemination::Direct => {
+            copy_count if copy_count >= targets.len() || self.mode != Dissemination::Relay => {
                 targets.iter().map(|&peer| (peer, Vec::new())).collect()
             }
             copy_count => {

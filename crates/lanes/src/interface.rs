@@ -18,6 +18,8 @@ pub enum Dissemination {
     Direct,
     /// Send as many copies as the uplink allows, and have their receivers forward the others.
     Relay,
+    /// Send each validator one Reed-Solomon shard, which it forwards to all others.
+    Erasure,
 }
 
 #[derive(Debug, Clone)]

@@ -7,6 +7,7 @@
 //! `docs/lanes.md` describes the rules and their bounds.
 
 mod dissemination;
+mod erasure;
 mod fetcher;
 mod interface;
 mod lane;

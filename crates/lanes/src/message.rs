@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_types::{BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex, merkle::MerklePath,
+};
 
 /// The maximum number of ranges in one `Fetch`, and of heights in one `Delivered`.
 pub(crate) const MAX_LIST_LENGTH: usize = 256;
@@ -39,6 +41,14 @@ pub enum Message {
     /// Relays delivered the batches at these heights of the receiver's lane. Acknowledgements cannot
     /// tell the owner that, because one lost batch withholds all later ones.
     Delivered(Vec<u64>),
+    /// The shard of validator `path.index`, from the owner to that validator, or from it to all.
+    Shard {
+        lane: ValidatorIndex,
+        batch_bytes: u32,
+        path: MerklePath,
+        #[borsh(skip)]
+        bytes: Bytes,
+    },
 }
 
 impl Message {
@@ -47,7 +57,9 @@ impl Message {
         self.serialize(buffer)
             .expect("writing to a vector succeeds");
         match self {
-            Self::Batch { bytes, .. } | Self::Fetched { bytes } => bytes,
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } | Self::Shard { bytes, .. } => {
+                bytes
+            }
             _ => Bytes::new(),
         }
     }
@@ -71,7 +83,7 @@ impl Message {
                     heights.len()
                 )));
             }
-            Self::Batch { bytes, .. } | Self::Fetched { bytes } => {
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } | Self::Shard { bytes, .. } => {
                 *bytes = frame.slice_ref(remainder)
             }
             _ if !remainder.is_empty() => {

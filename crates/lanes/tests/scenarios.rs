@@ -230,3 +230,18 @@ proptest! {
         prop_assert!(cluster.nodes[0].held.is_empty());
     }
 }
+
+#[test]
+fn shards_deliver_a_hot_lane_although_a_minority_forwards_nothing() {
+    let mut cluster = Cluster::with_link(16, Dissemination::Erasure, 4e6);
+    cluster.filter = Box::new(|sender, _, message| match (sender, message) {
+        (1..=7, Message::Shard { .. }) => None,
+        (_, message) => Some(message),
+    });
+    let tip = cluster.append_chain(0, None, 50, 60);
+    let sent_before = cluster.nodes[0].sent_bytes;
+    let tip = cluster.append_chain(0, Some(tip), 25, 60);
+    assert!(cluster.nodes[0].sent_bytes - sent_before < 700_000);
+    cluster.run_for_ms(22);
+    assert_eq!(cluster.count_holders(tip), 16);
+}

@@ -15,6 +15,7 @@ use vatrena_types::{BlockHeader, Committee, LaneEntry, ValidatorIndex};
 use crate::{
     Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
     dissemination::Disseminator,
+    erasure::ShardCodec,
     fetcher::Fetcher,
     lane::{BatchState, Entry, Lane},
     peers::Peers,
@@ -55,6 +56,7 @@ pub struct Lanes<L> {
     /// Until when a peer's unrequested batches of a lane are ignored, after an invalid one.
     bans: BTreeMap<(PeerIndex, ValidatorIndex), Duration>,
     fetcher: Fetcher,
+    shard_codec: ShardCodec,
     server: Server,
     disseminator: Disseminator,
     /// `Some` until the tip of the own lane is known.
@@ -84,6 +86,7 @@ impl<L: Copy> Lanes<L> {
             peers: Peers::new(&config.sources),
             bans: BTreeMap::new(),
             fetcher: Fetcher::new(peer_count, link_rate),
+            shard_codec: ShardCodec::new(&committee),
             server: Server::new(peer_count, link_rate),
             disseminator: Disseminator::new(
                 config.dissemination,
@@ -220,6 +223,7 @@ impl<L: Copy> Lanes<L> {
             } => self.receive_live_batch(now, peer, &relay_targets, bytes),
             Message::Fetched { bytes } => self.receive_fetched_batch(now, peer, bytes),
             Message::Missing(id) => self.fetcher.handle_missing(now, peer, id, &self.peers),
+            Message::Shard { .. } => self.receive_shard(now, peer, message),
             Message::Delivered(heights) => self.disseminator.record_deliveries(peer, &heights),
             Message::Tip(tip) => {
                 if let (Some(resumption), Some(own_lane)) =

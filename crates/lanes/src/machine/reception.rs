@@ -63,6 +63,26 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
+    pub(super) fn receive_shard(&mut self, now: Duration, peer: PeerIndex, message: Message) {
+        let (&Message::Shard { lane, ref path, .. }, Some(own_lane)) =
+            (&message, self.config.own_lane)
+        else {
+            return;
+        };
+        let is_own_shard = peer == usize::from(lane) && path.index == u32::from(own_lane);
+        if is_own_shard {
+            let targets = self.peers.iter_sources().filter(|&target| target != peer);
+            self.actions.extend(
+                targets.map(|target| Action::Send(target, Priority::Live, message.clone())),
+            );
+        } else if path.index as usize != peer {
+            return;
+        }
+        if let Some(bytes) = self.shard_codec.add_shard(message) {
+            self.receive_live_batch(now, lane.into(), &[], bytes);
+        }
+    }
+
     fn decode_header(&self, bytes: &[u8]) -> Option<(BatchId, SignedBatchHeader)> {
         let signed_header = SignedBatchHeader::decode_prefix(bytes).ok()?;
         (usize::from(signed_header.header.lane) < self.lanes.len())
