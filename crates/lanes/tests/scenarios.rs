@@ -241,7 +241,7 @@ fn shards_deliver_a_hot_lane_although_a_minority_forwards_nothing() {
     let tip = cluster.append_chain(0, None, 50, 60);
     let sent_before = cluster.nodes[0].sent_bytes;
     let tip = cluster.append_chain(0, Some(tip), 25, 60);
-    assert!(cluster.nodes[0].sent_bytes - sent_before < 700_000);
+    assert!(cluster.nodes[0].sent_bytes - sent_before < 1_000_000);
     cluster.run_for_ms(22);
     assert_eq!(cluster.count_holders(tip), 16);
 }

@@ -27,6 +27,9 @@ impl<L: Copy> Lanes<L> {
         if id.height <= lane.progress.finalized_height || lane.get_entry(&id).is_some() {
             return;
         }
+        if id.height == lane.progress.finalized_height + 1 {
+            self.own_progress_at = now;
+        }
         lane.insert_entry(
             &id,
             Entry {
