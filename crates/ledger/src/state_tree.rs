@@ -22,15 +22,6 @@ pub struct TreeUpdate {
     levels: Vec<Vec<(u32, Digest)>>,
 }
 
-impl TreeUpdate {
-    pub fn get_memory_bytes(&self) -> usize {
-        self.levels
-            .iter()
-            .map(|nodes| size_of_val(&nodes[..]))
-            .sum()
-    }
-}
-
 impl StateTree {
     pub fn new(accounts: &[AccountState]) -> Self {
         let mut levels: Vec<Vec<_>> = vec![accounts.iter().map(AccountState::hash_leaf).collect()];

@@ -47,6 +47,10 @@ impl NodeDirectory {
         self.get_data_directory().join("wal")
     }
 
+    pub fn get_results_directory(&self) -> PathBuf {
+        self.get_data_directory().join("results")
+    }
+
     pub fn get_evidence_directory(&self) -> PathBuf {
         self.get_data_directory().join("evidence")
     }
@@ -81,6 +85,8 @@ pub struct NodeConfig {
     pub max_api_connections: usize,
     /// How long received batches are pooled, so that their signatures are verified together.
     pub verification_pool_us: u64,
+    /// The most blocks between two state snapshots. Under load, the transaction count triggers one sooner.
+    pub snapshot_interval_blocks: u64,
     pub dissemination: Dissemination,
     /// The keys of the followers that may read from this node.
     pub followers: Vec<PublicKey>,
@@ -101,6 +107,7 @@ impl Default for NodeConfig {
             api_threads: 3,
             max_api_connections: 50_000,
             verification_pool_us: 2_000,
+            snapshot_interval_blocks: 4_096,
             dissemination: Dissemination::Direct,
             followers: Vec::new(),
             upstreams: Vec::new(),
@@ -120,6 +127,11 @@ impl NodeConfig {
     fn validate_fields(&self) -> Result<()> {
         for (name, value, maximum) in [
             ("bulk_mbit_s", self.bulk_mbit_s, 1_000_000),
+            (
+                "snapshot_interval_blocks",
+                self.snapshot_interval_blocks,
+                1 << 24,
+            ),
             ("batch_interval_ms", self.batch_interval_ms, 1_000),
             ("api_threads", self.api_threads as u64, 64),
             (

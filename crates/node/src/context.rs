@@ -79,6 +79,8 @@ pub enum ChainInput {
 pub enum ExecutionInput {
     /// A peer's [`ControlInput::BroadcastExecution`].
     Signatures(ValidatorIndex, Bytes),
+    /// Another execution thread has a result for the certifier.
+    WakeUp,
     Peer(PeerEvent),
 }
 

@@ -8,6 +8,7 @@ pub mod chain;
 pub mod config;
 pub mod context;
 pub mod control;
+pub mod execution;
 mod hooks;
 pub mod key_file;
 pub mod log;

@@ -43,6 +43,7 @@ impl Node {
             crate::chain::start_threads(&context)?;
             crate::bulk::start_bulk(&context, batch_writer, recovered, hooks.bulk)?;
             crate::control::start_threads(&context, hooks.control)?;
+            crate::execution::start_threads(&context)?;
             crate::operator::start_thread(&context)?;
             Ok(())
         };

@@ -85,6 +85,12 @@ pub struct Status {
     // Execution thread.
     pub executed_height: Gauge,
     pub executed_timestamp_ms: Gauge,
+    /// Counted since the process started.
+    pub executed_transaction_count: Gauge,
+    /// The height up to which every block's results have a certificate.
+    pub certified_height: Gauge,
+    /// The height after which execution would resume on a restart.
+    pub snapshot_height: Gauge,
 }
 
 impl Status {

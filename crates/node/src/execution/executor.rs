@@ -1,0 +1,169 @@
+//! The thread that applies the log to the ledger.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+use vatrena_ledger::{AccountState, CheckpointSchedule};
+use vatrena_types::{Batch, BlockHeader};
+
+use super::{
+    Shared,
+    certifier::{LocalInput, LocalSender},
+    index::{Entry, Key, Position},
+    reader::Chunk,
+    receive_item,
+    results::{BatchResults, BlockResults},
+    state::StateInput,
+};
+use crate::context::Context;
+
+/// Executed blocks that may wait for their certificates.
+pub const MAX_BACKLOG_BLOCKS: usize = 1024;
+/// The memory of those blocks: about five checkpoints at 150,000 transactions a second.
+const MAX_BACKLOG_BYTES: usize = 128 << 20;
+/// A changed account, and an estimate of the tree nodes that change with it.
+const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
+const BACKPRESSURE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The memory of each executed block that is not complete, oldest first.
+#[derive(Default)]
+pub struct Backlog(Mutex<VecDeque<usize>>);
+
+impl Backlog {
+    pub fn release_oldest_block(&self) {
+        self.0.lock().pop_front();
+    }
+
+    fn is_full(&self) -> bool {
+        let sizes = self.0.lock();
+        sizes.len() >= MAX_BACKLOG_BLOCKS || sizes.iter().sum::<usize>() >= MAX_BACKLOG_BYTES
+    }
+}
+
+struct Executor {
+    context: Arc<Context>,
+    shared: Arc<Shared>,
+    certifier: LocalSender,
+    state_hasher: Sender<StateInput>,
+    schedule: CheckpointSchedule,
+    // The block in progress.
+    batches: Vec<BatchResults>,
+    index_entries: Vec<Entry>,
+    transaction_count: u32,
+}
+
+/// Starts executing after the checkpoint whose block has `checkpoint_timestamp_ms`.
+pub fn start_thread(
+    context: &Arc<Context>,
+    shared: &Arc<Shared>,
+    checkpoint_timestamp_ms: u64,
+    chunks: Receiver<Chunk>,
+    certifier: LocalSender,
+    state_hasher: Sender<StateInput>,
+) -> Result<()> {
+    let mut executor = Executor {
+        context: context.clone(),
+        shared: shared.clone(),
+        certifier,
+        state_hasher,
+        schedule: CheckpointSchedule::start_after(checkpoint_timestamp_ms),
+        batches: Vec::new(),
+        index_entries: Vec::new(),
+        transaction_count: 0,
+    };
+    context.spawn_thread("executor", move |context| {
+        while let Some(chunk) = receive_item(context, &chunks) {
+            for batch in &chunk.batches {
+                executor.execute_batch(&chunk.block, batch);
+            }
+            if chunk.ends_block {
+                executor.finish_block(chunk.block);
+                executor.wait_for_capacity();
+            }
+        }
+        Ok(())
+    })
+}
+
+impl Executor {
+    fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
+        let mut outcomes = Vec::with_capacity(batch.get_transactions().len());
+        let mut ledger = self.shared.ledger.lock();
+        for transaction in batch.get_transactions() {
+            let body = transaction.get_body();
+            let execution = ledger.execute_transaction(body, block.timestamp_ms);
+            outcomes.push(execution.outcome);
+            self.index_entries
+                .extend(execution.consumer.map(|account| Entry {
+                    key: Key {
+                        account,
+                        sequence: body.sequence,
+                    },
+                    position: Position {
+                        height: block.height,
+                        ordinal: self.transaction_count,
+                    },
+                }));
+            self.transaction_count += 1;
+        }
+        drop(ledger);
+        // Clients of this validator expect a proof for every transaction of its own lane.
+        let is_own_lane = self
+            .context
+            .signer
+            .as_ref()
+            .is_some_and(|signer| signer.get_index() == batch.get_id().lane);
+        self.batches
+            .push(BatchResults::new(batch, outcomes, is_own_lane));
+    }
+
+    fn finish_block(&mut self, block: BlockHeader) {
+        self.shared
+            .index
+            .insert_block(block.height, &self.index_entries);
+        self.index_entries.clear();
+        let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
+        let status = &self.context.status;
+        status.executed_height.set(block.height);
+        status.executed_timestamp_ms.set(block.timestamp_ms);
+        status.executed_transaction_count.add(transaction_count);
+
+        let results = BlockResults::new(std::mem::take(&mut self.batches));
+        let is_checkpoint = self.schedule.record_block(&block, transaction_count);
+        self.shared
+            .backlog
+            .0
+            .lock()
+            .push_back(results.get_memory_bytes());
+        self.certifier.send_input(
+            &self.context,
+            LocalInput::Executed {
+                block: block.clone(),
+                results,
+                is_checkpoint,
+            },
+        );
+        if is_checkpoint {
+            let changes = self.shared.ledger.lock().take_changes();
+            // The block cannot be complete before its state is hashed, so it is still the newest entry.
+            if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
+                *size_bytes += changes.len() * BYTES_PER_CHANGE;
+            }
+            // The receiver is gone only when the node stops.
+            _ = self
+                .state_hasher
+                .send(StateInput::Checkpoint { block, changes });
+        }
+    }
+
+    /// Waiting cannot deadlock: this validator has signed, or is about to sign, every block in the backlog.
+    fn wait_for_capacity(&self) {
+        while (self.shared.backlog.is_full() || self.shared.index.is_full())
+            && !self.context.is_stopping()
+        {
+            std::thread::sleep(BACKPRESSURE_INTERVAL);
+        }
+    }
+}
