@@ -1,3 +1,126 @@
-//! Command line of the Vatrena payment ledger.
+//! The `vatrena` command: validator, local network, launch tools and verifying client.
+//!
+//! `docs/cli.md` is the manual.
 
-fn main() {}
+mod client_config;
+mod client_state;
+mod commands;
+mod describe;
+mod descriptor;
+mod local_network;
+mod output;
+mod payment_file;
+mod session;
+mod signals;
+mod supervisor;
+mod transact;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::output::{ClosedOutput, Exit, UsageError, print_diagnostic};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The threads of a client command, which sign and verify the payments of a file in parallel.
+const MAX_WORKER_THREADS: usize = 4;
+
+/// A Byzantine fault tolerant payment ledger
+#[derive(Parser)]
+#[command(
+    name = "vatrena",
+    version,
+    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 rejected, 4 outcome unknown"
+)]
+enum Command {
+    /// Start a temporary network, make a payment and verify it
+    Demo,
+    /// Create or reopen a network on loopback, and run its validators
+    Devnet(commands::devnet::Arguments),
+    /// Pay, and wait for the verified outcome
+    Pay(commands::pay::Arguments),
+    /// Pay every row of a CSV file or an ISO 20022 pacs.008 message
+    PayFile(commands::pay_file::Arguments),
+    /// Print the verified balance of an account
+    Balance(commands::balance::Arguments),
+    /// Print the verified outcome of a payer's sequence
+    Lookup(commands::lookup::Arguments),
+    /// Export the verified movements of an account as CSV
+    Statement(commands::statement::Arguments),
+    /// Print the verified log
+    Log(commands::log::Arguments),
+    /// Check a receipt offline
+    Verify(commands::verify::Arguments),
+    /// Open and administer accounts
+    #[command(subcommand)]
+    Account(commands::account::Command),
+    /// Create funds in an account; signed by the currency's issuer
+    Issue(commands::account::AmountArguments),
+    /// Destroy funds in an account; signed by the currency's issuer
+    Redeem(commands::account::AmountArguments),
+    /// Generate and show keys
+    #[command(subcommand)]
+    Key(commands::key::Command),
+    /// Set up a member bank's validator
+    #[command(subcommand)]
+    Member(commands::member::Command),
+    /// Assemble and show the genesis file
+    #[command(subcommand)]
+    Genesis(commands::genesis::Command),
+    /// Run a validator or a follower
+    Node(commands::node::Arguments),
+}
+
+fn main() -> ExitCode {
+    let exit = run_command(Command::parse()).unwrap_or_else(|error| {
+        if error.is::<ClosedOutput>() {
+            return Exit::Success;
+        }
+        print_diagnostic(format_args!("error: {error:#}"));
+        if error.is::<UsageError>() {
+            Exit::Usage
+        } else {
+            Exit::Error
+        }
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run_command(command: Command) -> Result<Exit> {
+    match command {
+        Command::Demo => run_async(commands::demo::run_command()),
+        Command::Devnet(arguments) => run_async(commands::devnet::run_command(arguments)),
+        Command::Pay(arguments) => run_async(commands::pay::run_command(arguments)),
+        Command::PayFile(arguments) => run_async(commands::pay_file::run_command(arguments)),
+        Command::Balance(arguments) => run_async(commands::balance::run_command(arguments)),
+        Command::Lookup(arguments) => run_async(commands::lookup::run_command(arguments)),
+        Command::Statement(arguments) => run_async(commands::statement::run_command(arguments)),
+        Command::Log(arguments) => run_async(commands::log::run_command(arguments)),
+        Command::Verify(arguments) => commands::verify::run_command(arguments),
+        Command::Account(command) => run_async(commands::account::run_command(command)),
+        Command::Issue(arguments) => run_async(commands::account::issue_funds(arguments)),
+        Command::Redeem(arguments) => run_async(commands::account::redeem_funds(arguments)),
+        Command::Key(command) => commands::key::run_command(command),
+        Command::Member(command) => commands::member::run_command(command),
+        Command::Genesis(command) => commands::genesis::run_command(command),
+        Command::Node(arguments) => commands::node::run_command(arguments),
+    }
+}
+
+/// Runs `command` on the main thread, with a Tokio runtime.
+fn run_async(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    let thread_count = std::thread::available_parallelism()?
+        .get()
+        .min(MAX_WORKER_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(command);
+    // A pending DNS lookup must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

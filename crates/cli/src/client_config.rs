@@ -1,0 +1,167 @@
+//! `client.toml`, and the account keys that it points to.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use vatrena_node::key_file::{read_secret_key, write_secret_key};
+use vatrena_types::{AccountId, PublicKey, SecretKey};
+
+pub const CLIENT_CONFIG_NAME: &str = "client.toml";
+pub const MAX_TIMEOUT_S: u64 = 3_600;
+
+/// Relative paths are resolved against the directory of the file. Unknown keys are errors.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ClientConfig {
+    pub genesis: PathBuf,
+    /// Holds `ACCOUNT.key` for each account that this client signs for.
+    pub key_directory: PathBuf,
+    /// How long a read or a payment may take.
+    pub timeout_s: u64,
+    /// The name of the validator that is asked first.
+    pub preferred_validator: Option<AccountId>,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.toml".into(),
+            key_directory: "keys".into(),
+            timeout_s: 30,
+            preferred_validator: None,
+        }
+    }
+}
+
+impl ClientConfig {
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let parse_file = || -> Result<Self> {
+            let config: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            let timeout_s = config.timeout_s;
+            ensure!(
+                (1..=MAX_TIMEOUT_S).contains(&timeout_s),
+                "timeout_s is {timeout_s}, expected 1 to {MAX_TIMEOUT_S}"
+            );
+            Ok(config)
+        };
+        let config = parse_file().with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(Self {
+            genesis: path.with_file_name("").join(config.genesis),
+            key_directory: path.with_file_name("").join(config.key_directory),
+            ..config
+        })
+    }
+
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        write_file(path, toml::to_string(self)?.as_bytes())
+    }
+}
+
+/// Replaces the content of `path` atomically and durably.
+pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
+    vatrena_storage::write_atomically(&std::path::absolute(path)?, content)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A directory of account keys.
+///
+/// A replacement key is first saved as `ACCOUNT.key.next`, and renamed once the
+/// ledger has accepted it. After a crash or an unknown outcome, one of the two files is the right
+/// key, and [`KeyDirectory::load_key`] selects it.
+pub struct KeyDirectory(pub PathBuf);
+
+impl KeyDirectory {
+    /// Returns the key directory of the default configuration in `directory`.
+    pub fn locate_default(directory: &Path) -> Self {
+        Self(directory.join(ClientConfig::default().key_directory))
+    }
+
+    pub fn get_key_path(&self, account: AccountId) -> PathBuf {
+        self.0.join(format!("{account}.key"))
+    }
+
+    fn get_next_key_path(&self, account: AccountId) -> PathBuf {
+        self.0.join(format!("{account}.key.next"))
+    }
+
+    /// Fails unless there is a key file for `account`.
+    pub fn check_key_exists(&self, account: AccountId) -> Result<()> {
+        let path = self.get_key_path(account);
+        ensure!(
+            path.exists() || self.get_next_key_path(account).exists(),
+            "no key for account {account}: {} does not exist",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// Returns the secret key of `account` whose public key is `expected`.
+    pub fn load_key(&self, account: AccountId, expected: PublicKey) -> Result<SecretKey> {
+        self.check_key_exists(account)?;
+        for path in [self.get_key_path(account), self.get_next_key_path(account)] {
+            if path.exists() {
+                let key = read_secret_key(&path)?;
+                if key.get_public_key() == expected {
+                    return Ok(key);
+                }
+            }
+        }
+        let path = self.get_key_path(account);
+        bail!(
+            "{} is not the current key of {account}, which is {expected}",
+            path.display()
+        )
+    }
+
+    /// Generates the key of an account that the genesis file creates.
+    pub fn generate_key(&self, account: AccountId) -> Result<SecretKey> {
+        self.generate_key_file(&self.get_key_path(account))
+    }
+
+    /// Returns the key with which to open `account`.
+    pub fn prepare_first_key(&self, account: AccountId) -> Result<PublicKey> {
+        self.prepare_key_file(&self.get_key_path(account))
+    }
+
+    /// Returns the key that is to replace the current one of `account`.
+    pub fn prepare_next_key(&self, account: AccountId) -> Result<PublicKey> {
+        self.prepare_key_file(&self.get_next_key_path(account))
+    }
+
+    /// Makes the next key of `account` its current one, if it is the `registered` key.
+    pub fn promote_next_key(&self, account: AccountId, registered: PublicKey) -> Result<()> {
+        let path = self.get_next_key_path(account);
+        if path.exists() && read_secret_key(&path)?.get_public_key() == registered {
+            fs::rename(&path, self.get_key_path(account))
+                .with_context(|| format!("cannot rename {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the key in `path`, which is generated unless an earlier attempt left one.
+    fn prepare_key_file(&self, path: &Path) -> Result<PublicKey> {
+        let key = if path.exists() {
+            read_secret_key(path)?
+        } else {
+            self.generate_key_file(path)?
+        };
+        Ok(key.get_public_key())
+    }
+
+    fn generate_key_file(&self, path: &Path) -> Result<SecretKey> {
+        let describe_failure = || format!("cannot write to key directory {}", self.0.display());
+        let mut builder = DirBuilder::new();
+        builder.recursive(true).mode(0o700);
+        builder.create(&self.0).with_context(describe_failure)?;
+        let key = SecretKey::generate();
+        write_secret_key(path, &key)?;
+        // The directory entry must be durable before the ledger learns the public key.
+        fs::File::open(&self.0)
+            .and_then(|directory| directory.sync_all())
+            .with_context(describe_failure)?;
+        Ok(key)
+    }
+}

@@ -1,0 +1,151 @@
+//! What a client remembers between commands, in a file beside `client.toml`.
+//!
+//! Losing the file never causes a double payment. It only lets one read be older than an earlier one.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use vatrena_types::{AccountId, Digest};
+
+use crate::client_config::write_file;
+
+const STATE_VERSION: u32 = 1;
+
+/// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
+/// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
+const GENERATED_SEQUENCES: Range<u64> = 100_000_000_000_000..999_000_000_000_000;
+
+/// Maps a uniformly distributed `seed` to the first sequence of a run.
+pub fn derive_first_sequence(seed: u64) -> u64 {
+    GENERATED_SEQUENCES.start + seed % (GENERATED_SEQUENCES.end - GENERATED_SEQUENCES.start)
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct State {
+    version: u32,
+    chain_id: Digest,
+    high_water_mark: u64,
+    next_sequences: BTreeMap<AccountId, u64>,
+}
+
+/// The state file. Concurrent commands serialize their updates on a lock file.
+pub struct StateFile {
+    path: PathBuf,
+    chain_id: Digest,
+}
+
+impl StateFile {
+    pub fn new(config_path: &Path, chain_id: Digest) -> Self {
+        let path = config_path.with_added_extension("state");
+        Self { path, chain_id }
+    }
+
+    /// Returns the greatest height that a command has seen.
+    pub fn read_high_water_mark(&self) -> Result<u64> {
+        Ok(self.read_state()?.high_water_mark)
+    }
+
+    pub fn raise_high_water_mark(&self, height: u64) -> Result<()> {
+        self.update_state(|state| state.high_water_mark = state.high_water_mark.max(height))
+    }
+
+    /// Returns a sequence that no other command of this client gets.
+    ///
+    /// Each client counts up from its own random start, so clients that share an account need no
+    /// coordination, and each adds one range to the account's state.
+    pub fn reserve_sequence(&self, payer: AccountId) -> Result<u64> {
+        self.update_state(|state| {
+            let next_sequence = state.next_sequences.entry(payer);
+            let next_sequence =
+                next_sequence.or_insert_with(|| derive_first_sequence(rand::random()));
+            std::mem::replace(next_sequence, *next_sequence + 1)
+        })
+    }
+
+    /// Abandons the run of `payer`, which a copy of this state file is using too.
+    pub fn reset_sequences(&self, payer: AccountId) -> Result<()> {
+        self.update_state(|state| state.next_sequences.retain(|&account, _| account != payer))
+    }
+
+    /// Reads the state. The state of another network counts as none.
+    fn read_state(&self) -> Result<State> {
+        let parse_file = || -> Result<Option<State>> {
+            let state: State = match fs::read_to_string(&self.path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                text => toml::from_str(&text?)?,
+            };
+            let version = state.version;
+            ensure!(
+                version == STATE_VERSION,
+                "version is {version}, expected {STATE_VERSION}"
+            );
+            Ok((state.chain_id == self.chain_id).then_some(state))
+        };
+        let state = parse_file().with_context(|| {
+            format!(
+                "cannot use {}; delete it to reset the client",
+                self.path.display()
+            )
+        })?;
+        Ok(state.unwrap_or_else(|| State {
+            version: STATE_VERSION,
+            chain_id: self.chain_id,
+            ..State::default()
+        }))
+    }
+
+    fn update_state<T>(&self, apply_change: impl FnOnce(&mut State) -> T) -> Result<T> {
+        let lock_path = self.path.with_extension("lock");
+        let _lock = File::create(&lock_path)
+            .and_then(|file| file.lock().map(|()| file))
+            .with_context(|| format!("cannot lock {}", lock_path.display()))?;
+        let previous_state = self.read_state()?;
+        let mut state = previous_state.clone();
+        let result = apply_change(&mut state);
+        if state != previous_state {
+            write_file(&self.path, toml::to_string(&state)?.as_bytes())?;
+        }
+        Ok(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use vatrena_types::testing::parse_account;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_updates_lose_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let config_path = directory.path().join("client.toml");
+        let state_file = &StateFile::new(&config_path, Digest::ZERO);
+        let sequences: BTreeSet<u64> = std::thread::scope(|scope| {
+            let update_state = |height| {
+                scope.spawn(move || {
+                    state_file.raise_high_water_mark(height).unwrap();
+                    state_file.reserve_sequence(parse_account("alice")).unwrap()
+                })
+            };
+            let threads: Vec<_> = (1..=16).rev().map(update_state).collect();
+            threads
+                .into_iter()
+                .map(|thread| thread.join().unwrap())
+                .collect()
+        });
+        assert_eq!(sequences.len(), 16);
+        assert_eq!(sequences.last().unwrap() - sequences.first().unwrap(), 15);
+        assert_eq!(state_file.read_high_water_mark().unwrap(), 16);
+
+        let other_network = StateFile::new(&config_path, Digest([1; 32]));
+        assert_eq!(other_network.read_high_water_mark().unwrap(), 0);
+    }
+}

@@ -1,0 +1,51 @@
+//! `vatrena balance`: the verified balance of an account.
+
+use anyhow::Result;
+use serde_json::json;
+use vatrena_types::{AccountId, format_amount};
+
+use crate::output::{Exit, format_timestamp, print_line};
+use crate::session::{ConnectionArguments, Session};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    pub account: AccountId,
+    #[command(flatten)]
+    pub connection: ConnectionArguments,
+    /// Print the account as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<Exit> {
+    let session = Session::open_config(&arguments.connection)?;
+    let proof = session.read_account(arguments.account).await?;
+    session.save_high_water_mark();
+    let (account, state) = (&proof.account, &proof.certificate.statement);
+    let currency = session.get_currency(account)?;
+    let balance = format_amount(account.balance, currency.decimals);
+    let credit_limit = format_amount(account.credit_limit, currency.decimals);
+    let time = format_timestamp(state.timestamp_ms);
+    if arguments.json {
+        print_line(json!({
+            "account": account.id,
+            "balance": balance,
+            "currency": currency.code,
+            "credit_limit": credit_limit,
+            "is_frozen": account.is_frozen,
+            "key": account.key,
+            "height": state.height,
+            "time": time,
+        }))?;
+    } else {
+        let mut line = format!("{}: {balance} {}", account.id, currency.code);
+        if account.credit_limit > 0 {
+            line += &format!(", credit limit {credit_limit}");
+        }
+        if account.is_frozen {
+            line += ", frozen";
+        }
+        print_line(format_args!("{line} (height {}, {time})", state.height))?;
+    }
+    Ok(Exit::Success)
+}

@@ -1,0 +1,59 @@
+//! `vatrena devnet`: a network on loopback, for development.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use vatrena_types::MAX_VALIDATORS;
+
+use crate::local_network::{LocalNetwork, NetworkOptions};
+use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
+use crate::signals::StopSignals;
+use crate::supervisor::Supervisor;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network's directory, which is created or reopened
+    #[arg(long)]
+    dir: PathBuf,
+    /// The number of validators [default for a new network: 4]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=MAX_VALIDATORS as i64))]
+    validators: Option<u16>,
+    /// The first port; each validator takes four [default for a new network: 7400]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// Δ, the bound on the delay of a control message [default for a new network: 50]
+    #[arg(long, value_name = "MILLISECONDS")]
+    delta_ms: Option<u64>,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<Exit> {
+    let mut signals = StopSignals::install_handlers()?;
+    let options = NetworkOptions {
+        validator_count: arguments.validators.map(usize::from),
+        base_port: arguments.base_port,
+        delta_ms: arguments.delta_ms,
+    };
+    let network = LocalNetwork::open_directory(&arguments.dir, options)?;
+    let mut supervisor = Supervisor::start_validators(&network)?;
+    let result = tokio::select! {
+        result = supervise_network(&network, &mut supervisor) => result,
+        () = signals.wait_for_signal() => Ok(Exit::Success),
+    };
+    supervisor.stop_validators().await;
+    result
+}
+
+/// Runs until start-up fails or every validator has exited. One validator's exit is only reported.
+async fn supervise_network(network: &LocalNetwork, supervisor: &mut Supervisor) -> Result<Exit> {
+    supervisor.wait_until_ready(&network.genesis).await?;
+    warn_on_error(print_line(format_args!(
+        "ready: {} validators are finalizing blocks; try\n  \
+         vatrena pay --config {} --from alice --to bob --amount 12.50",
+        network.genesis.validators.len(),
+        network.get_client_config_path().display(),
+    )));
+    while let Some(description) = supervisor.wait_for_exit().await {
+        print_diagnostic(description);
+    }
+    bail!("every validator has exited")
+}

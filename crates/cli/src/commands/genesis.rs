@@ -1,0 +1,75 @@
+//! `vatrena genesis`: assembles and shows the genesis file.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use vatrena_node::config::read_genesis;
+use vatrena_types::{Genesis, Parameters};
+
+use crate::client_config::write_file;
+use crate::descriptor::{assemble_genesis, read_descriptors};
+use crate::output::{Exit, print_line};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Build the genesis file from the members' descriptors; their order does not matter
+    Assemble {
+        /// The name of the network
+        #[arg(long)]
+        name: String,
+        /// Δ, the bound on the delay of a control message; `vatrena probe` recommends one
+        #[arg(long, value_name = "MILLISECONDS")]
+        delta_ms: u64,
+        /// The genesis file to write
+        #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+        out: PathBuf,
+        #[arg(required = true, value_name = "DESCRIPTOR")]
+        descriptors: Vec<PathBuf>,
+    },
+    /// Print the members, the currencies and the chain id of a genesis file
+    Show { file: PathBuf },
+}
+
+pub fn run_command(command: Command) -> Result<Exit> {
+    let genesis = match command {
+        Command::Assemble {
+            name,
+            delta_ms,
+            out,
+            descriptors,
+        } => {
+            let parameters = Parameters::recommend_for_delta(delta_ms);
+            let genesis = assemble_genesis(name, parameters, read_descriptors(&descriptors)?)?;
+            write_file(&out, genesis.format_toml().as_bytes())?;
+            genesis
+        }
+        Command::Show { file } => read_genesis(&file)?,
+    };
+    print_genesis(&genesis)?;
+    Ok(Exit::Success)
+}
+
+fn print_genesis(genesis: &Genesis) -> Result<()> {
+    let committee = genesis.build_committee();
+    print_line(format_args!(
+        "network {:?}: Δ = {} ms, {} validators, of which {} may be faulty",
+        genesis.name,
+        genesis.parameters.delta_ms,
+        committee.get_size(),
+        committee.get_fault_limit(),
+    ))?;
+    for (index, validator) in genesis.validators.iter().enumerate() {
+        let (name, key, address) = (validator.name, validator.key, &validator.control_address);
+        print_line(format_args!(
+            "validator {index}: {name} {key} {}",
+            address.escape_debug()
+        ))?;
+    }
+    for currency in &genesis.currencies {
+        let (code, decimals, issuer) = (currency.code, currency.decimals, currency.issuer);
+        print_line(format_args!(
+            "currency {code}: {decimals} decimals, issued by {issuer}"
+        ))?;
+    }
+    print_line(format_args!("chain id {}", committee.get_chain_id()))
+}

@@ -1,0 +1,109 @@
+//! `vatrena log`: the verified log.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use vatrena_client::{LogContent, VerifiedBlock};
+use vatrena_types::Genesis;
+
+use crate::describe::{convert_transaction_to_json, describe_transaction};
+use crate::output::{Exit, format_timestamp, print_diagnostic, print_line};
+use crate::session::{ConnectionArguments, Session};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The height of the first block; the log starts at 1
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
+    from: u64,
+    /// Keep printing blocks as they are finalized
+    #[arg(long)]
+    follow: bool,
+    /// Also print each transaction with its outcome
+    #[arg(long)]
+    transactions: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Print one JSON object per block
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<Exit> {
+    let session = Session::open_config(&arguments.connection)?;
+    let client = session.get_reader();
+    let mut saved_height = client.get_head_height().await?;
+    session.save_high_water_mark();
+    let content = if arguments.transactions {
+        LogContent::Outcomes
+    } else {
+        LogContent::Headers
+    };
+    let mut reader = client.read_log(arguments.from, content);
+    while arguments.follow || reader.get_next_height() <= saved_height {
+        let block = match reader.read_block().await {
+            Err(error) if arguments.follow => {
+                let height = reader.get_next_height();
+                print_diagnostic(format_args!("still waiting for block {height}: {error}"));
+                continue;
+            }
+            result => result?,
+        };
+        if block.header.height > saved_height {
+            saved_height = client.get_high_water_mark();
+            session.save_high_water_mark();
+        }
+        if arguments.json {
+            print_line(convert_block_to_json(
+                &session.genesis,
+                &block,
+                arguments.transactions,
+            ))?;
+        } else {
+            print_line(describe_block(&session.genesis, &block))?;
+        }
+    }
+    Ok(Exit::Success)
+}
+
+fn describe_block(genesis: &Genesis, block: &VerifiedBlock) -> String {
+    let header = &block.header;
+    let mut text = format!(
+        "{} {} {} view {} batches {}",
+        header.height,
+        header.get_hash(),
+        format_timestamp(header.timestamp_ms),
+        header.view,
+        header.iter_batches().count(),
+    );
+    for (transaction, outcome) in block.iter_transactions().zip(&block.outcomes) {
+        let description = describe_transaction(genesis, transaction);
+        let sequence = transaction.get_body().sequence;
+        text += &format!("\n  {outcome}: {description} (sequence {sequence})");
+    }
+    text
+}
+
+fn convert_block_to_json(
+    genesis: &Genesis,
+    block: &VerifiedBlock,
+    has_transactions: bool,
+) -> Value {
+    let header = &block.header;
+    let mut object = json!({
+        "height": header.height,
+        "hash": header.get_hash(),
+        "parent": header.parent,
+        "time": format_timestamp(header.timestamp_ms),
+        "view": header.view,
+        "batch_count": header.iter_batches().count(),
+    });
+    if has_transactions {
+        let results = block.iter_transactions().zip(&block.outcomes);
+        let transactions = results.map(|(transaction, outcome)| {
+            let mut object = convert_transaction_to_json(genesis, transaction);
+            object["outcome"] = json!(outcome);
+            object
+        });
+        object["transactions"] = transactions.collect();
+    }
+    object
+}

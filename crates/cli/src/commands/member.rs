@@ -1,0 +1,205 @@
+//! `vatrena member`: creates a member's keys and directory, and joins it to a network.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use vatrena_node::config::{NodeDirectory, read_genesis};
+use vatrena_node::key_file::write_secret_key;
+use vatrena_node::setup::PortBlock;
+use vatrena_types::{AccountId, Currency, CurrencyCode, Digest, SecretKey};
+
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
+use crate::descriptor::Descriptor;
+use crate::local_network::DEFAULT_BASE_PORT;
+use crate::output::{Exit, print_line};
+
+const DESCRIPTOR_NAME: &str = "descriptor.toml";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Generate a member's keys, its configuration and the descriptor that it publishes
+    Init(InitArguments),
+    /// Check a genesis file against the member's descriptor and the agreed chain id, and install it
+    Join(JoinArguments),
+}
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The directory to create
+    #[arg(long)]
+    dir: PathBuf,
+    /// The member's name, which is also the name of its administrative account
+    #[arg(long)]
+    name: AccountId,
+    /// The DNS name or IP address at which the other members and clients reach this validator
+    #[arg(long, value_parser = parse_host)]
+    host: Host,
+    /// The first of four consecutive ports: control, bulk, API and operator
+    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
+    base_port: u16,
+    /// A currency that this member issues, and its number of decimals, such as EUR:2
+    #[arg(long, value_name = "CODE:DECIMALS", value_parser = parse_currency)]
+    issue: Vec<(CurrencyCode, u8)>,
+}
+
+#[derive(clap::Args)]
+pub struct JoinArguments {
+    /// The directory that `member init` created
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The chain id that the other members have confirmed
+    #[arg(long, value_name = "HASH")]
+    chain_id: Digest,
+}
+
+/// The host part of a validator's addresses, and the local address to listen on for it.
+#[derive(Clone)]
+struct Host {
+    name: String,
+    listen_address: IpAddr,
+}
+
+fn parse_host(text: &str) -> Result<Host> {
+    let (name, listen_address) = match text.parse() {
+        Ok(IpAddr::V4(address)) if address.is_loopback() => (text.to_owned(), address.into()),
+        Ok(IpAddr::V6(address)) if address.is_loopback() => (format!("[{text}]"), address.into()),
+        Ok(IpAddr::V6(_)) => (format!("[{text}]"), Ipv6Addr::UNSPECIFIED.into()),
+        _ => {
+            let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+            ensure!(
+                !text.is_empty() && text.bytes().all(is_host_byte),
+                "expected a DNS name or an IP address without a port"
+            );
+            (text.to_owned(), Ipv4Addr::UNSPECIFIED.into())
+        }
+    };
+    Ok(Host {
+        name,
+        listen_address,
+    })
+}
+
+fn parse_currency(text: &str) -> Result<(CurrencyCode, u8)> {
+    let (code, decimals) = text
+        .split_once(':')
+        .context("expected CODE:DECIMALS, such as EUR:2")?;
+    Ok((code.parse()?, decimals.parse()?))
+}
+
+pub fn run_command(command: Command) -> Result<Exit> {
+    match command {
+        Command::Init(arguments) => initialize_member(arguments)?,
+        Command::Join(arguments) => join_network(arguments)?,
+    }
+    Ok(Exit::Success)
+}
+
+/// Generates the issuer's key of a currency. Its account is named like `issuer-eur`.
+pub fn create_currency(
+    code: CurrencyCode,
+    decimals: u8,
+    key_directory: &KeyDirectory,
+) -> Result<(Currency, SecretKey)> {
+    let issuer = format!("issuer-{code}").to_lowercase().parse()?;
+    let key = key_directory.generate_key(issuer)?;
+    let issuer_key = key.get_public_key();
+    Ok((
+        Currency {
+            code,
+            decimals,
+            issuer,
+            issuer_key,
+        },
+        key,
+    ))
+}
+
+fn initialize_member(arguments: InitArguments) -> Result<()> {
+    let InitArguments {
+        dir, name, host, ..
+    } = &arguments;
+    let ports = PortBlock::select_block(arguments.base_port, 0)?;
+    let node_directory = NodeDirectory(dir.clone());
+    let key_directory = KeyDirectory::locate_default(dir);
+    std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+
+    // This fails in a directory that already has a validator key, before anything is replaced.
+    let node_key = SecretKey::generate();
+    write_secret_key(&node_directory.get_key_path(), &node_key)?;
+    let admin_key = key_directory.generate_key(*name)?;
+    let public_keys = (node_key.get_public_key(), admin_key.get_public_key());
+    let validator = ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1);
+    let (mut keys, mut currencies) = (vec![node_key, admin_key], Vec::new());
+    for &(code, decimals) in &arguments.issue {
+        let (currency, key) = create_currency(code, decimals, &key_directory)?;
+        currencies.push(currency);
+        keys.push(key);
+    }
+
+    let node_config = toml::to_string(&ports.create_config(host.listen_address))?;
+    write_file(&node_directory.get_config_path(), node_config.as_bytes())?;
+    let client_config = ClientConfig {
+        preferred_validator: Some(*name),
+        ..ClientConfig::default()
+    };
+    client_config.write_file(&dir.join(CLIENT_CONFIG_NAME))?;
+    let descriptor = Descriptor::sign_fields(validator, currencies, &keys);
+    let descriptor_path = dir.join(DESCRIPTOR_NAME);
+    write_file(&descriptor_path, toml::to_string(&descriptor)?.as_bytes())?;
+    print_line(format_args!("validator key {}", public_keys.0))?;
+    print_line(format_args!(
+        "send {} to the other members; it holds no secret",
+        descriptor_path.display()
+    ))
+}
+
+fn join_network(arguments: JoinArguments) -> Result<()> {
+    let JoinArguments { dir, chain_id, .. } = &arguments;
+    let genesis = read_genesis(&arguments.genesis)?;
+    let (genesis_name, actual_chain_id) = (arguments.genesis.display(), genesis.compute_chain_id());
+    ensure!(
+        actual_chain_id == *chain_id,
+        "{genesis_name} has chain id {actual_chain_id}, expected {chain_id}"
+    );
+    let descriptor = Descriptor::read_file(&dir.join(DESCRIPTOR_NAME))?;
+    let name = descriptor.validator.name;
+    ensure!(
+        genesis.validators.contains(&descriptor.validator),
+        "{genesis_name} does not list {name} with the keys and addresses of its descriptor"
+    );
+    for currency in &descriptor.currencies {
+        ensure!(
+            genesis.currencies.contains(currency),
+            "{genesis_name} does not list {} as in the descriptor of {name}",
+            currency.code
+        );
+    }
+    let node_directory = NodeDirectory(dir.clone());
+    check_same_network(&node_directory, *chain_id)?;
+    write_file(
+        &node_directory.get_genesis_path(),
+        genesis.format_toml().as_bytes(),
+    )?;
+    print_line(format_args!(
+        "{name} joined {:?}; start it with: vatrena node --dir {}",
+        genesis.name,
+        dir.display()
+    ))
+}
+
+/// Fails if the directory holds the data of another network.
+fn check_same_network(directory: &NodeDirectory, chain_id: Digest) -> Result<()> {
+    let (data_path, genesis_path) = (directory.get_data_directory(), directory.get_genesis_path());
+    if data_path.exists() && genesis_path.exists() {
+        let installed_chain_id = read_genesis(&genesis_path)?.compute_chain_id();
+        ensure!(
+            installed_chain_id == chain_id,
+            "{} belongs to network {installed_chain_id}",
+            data_path.display()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,16 @@
+//! One module per subcommand, each with its arguments and `run_command`.
+
+pub mod account;
+pub mod balance;
+pub mod demo;
+pub mod devnet;
+pub mod genesis;
+pub mod key;
+pub mod log;
+pub mod lookup;
+pub mod member;
+pub mod node;
+pub mod pay;
+pub mod pay_file;
+pub mod statement;
+pub mod verify;

@@ -1,0 +1,55 @@
+//! `vatrena verify`: checks a receipt offline.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use vatrena_node::config::read_genesis;
+use vatrena_types::{Genesis, Receipt};
+
+use crate::describe::{describe_settlement, describe_transaction};
+use crate::output::{Exit, print_line};
+
+const MAX_RECEIPT_BYTES: u64 = 16 << 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    receipt: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<Exit> {
+    let genesis = read_genesis(&arguments.genesis)?;
+    print_line(verify_receipt_file(&genesis, &arguments.receipt)?)?;
+    Ok(Exit::Success)
+}
+
+/// Verifies a receipt file and describes what it proves.
+pub fn verify_receipt_file(genesis: &Genesis, path: &Path) -> Result<String> {
+    let read_receipt = || -> Result<Receipt> {
+        let mut content = Vec::new();
+        File::open(path)?
+            .take(MAX_RECEIPT_BYTES + 1)
+            .read_to_end(&mut content)?;
+        ensure!(
+            content.len() as u64 <= MAX_RECEIPT_BYTES,
+            "it has more than {MAX_RECEIPT_BYTES} bytes"
+        );
+        let receipt = Receipt::decode_file(&content)?;
+        receipt.verify_receipt(&genesis.build_committee())?;
+        Ok(receipt)
+    };
+    let receipt = read_receipt().with_context(|| format!("cannot verify {}", path.display()))?;
+    Ok(match receipt {
+        Receipt::Settlement(receipt) => {
+            format!("valid receipt, {}", describe_settlement(genesis, &receipt))
+        }
+        Receipt::Commit(receipt) => format!(
+            "valid receipt, committed at height {}, which does not prove the outcome: {}",
+            receipt.proof.get_block().height,
+            describe_transaction(genesis, &receipt.transaction),
+        ),
+    })
+}

@@ -1,0 +1,154 @@
+//! Text and JSON descriptions of transactions.
+
+use serde_json::{Value, json};
+use vatrena_types::{CurrencyCode, Genesis, Operation, Outcome, SettlementReceipt, Transaction};
+
+use crate::output::{Exit, format_timestamp};
+
+/// Formats minor units as a decimal number. A currency that the network lacks has no decimals.
+pub fn format_amount(genesis: &Genesis, code: CurrencyCode, amount: impl Into<i128>) -> String {
+    let decimals = genesis
+        .find_currency(code)
+        .map_or(0, |currency| currency.decimals);
+    vatrena_types::format_amount(amount, decimals)
+}
+
+/// Returns the currency of the amount in `transaction`: that of the payment, or of the issuer.
+fn find_currency(genesis: &Genesis, transaction: &Transaction) -> Option<CurrencyCode> {
+    let body = transaction.get_body();
+    match body.operation {
+        Operation::Pay { currency, .. } => Some(currency),
+        _ => {
+            let mut currencies = genesis.currencies.iter();
+            Some(
+                currencies
+                    .find(|currency| currency.issuer == body.payer)?
+                    .code,
+            )
+        }
+    }
+}
+
+/// Describes what `transaction` asks for, such as `alice pays 12.50 EUR to bob`.
+pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> String {
+    let format_money = |amount: u64| match find_currency(genesis, transaction) {
+        Some(code) => format!("{} {code}", format_amount(genesis, code, amount)),
+        None => format!("{amount} minor units"),
+    };
+    let body = transaction.get_body();
+    let action = match body.operation {
+        Operation::Pay { payee, amount, .. } => format!("pays {} to {payee}", format_money(amount)),
+        Operation::OpenAccount {
+            account, currency, ..
+        } => {
+            format!("opens {currency} account {account}")
+        }
+        Operation::SetFrozen {
+            account,
+            is_frozen: true,
+        } => format!("freezes {account}"),
+        Operation::SetFrozen { account, .. } => format!("unfreezes {account}"),
+        Operation::RotateKey { account, key } => format!("sets the key of {account} to {key}"),
+        Operation::SetCreditLimit {
+            account,
+            credit_limit,
+        } => {
+            format!(
+                "sets the credit limit of {account} to {}",
+                format_money(credit_limit)
+            )
+        }
+        Operation::Issue { account, amount } => {
+            format!("issues {} to {account}", format_money(amount))
+        }
+        Operation::Redeem { account, amount } => {
+            format!("redeems {} from {account}", format_money(amount))
+        }
+    };
+    match transaction.get_remittance() {
+        [] => format!("{} {action}", body.payer),
+        // Debug formatting escapes terminal control sequences.
+        bytes => format!(
+            "{} {action} for {:?}",
+            body.payer,
+            String::from_utf8_lossy(bytes)
+        ),
+    }
+}
+
+/// Returns the fields of `transaction` as a JSON object. Amounts are decimal strings.
+pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction) -> Value {
+    let currency = find_currency(genesis, transaction);
+    let describe_amount = |name: &str, account_field: &str, account, amount: u64| {
+        let amount = currency.map_or(amount.to_string(), |code| {
+            format_amount(genesis, code, amount)
+        });
+        json!({ "operation": name, account_field: account, "amount": amount, "currency": currency })
+    };
+    let body = transaction.get_body();
+    let mut object = match body.operation {
+        Operation::Pay { payee, amount, .. } => describe_amount("pay", "payee", payee, amount),
+        Operation::OpenAccount {
+            account,
+            currency,
+            key,
+        } => {
+            json!({ "operation": "open_account", "account": account, "currency": currency, "key": key })
+        }
+        Operation::SetFrozen { account, is_frozen } => {
+            json!({ "operation": "set_frozen", "account": account, "is_frozen": is_frozen })
+        }
+        Operation::RotateKey { account, key } => {
+            json!({ "operation": "rotate_key", "account": account, "key": key })
+        }
+        Operation::SetCreditLimit {
+            account,
+            credit_limit,
+        } => describe_amount("set_credit_limit", "account", account, credit_limit),
+        Operation::Issue { account, amount } => {
+            describe_amount("issue", "account", account, amount)
+        }
+        Operation::Redeem { account, amount } => {
+            describe_amount("redeem", "account", account, amount)
+        }
+    };
+    object["id"] = json!(transaction.get_id());
+    object["payer"] = json!(body.payer);
+    object["sequence"] = json!(body.sequence);
+    object["remittance"] = json!(String::from_utf8_lossy(transaction.get_remittance()));
+    object
+}
+
+/// Returns the status word and the exit code of a final outcome.
+pub fn classify_outcome(outcome: Outcome) -> (&'static str, Exit) {
+    match outcome {
+        Outcome::Settled => ("settled", Exit::Success),
+        _ => ("rejected", Exit::Rejected),
+    }
+}
+
+/// Describes a verified settlement receipt in one line.
+pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
+    let status = match receipt.proof.outcome {
+        Outcome::Settled => "settled".to_owned(),
+        reason => format!("rejected ({reason})"),
+    };
+    format!(
+        "{status}: {} (sequence {}, height {}, {})",
+        describe_transaction(genesis, &receipt.transaction),
+        receipt.transaction.get_body().sequence,
+        receipt.proof.header.height,
+        format_timestamp(receipt.proof.header.timestamp_ms),
+    )
+}
+
+/// Returns the fields of a verified settlement receipt as a JSON object.
+pub fn convert_settlement_to_json(genesis: &Genesis, receipt: &SettlementReceipt) -> Value {
+    let (outcome, header) = (receipt.proof.outcome, &receipt.proof.header);
+    let mut object = convert_transaction_to_json(genesis, &receipt.transaction);
+    object["status"] = json!(classify_outcome(outcome).0);
+    object["reason"] = json!((outcome != Outcome::Settled).then_some(outcome));
+    object["height"] = json!(header.height);
+    object["time"] = json!(format_timestamp(header.timestamp_ms));
+    object
+}

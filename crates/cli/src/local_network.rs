@@ -1,0 +1,211 @@
+//! The directory of a network whose validators all run on loopback.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
+use vatrena_node::config::{NodeConfig, NodeDirectory, read_genesis};
+use vatrena_node::setup::{PortBlock, write_node_directory};
+use vatrena_types::{Currency, Digest, GENESIS_VERSION, Genesis, Parameters, SecretKey};
+
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
+use crate::commands::member::create_currency;
+
+pub const DEFAULT_BASE_PORT: u16 = 7400;
+
+const DEFAULT_VALIDATOR_COUNT: usize = 4;
+const DEFAULT_DELTA_MS: u64 = 50;
+const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const FUNDED_ACCOUNTS: [&str; 2] = ["alice", "bob"];
+const OPENING_BALANCE_CENTS: u64 = 1_000_000 * 100;
+
+/// A setting that is `None` takes its default in a new network, and is kept in an existing one.
+#[derive(Clone, Copy)]
+pub struct NetworkOptions {
+    pub validator_count: Option<usize>,
+    pub base_port: Option<u16>,
+    pub delta_ms: Option<u64>,
+}
+
+pub struct LocalNetwork {
+    pub genesis: Genesis,
+    directory: PathBuf,
+    _lock: File,
+}
+
+impl LocalNetwork {
+    /// Creates a network in `directory`, or reopens the one that is there.
+    pub fn open_directory(directory: &Path, options: NetworkOptions) -> Result<Self> {
+        let name = directory.display();
+        let lock = fs::create_dir_all(directory)
+            .and_then(|()| File::create(directory.join("devnet.lock")))
+            .with_context(|| format!("cannot write to {name}"))?;
+        lock.try_lock()
+            .with_context(|| format!("another devnet is running in {name}"))?;
+        // The client configuration is written last, so it marks a complete network.
+        let genesis = if directory.join(CLIENT_CONFIG_NAME).exists() {
+            reopen_network(directory, options)
+                .with_context(|| format!("cannot reopen the network in {name}"))?
+        } else {
+            create_network(directory, options)
+                .with_context(|| format!("cannot create a network in {name}"))?
+        };
+        Ok(Self {
+            genesis,
+            directory: directory.to_owned(),
+            _lock: lock,
+        })
+    }
+
+    pub fn get_client_config_path(&self) -> PathBuf {
+        self.directory.join(CLIENT_CONFIG_NAME)
+    }
+
+    pub fn iter_node_directories(&self) -> impl Iterator<Item = NodeDirectory> {
+        (0..self.genesis.validators.len()).map(|index| locate_validator(&self.directory, index))
+    }
+}
+
+fn locate_validator(directory: &Path, index: usize) -> NodeDirectory {
+    NodeDirectory(directory.join(format!("validator-{index}")))
+}
+
+fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> {
+    let base_port = options.base_port.unwrap_or(DEFAULT_BASE_PORT);
+    let port_blocks = (0..options.validator_count.unwrap_or(DEFAULT_VALIDATOR_COUNT))
+        .map(|index| PortBlock::select_block(base_port, index))
+        .collect::<Result<Vec<_>>>()?;
+    let genesis_path = directory.join("genesis.toml");
+    ensure!(
+        !genesis_path.exists(),
+        "it has a genesis.toml, but no {CLIENT_CONFIG_NAME}"
+    );
+
+    let key_directory = KeyDirectory::locate_default(directory);
+    let (euro, _) = create_currency("EUR".parse()?, 2, &key_directory)?;
+    let node_keys: Vec<_> = port_blocks.iter().map(|_| SecretKey::generate()).collect();
+    let mut genesis = Genesis {
+        version: GENESIS_VERSION,
+        name: "devnet".to_owned(),
+        accounts_sha256: None,
+        parameters: Parameters::recommend_for_delta(options.delta_ms.unwrap_or(DEFAULT_DELTA_MS)),
+        currencies: vec![euro.clone()],
+        validators: Vec::new(),
+    };
+    for (index, (ports, key)) in port_blocks.iter().zip(&node_keys).enumerate() {
+        let name = format!("member-{index}").parse()?;
+        let admin_key = key_directory.generate_key(name)?.get_public_key();
+        let validator =
+            ports.describe_validator(&HOST.to_string(), name, key.get_public_key(), admin_key);
+        genesis.validators.push(validator);
+    }
+    let accounts_path = directory.join("accounts.csv");
+    genesis.accounts_sha256 = Some(write_accounts(
+        &accounts_path,
+        &genesis,
+        &euro,
+        &key_directory,
+    )?);
+    genesis.validate_fields()?;
+
+    for (index, (ports, key)) in port_blocks.iter().zip(&node_keys).enumerate() {
+        let (node_directory, config) = (
+            locate_validator(directory, index),
+            ports.create_config(HOST.into()),
+        );
+        write_node_directory(
+            &node_directory,
+            &genesis,
+            Some(&accounts_path),
+            &config,
+            key,
+        )?;
+    }
+    write_file(&genesis_path, genesis.format_toml().as_bytes())?;
+    ClientConfig::default().write_file(&directory.join(CLIENT_CONFIG_NAME))?;
+    Ok(genesis)
+}
+
+fn write_accounts(
+    path: &Path,
+    genesis: &Genesis,
+    currency: &Currency,
+    key_directory: &KeyDirectory,
+) -> Result<Digest> {
+    let mut writer = AccountsWriter::default();
+    for (name, validator) in FUNDED_ACCOUNTS
+        .iter()
+        .zip(genesis.validators.iter().cycle())
+    {
+        let account = name.parse()?;
+        let row = AccountRow {
+            account,
+            member: validator.name,
+            currency: currency.code,
+            key: key_directory.generate_key(account)?.get_public_key(),
+            balance: OPENING_BALANCE_CENTS,
+            credit_limit: 0,
+        };
+        writer.write_row(&row, currency.decimals);
+    }
+    let (content, digest) = writer.finish_file();
+    write_file(path, &content)?;
+    Ok(digest)
+}
+
+fn reopen_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> {
+    let genesis_path = directory.join("genesis.toml");
+    let mut genesis = read_genesis(&genesis_path)?;
+    let (validator_count, delta_ms) = (genesis.validators.len(), genesis.parameters.delta_ms);
+    if let Some(requested) = options.validator_count {
+        ensure!(
+            requested == validator_count,
+            "it has {validator_count} validators, not {requested}"
+        );
+    }
+    if let Some(requested) = options.delta_ms {
+        ensure!(
+            requested == delta_ms,
+            "it has delta_ms {delta_ms}, not {requested}"
+        );
+    }
+    let Some(base_port) = options.base_port else {
+        return Ok(genesis);
+    };
+    // Addresses are not part of the chain id, so a network can move to other ports.
+    for (index, validator) in genesis.validators.iter_mut().enumerate() {
+        let ports = PortBlock::select_block(base_port, index)?;
+        *validator = ports.describe_validator(
+            &HOST.to_string(),
+            validator.name,
+            validator.key,
+            validator.admin_key,
+        );
+        let config_path = locate_validator(directory, index).get_config_path();
+        let (current, listeners) = (
+            NodeConfig::read_file(&config_path)?,
+            ports.create_config(HOST.into()),
+        );
+        let config = NodeConfig {
+            control_listen: listeners.control_listen,
+            bulk_listen: listeners.bulk_listen,
+            api_listen: listeners.api_listen,
+            operator_listen: listeners.operator_listen,
+            ..current.clone()
+        };
+        if config != current {
+            write_file(&config_path, toml::to_string(&config)?.as_bytes())?;
+        }
+    }
+    let text = genesis.format_toml();
+    for index in 0..validator_count {
+        write_file(
+            &locate_validator(directory, index).get_genesis_path(),
+            text.as_bytes(),
+        )?;
+    }
+    write_file(&genesis_path, text.as_bytes())?;
+    Ok(genesis)
+}

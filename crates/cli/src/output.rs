@@ -1,0 +1,134 @@
+//! Standard output, standard error and exit codes.
+//!
+//! `println!` panics on a closed pipe, so every command prints through this module.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+/// The exit code of a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    Success = 0,
+    Error = 1,
+    Usage = 2,
+    Rejected = 3,
+    Unknown = 4,
+}
+
+/// An invalid argument that is detected after parsing, since it depends on the network.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+/// The reader of standard output has closed it, as `head` does.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct ClosedOutput;
+
+/// Converts a failure to write to standard output.
+pub fn convert_stdout_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::BrokenPipe => ClosedOutput.into(),
+        _ => anyhow::Error::new(error).context("cannot write to standard output"),
+    }
+}
+
+/// Prints a result line to standard output.
+pub fn print_line(line: impl Display) -> anyhow::Result<()> {
+    writeln!(io::stdout().lock(), "{line}").map_err(convert_stdout_error)
+}
+
+/// Prints a line to standard error, and ignores a failure to do so.
+pub fn print_diagnostic(line: impl Display) {
+    let _ = writeln!(io::stderr().lock(), "{line}");
+}
+
+/// Reports the failure of a step that must not change the exit code. Once a payment has an
+/// outcome, exit code 1 would invite the caller to pay again.
+pub fn warn_on_error(result: anyhow::Result<()>) {
+    if let Err(error) = result {
+        print_diagnostic(format_args!("warning: {error:#}"));
+    }
+}
+
+/// Creates a progress bar on standard error. It is hidden unless that is a terminal.
+pub fn create_progress_bar(length: u64, unit: &'static str) -> ProgressBar {
+    if !io::stderr().is_terminal() {
+        return ProgressBar::hidden();
+    }
+    let template = "{wide_bar} {human_pos}/{human_len} {prefix}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(length)
+        .with_style(style)
+        .with_prefix(unit)
+        .with_finish(indicatif::ProgressFinish::AndClear)
+}
+
+/// Formats Unix milliseconds as RFC 3339 in UTC.
+pub fn format_timestamp(timestamp_ms: u64) -> String {
+    let timestamp = i64::try_from(timestamp_ms).map(jiff::Timestamp::from_millisecond);
+    match timestamp {
+        Ok(Ok(timestamp)) => format!("{timestamp:.3}"),
+        _ => format!("{timestamp_ms} ms"),
+    }
+}
+
+/// Writes a CSV table. `header` lists the column names, separated by commas.
+pub fn write_csv<const COLUMN_COUNT: usize>(
+    output: impl Write,
+    header: &str,
+    mut records: impl Iterator<Item = [String; COLUMN_COUNT]>,
+) -> io::Result<()> {
+    let mut writer = csv::Writer::from_writer(output);
+    writer
+        .write_record(header.split(','))
+        .and_then(|()| records.try_for_each(|record| writer.write_record(record)))
+        .map_err(|error| match error.into_kind() {
+            csv::ErrorKind::Io(error) => error,
+            kind => io::Error::other(format!("{kind:?}")),
+        })?;
+    writer.flush()
+}
+
+/// Returns third-party text as a CSV cell that no spreadsheet evaluates.
+///
+/// A spreadsheet may split cells at another delimiter than the file's, so a formula character is
+/// escaped after every possible delimiter, and not only at the start of the text.
+pub fn escape_spreadsheet_cell(text: &str) -> String {
+    let mut cell = String::with_capacity(text.len());
+    let mut may_start_cell = true;
+    for character in text.chars() {
+        if may_start_cell && "=+-@＝＋－＠".contains(character) {
+            cell.push('\'');
+        }
+        let character = if character.is_control() {
+            ' '
+        } else {
+            character
+        };
+        cell.push(character);
+        may_start_cell = ",;|".contains(character)
+            || may_start_cell && (character.is_whitespace() || character == '"');
+    }
+    cell
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_formulas_wherever_a_cell_may_start() {
+        for (text, expected) in [
+            ("Invoice 17-3, a=b", "Invoice 17-3, a=b"),
+            ("=SUM(A1)", "'=SUM(A1)"),
+            ("\t @cmd", "  '@cmd"),
+            ("x;\"=1+1", "x;\"'=1+1"),
+            ("x\r\n=1\u{1b}", "x  =1 "),
+        ] {
+            assert_eq!(escape_spreadsheet_cell(text), expected);
+        }
+    }
+}

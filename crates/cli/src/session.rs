@@ -1,0 +1,211 @@
+//! A command's connection to the network: configuration, keys, client and persistent state.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail};
+use vatrena_client::{Client, ClientGroup, ClientOptions, SubmitError};
+use vatrena_node::config::read_genesis;
+use vatrena_types::{
+    Account, AccountId, AccountProof, Currency, Digest, Genesis, Operation, Outcome, Role,
+    SecretKey, SettlementReceipt, Transaction, TransactionBody,
+};
+
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
+use crate::client_state::StateFile;
+use crate::output::{UsageError, warn_on_error};
+
+/// A transaction stays valid for this long after its timeout, which allows for clock differences.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct ConnectionArguments {
+    /// The client configuration
+    #[arg(long, value_name = "FILE", env = "VATRENA_CONFIG", default_value = CLIENT_CONFIG_NAME)]
+    pub config: PathBuf,
+    /// The time limit of each read and each transaction [default: timeout_s of the configuration]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=MAX_TIMEOUT_S))]
+    pub timeout: Option<u64>,
+}
+
+/// What a transaction asks for. Two transactions with equal instructions and equal sequences are
+/// repetitions of each other, although their expiry times, and hence their ids, differ.
+#[derive(Debug, Clone, Copy)]
+pub struct Instruction<'a> {
+    pub payer: AccountId,
+    pub operation: Operation,
+    pub remittance: &'a [u8],
+}
+
+impl Instruction<'_> {
+    pub fn matches_transaction(&self, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
+        (body.payer, body.operation, transaction.get_remittance())
+            == (self.payer, self.operation, self.remittance)
+    }
+
+    pub fn create_body(&self, chain_id: Digest, key: &SecretKey, sequence: u64) -> TransactionBody {
+        TransactionBody {
+            chain_id,
+            key: key.get_public_key(),
+            payer: self.payer,
+            sequence,
+            expires_at_ms: 0,
+            operation: self.operation,
+        }
+    }
+}
+
+/// How a submission ended.
+pub enum Resolution {
+    /// The submitted transaction consumed its sequence.
+    Executed(SettlementReceipt),
+    /// An earlier transaction with the same instruction consumed the sequence.
+    Repeated(SettlementReceipt),
+    /// A transaction with a different instruction consumed the sequence.
+    SequenceUsed(SettlementReceipt),
+    /// The transaction expired without effect, so there is no receipt.
+    Expired(Outcome),
+    /// The transaction may have taken effect, or still may.
+    Unknown(String),
+}
+
+pub struct Session {
+    pub genesis: Genesis,
+    pub chain_id: Digest,
+    pub keys: KeyDirectory,
+    pub state_file: StateFile,
+    client: Client,
+    stored_high_water_mark: u64,
+    timeout: Duration,
+}
+
+impl Session {
+    pub fn open_config(arguments: &ConnectionArguments) -> Result<Self> {
+        let config = ClientConfig::read_file(&arguments.config)?;
+        let genesis = read_genesis(&config.genesis)?;
+        let find_validator = |name: AccountId| {
+            let index = genesis
+                .validators
+                .iter()
+                .position(|entry| entry.name == name);
+            let path = config.genesis.display();
+            let index =
+                index.with_context(|| format!("preferred_validator {name} is not in {path}"));
+            index.map(|index| index as u16)
+        };
+        let timeout = Duration::from_secs(arguments.timeout.unwrap_or(config.timeout_s));
+        let client = ClientGroup::new(&genesis).create_client(ClientOptions {
+            preferred_validator: config.preferred_validator.map(find_validator).transpose()?,
+            timeout,
+            ..ClientOptions::default()
+        });
+        let chain_id = genesis.compute_chain_id();
+        let state_file = StateFile::new(&arguments.config, chain_id);
+        Ok(Self {
+            stored_high_water_mark: state_file.read_high_water_mark()?,
+            keys: KeyDirectory(config.key_directory),
+            genesis,
+            chain_id,
+            state_file,
+            client,
+            timeout,
+        })
+    }
+
+    /// Returns the client, which from now on refuses any state older than an earlier command saw.
+    pub fn get_reader(&self) -> &Client {
+        self.client
+            .raise_high_water_mark(self.stored_high_water_mark);
+        &self.client
+    }
+
+    /// Persists the greatest verified height. Call it before showing the user what was verified.
+    pub fn save_high_water_mark(&self) {
+        let height = self.client.get_high_water_mark();
+        warn_on_error(self.state_file.raise_high_water_mark(height));
+    }
+
+    /// Returns the verified state of an account that must exist.
+    pub async fn read_account(&self, name: AccountId) -> Result<AccountProof> {
+        let proof = self.get_reader().get_account(name).await?;
+        proof.with_context(|| format!("account {name} does not exist"))
+    }
+
+    /// Returns an account, possibly as it was before the last command, and its signing key.
+    ///
+    /// A state that includes the last command may take a second to be certified. An older one has
+    /// the same currency, and normally the same key, so it is tried first.
+    pub async fn load_signer(&self, name: AccountId) -> Result<(Account, SecretKey)> {
+        self.keys.check_key_exists(name)?;
+        if let Some(AccountProof { account, .. }) = self.client.get_account(name).await?
+            && let Ok(key) = self.keys.load_key(name, account.key)
+        {
+            return Ok((account, key));
+        }
+        let account = self.read_account(name).await?.account;
+        let key = self.keys.load_key(name, account.key)?;
+        Ok((account, key))
+    }
+
+    /// Returns the currency of an account that holds funds.
+    pub fn get_currency(&self, account: &Account) -> Result<&Currency> {
+        let (Role::Customer { currency, .. } | Role::Issuer { currency }) = account.role else {
+            bail!(
+                "{} is a member bank's administrative account and holds no funds",
+                account.id
+            );
+        };
+        let definition = self.genesis.find_currency(currency);
+        definition.with_context(|| format!("the genesis file has no currency {currency}"))
+    }
+
+    /// Signs and submits `instruction`, and waits for its verified outcome.
+    pub async fn submit_instruction(
+        &self,
+        instruction: Instruction<'_>,
+        sequence: u64,
+        key: &SecretKey,
+    ) -> Result<Resolution> {
+        let expires_at =
+            (SystemTime::now() + self.timeout + EXPIRY_MARGIN).duration_since(UNIX_EPOCH)?;
+        let body = TransactionBody {
+            expires_at_ms: expires_at.as_millis().try_into()?,
+            ..instruction.create_body(self.chain_id, key, sequence)
+        };
+        let transaction = Transaction::sign_body(body, instruction.remittance, key)?;
+        let mut submission = self.client.submit(transaction);
+        Ok(match submission.wait_for_settlement().await {
+            Ok(settled) => {
+                let receipt = settled.receipt.clone();
+                if !settled.is_other_transaction {
+                    Resolution::Executed(receipt)
+                } else if instruction.matches_transaction(&receipt.transaction) {
+                    Resolution::Repeated(receipt)
+                } else {
+                    Resolution::SequenceUsed(receipt)
+                }
+            }
+            Err(SubmitError::Invalid(error)) => return Err(error.into()),
+            Err(SubmitError::NoEffect {
+                reported_outcome,
+                is_expired: true,
+            }) => Resolution::Expired(reported_outcome.unwrap_or(Outcome::Expired)),
+            Err(error) => Resolution::Unknown(error.to_string()),
+        })
+    }
+}
+
+/// Parses a command-line amount of `currency`.
+pub fn parse_amount_argument(text: &str, currency: &Currency) -> Result<u64, UsageError> {
+    vatrena_types::parse_amount(text, currency.decimals)
+        .map_err(|error| UsageError(error.to_string()))
+}
+
+/// Checks the syntax of a command-line amount, whose currency is not known yet.
+pub fn check_amount_syntax(text: &str) -> Result<String, vatrena_types::AmountError> {
+    match vatrena_types::parse_amount(text, 0) {
+        Ok(_) | Err(vatrena_types::AmountError::TooManyDecimals { .. }) => Ok(text.to_owned()),
+        Err(error) => Err(error),
+    }
+}

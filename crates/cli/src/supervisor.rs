@@ -1,0 +1,177 @@
+//! The validator processes of a local network.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::{join_all, select_all};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+use vatrena_client::{Client, ClientGroup, ClientOptions};
+use vatrena_types::{Genesis, ValidatorIndex};
+
+use crate::local_network::LocalNetwork;
+use crate::output::print_diagnostic;
+
+const LOG_NAME: &str = "node.log";
+const PID_NAME: &str = "node.pid";
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_secs(15);
+/// A validator that has not exited this long after SIGTERM is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct Validator {
+    directory: PathBuf,
+    process: Child,
+}
+
+/// Owns the running validators. Dropping it kills them.
+pub struct Supervisor {
+    validators: Vec<Validator>,
+}
+
+impl Supervisor {
+    /// Starts one `vatrena node` per validator, with `node.log` and `node.pid` in its directory.
+    ///
+    /// Call it on the main thread: the children are killed when the calling thread ends.
+    pub fn start_validators(network: &LocalNetwork) -> Result<Self> {
+        let validators = network.iter_node_directories().map(|directory| {
+            let describe_failure =
+                format!("cannot start the validator in {}", directory.0.display());
+            Validator::start_process(directory.0).context(describe_failure)
+        });
+        Ok(Self {
+            validators: validators.collect::<Result<_>>()?,
+        })
+    }
+
+    /// Waits until every validator accepts transactions and has finalized a new block.
+    pub async fn wait_until_ready(&mut self, genesis: &Genesis) -> Result<()> {
+        let group = ClientGroup::new(genesis);
+        let client = group.create_client(ClientOptions::default());
+        let waits = group
+            .get_committee()
+            .iter_validators()
+            .map(|index| wait_for_progress(&client, index));
+        tokio::select! {
+            _ = join_all(waits) => Ok(()),
+            Some(description) = self.wait_for_exit() => bail!("{description}"),
+        }
+    }
+
+    /// Waits for a validator to exit, and describes that. Returns `None` if none is running.
+    pub async fn wait_for_exit(&mut self) -> Option<String> {
+        if self.validators.is_empty() {
+            return None;
+        }
+        let waits = self
+            .validators
+            .iter_mut()
+            .map(|validator| Box::pin(validator.process.wait()));
+        let (status, position, _) = select_all(waits).await;
+        let directory = self.validators.swap_remove(position).directory.clone();
+        let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+        let log_path = directory.join(LOG_NAME);
+        let log = fs::read_to_string(&log_path).unwrap_or_default();
+        Some(format!(
+            "the validator in {} exited ({status}); the last line of its {LOG_NAME} is: {}",
+            directory.display(),
+            log.lines().next_back().unwrap_or_default(),
+        ))
+    }
+
+    /// Stops every validator with SIGTERM, or after `STOP_TIMEOUT` with SIGKILL.
+    pub async fn stop_validators(mut self) {
+        join_all(self.validators.iter_mut().map(Validator::stop_process)).await;
+    }
+}
+
+impl Validator {
+    fn start_process(directory: PathBuf) -> Result<Self> {
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(directory.join(LOG_NAME))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["node", "--dir"]).arg(&directory);
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .kill_on_drop(true);
+        #[cfg(target_os = "linux")]
+        kill_with_parent(&mut command);
+        let process = command.spawn()?;
+        let pid = process.id().context("the process has no id")?;
+        fs::write(directory.join(PID_NAME), format!("{pid}\n"))?;
+        Ok(Self { directory, process })
+    }
+
+    async fn stop_process(&mut self) {
+        // The id is present only until the child is reaped, so it cannot be another process's.
+        if let Some(pid) = self
+            .process
+            .id()
+            .and_then(|id| Pid::from_raw(id.cast_signed()))
+        {
+            let _ = kill_process(pid, Signal::TERM);
+            let _ = kill_process(pid, Signal::CONT);
+        }
+        if timeout(STOP_TIMEOUT, self.process.wait()).await.is_err() {
+            let _ = self.process.kill().await;
+        }
+    }
+}
+
+impl Drop for Validator {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.directory.join(PID_NAME));
+    }
+}
+
+/// Has the kernel kill the child when this process dies, even by SIGKILL.
+#[cfg(target_os = "linux")]
+fn kill_with_parent(command: &mut Command) {
+    use rustix::process::{getpid, getppid, set_parent_process_death_signal};
+
+    let parent = getpid();
+    let request_signal = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        // The parent may have died before the request took effect.
+        if getppid() == Some(parent) {
+            Ok(())
+        } else {
+            Err(rustix::io::Errno::SRCH.into())
+        }
+    };
+    // SAFETY: between fork and exec, the closure only makes system calls and does not allocate.
+    unsafe { command.pre_exec(request_signal) };
+}
+
+/// Waits until a validator's finalized height rises, since a stored height shows no liveness.
+async fn wait_for_progress(client: &Client, index: ValidatorIndex) {
+    let mut first_height = None;
+    let mut reported_at = std::time::Instant::now();
+    loop {
+        let cause = match client.get_status(index).await {
+            Err(error) => error.to_string(),
+            Ok(status) => {
+                let height = status.finalized_height;
+                let has_advanced = height > *first_height.get_or_insert(height);
+                match status.refusal {
+                    Some(refusal) => refusal.message,
+                    None if has_advanced => return,
+                    None => format!("no block after height {height} is finalized"),
+                }
+            }
+        };
+        if reported_at.elapsed() >= PROGRESS_REPORT_INTERVAL {
+            reported_at = std::time::Instant::now();
+            print_diagnostic(format_args!("waiting for validator {index}: {cause}"));
+        }
+        sleep(STATUS_POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,144 @@
+//! Sends one transaction and reports its outcome, for every command that signs one.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use vatrena_types::{Genesis, Outcome, Receipt, SecretKey, SettlementReceipt};
+
+use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
+use crate::output::{Exit, print_line, warn_on_error};
+use crate::session::{ConnectionArguments, Instruction, Resolution, Session};
+use crate::signals::StopSignals;
+
+#[derive(clap::Args)]
+pub struct TransactionArguments {
+    #[command(flatten)]
+    pub connection: ConnectionArguments,
+    /// The idempotency key: each sequence of an account takes effect at most once [default: a new one]
+    #[arg(long, value_name = "NUMBER")]
+    pub sequence: Option<u64>,
+    /// Write the settlement receipt to this file
+    #[arg(long, value_name = "FILE")]
+    pub receipt: Option<PathBuf>,
+    /// Print the outcome as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Sends `instruction`, prints its outcome and returns the matching exit code.
+pub async fn send_instruction(
+    session: &Session,
+    arguments: &TransactionArguments,
+    instruction: Instruction<'_>,
+    key: &SecretKey,
+) -> Result<Exit> {
+    if let Some(path) = &arguments.receipt {
+        check_writable(path)?;
+    }
+    let mut signals = StopSignals::install_handlers()?;
+    let (sequence, resolution) = loop {
+        let sequence = match arguments.sequence {
+            Some(sequence) => sequence,
+            None => session.state_file.reserve_sequence(instruction.payer)?,
+        };
+        let resolution = tokio::select! {
+            resolution = session.submit_instruction(instruction, sequence, key) => resolution?,
+            () = signals.wait_for_signal() => Resolution::Unknown("interrupted".to_owned()),
+        };
+        // A generated sequence stands for a new transaction, even if an equal one has used it.
+        let is_taken = matches!(
+            resolution,
+            Resolution::Repeated(_) | Resolution::SequenceUsed(_)
+        );
+        if arguments.sequence.is_some() || !is_taken {
+            break (sequence, resolution);
+        }
+        session.state_file.reset_sequences(instruction.payer)?;
+    };
+    session.save_high_water_mark();
+    if let Some(path) = &arguments.receipt
+        && let Resolution::Executed(receipt)
+        | Resolution::Repeated(receipt)
+        | Resolution::SequenceUsed(receipt) = &resolution
+    {
+        warn_on_error(write_receipt(path, receipt));
+    }
+    let (exit, text, object) = describe_resolution(&session.genesis, sequence, &resolution);
+    warn_on_error(if arguments.json {
+        print_line(object)
+    } else {
+        print_line(text)
+    });
+    Ok(exit)
+}
+
+fn describe_resolution(
+    genesis: &Genesis,
+    sequence: u64,
+    resolution: &Resolution,
+) -> (Exit, String, Value) {
+    match resolution {
+        Resolution::Executed(receipt) | Resolution::Repeated(receipt) => {
+            let is_repeated = matches!(resolution, Resolution::Repeated(_));
+            let mut text = describe_settlement(genesis, receipt);
+            if is_repeated {
+                text.push_str("\nthis is the outcome of the first attempt; nothing was done twice");
+            }
+            let mut object = convert_settlement_to_json(genesis, receipt);
+            object["repeated"] = json!(is_repeated);
+            (classify_outcome(receipt.proof.outcome).1, text, object)
+        }
+        Resolution::SequenceUsed(receipt) => {
+            let reason = Outcome::SequenceUsed;
+            let text = format!(
+                "rejected ({reason}): a different transaction has used sequence {sequence}\n  {}",
+                describe_settlement(genesis, receipt)
+            );
+            let object = json!({
+                "status": "rejected",
+                "reason": reason,
+                "height": receipt.proof.header.height,
+                "sequence": sequence,
+                "used_by": convert_settlement_to_json(genesis, receipt),
+            });
+            (Exit::Rejected, text, object)
+        }
+        Resolution::Expired(reason) => (
+            Exit::Rejected,
+            format!(
+                "rejected ({reason}): the transaction expired without using sequence {sequence}"
+            ),
+            json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),
+        ),
+        Resolution::Unknown(cause) => (
+            Exit::Unknown,
+            format!(
+                "unknown: {cause}\nthe transaction may still take effect; \
+                 repeat the command with --sequence {sequence} to learn its outcome"
+            ),
+            json!({ "status": "unknown", "error": cause, "height": null, "sequence": sequence }),
+        ),
+    }
+}
+
+/// Fails if `path` cannot be created, so that this is known before any money moves.
+pub fn check_writable(path: &Path) -> Result<()> {
+    ensure!(
+        !path.is_dir(),
+        "cannot write {}: it is a directory",
+        path.display()
+    );
+    let probe_result = if path.exists() {
+        std::fs::File::options().append(true).open(path)
+    } else {
+        tempfile::tempfile_in(std::path::absolute(path)?.with_file_name(""))
+    };
+    probe_result.with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(())
+}
+
+pub fn write_receipt(path: &Path, receipt: &SettlementReceipt) -> Result<()> {
+    std::fs::write(path, Receipt::Settlement(receipt.clone()).encode_file())
+        .with_context(|| format!("cannot write receipt {}", path.display()))
+}

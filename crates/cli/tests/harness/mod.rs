@@ -1,0 +1,271 @@
+//! Runs the `vatrena` binary as its users do.
+
+// Each test binary uses a different subset of this module.
+#![allow(dead_code)]
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub use rustix::process::Signal;
+
+pub const PORTS_PER_NODE: u16 = 4;
+
+/// Bounds a hung test. It asserts nothing about speed.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Polls `is_done` until it returns true.
+#[track_caller]
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !is_done() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns the first of `port_count` consecutive free ports below the ephemeral range.
+pub fn find_free_ports(port_count: u16) -> u16 {
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    // Aligned slots, so that two tests that run at once overlap only if they draw the same one.
+    std::iter::repeat_with(|| 24_000 + 20 * rand::random_range(0..400))
+        .find(|&base| (base..base + port_count).all(is_free))
+        .unwrap()
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
+}
+
+/// Prepares `vatrena` with the whitespace-separated `arguments`, to run in `directory`.
+pub fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vatrena"));
+    command
+        .current_dir(directory)
+        .args(arguments.split_whitespace());
+    command.env_remove("VATRENA_CONFIG").stdin(Stdio::null());
+    command
+}
+
+/// Runs `vatrena` with the whitespace-separated `arguments` in `directory`.
+pub fn run_command(directory: &Path, arguments: &str) -> Output {
+    Output::capture_command(&mut create_command(directory, arguments))
+}
+
+/// The result of a finished command. Each assertion returns it for chaining.
+#[derive(Debug)]
+pub struct Output {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Output {
+    pub fn capture_command(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        Self {
+            exit_code: output.status.code(),
+            stdout: String::from_utf8(output.stdout).unwrap(),
+            stderr: String::from_utf8(output.stderr).unwrap(),
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_exit(self, expected: i32) -> Self {
+        assert_eq!(self.exit_code, Some(expected), "{self:#?}");
+        self
+    }
+
+    /// Asserts that standard output or standard error contains `expected`.
+    #[track_caller]
+    pub fn assert_contains(self, expected: &str) -> Self {
+        let is_found = self.stdout.contains(expected) || self.stderr.contains(expected);
+        assert!(is_found, "expected {expected:?} in {self:#?}");
+        self
+    }
+
+    #[track_caller]
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error} in {self:#?}"))
+    }
+}
+
+/// A background command, whose output goes to a file. Dropping it kills it.
+pub struct Process {
+    child: Child,
+    output_path: PathBuf,
+}
+
+impl Process {
+    pub fn spawn_command(directory: &Path, arguments: &str) -> Self {
+        let output_path = directory.join(format!("output-{:08x}.log", rand::random::<u32>()));
+        let output = File::create(&output_path).unwrap();
+        let mut command = create_command(directory, arguments);
+        let child = command
+            .stdout(output.try_clone().unwrap())
+            .stderr(output)
+            .spawn()
+            .unwrap();
+        Self { child, output_path }
+    }
+
+    pub fn read_output(&self) -> String {
+        fs::read_to_string(&self.output_path).unwrap()
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    /// Sends `signal` unless the process has exited, and waits for its exit.
+    pub fn stop_with(&mut self, signal: Signal) -> ExitStatus {
+        if self.is_running() {
+            send_signal(self.child.id(), signal);
+        }
+        self.wait_for_exit()
+    }
+
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_until("the process exits", || !self.is_running());
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// A `vatrena devnet` in a temporary directory, in which all its commands run.
+pub struct Devnet {
+    pub process: Process,
+    pub base_port: u16,
+    pub validator_count: u16,
+    directory: TempDir,
+}
+
+impl Devnet {
+    /// Creates a network and waits until it is ready.
+    pub fn start(validator_count: u16) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (process, base_port) = spawn_devnet(directory.path(), validator_count);
+        Self {
+            process,
+            base_port,
+            validator_count,
+            directory,
+        }
+    }
+
+    /// Stops the network if it is running, and reopens it on other ports.
+    pub fn restart_network(&mut self) {
+        self.process.stop_with(Signal::TERM);
+        (self.process, self.base_port) = spawn_devnet(self.directory.path(), self.validator_count);
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Output {
+        run_command(self.get_directory(), arguments)
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_directory().join(name)).unwrap()
+    }
+
+    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.get_directory().join(name), content).unwrap();
+    }
+
+    #[track_caller]
+    pub fn read_balance(&self, account: &str) -> String {
+        let output = self
+            .run_command(&format!("balance --json {account}"))
+            .assert_exit(0);
+        output.parse_json()["balance"].as_str().unwrap().to_owned()
+    }
+
+    /// Returns the verified log, after checking that it is a hash chain from height 1.
+    pub fn read_log(&self) -> Vec<Value> {
+        let output = self.run_command("log --json").assert_exit(0);
+        let blocks: Vec<Value> = output
+            .stdout
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect();
+        for (index, block) in blocks.iter().enumerate() {
+            assert_eq!(block["height"], index + 1);
+            assert!(index == 0 || block["parent"] == blocks[index - 1]["hash"]);
+        }
+        blocks
+    }
+
+    pub fn read_validator_pid(&self, index: u16) -> u32 {
+        self.read_file(&format!("validator-{index}/node.pid"))
+            .trim()
+            .parse()
+            .unwrap()
+    }
+
+    pub fn signal_validator(&self, index: u16, signal: Signal) {
+        send_signal(self.read_validator_pid(index), signal);
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("devnet output:\n{}", self.process.read_output());
+            for index in 0..self.validator_count {
+                let path = self
+                    .get_directory()
+                    .join(format!("validator-{index}/node.log"));
+                eprintln!(
+                    "validator {index}:\n{}",
+                    fs::read_to_string(path).unwrap_or_default()
+                );
+            }
+        }
+        self.process.stop_with(Signal::TERM);
+    }
+}
+
+/// Starts the network on free ports, and again if another process took one of them meanwhile.
+fn spawn_devnet(directory: &Path, validator_count: u16) -> (Process, u16) {
+    loop {
+        let base_port = find_free_ports(validator_count * PORTS_PER_NODE);
+        let arguments =
+            format!("devnet --dir . --validators {validator_count} --base-port {base_port}");
+        let mut process = Process::spawn_command(directory, &arguments);
+        let is_ready = |process: &Process| {
+            process
+                .read_output()
+                .lines()
+                .any(|line| line.starts_with("ready"))
+        };
+        wait_until("the devnet is ready", || {
+            is_ready(&process) || !process.is_running()
+        });
+        if is_ready(&process) {
+            return (process, base_port);
+        }
+        let output = process.read_output();
+        assert!(
+            output.contains("Address already in use"),
+            "the devnet exited: {output}"
+        );
+    }
+}

@@ -1,0 +1,137 @@
+//! A launch by four members that share no secret, following `docs/launch.md`.
+
+mod harness;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use harness::{PORTS_PER_NODE, Process, Signal, find_free_ports, run_command};
+
+const MEMBERS: [&str; 4] = ["bank-a", "bank-b", "bank-c", "bank-d"];
+
+fn initialize_members(directory: &Path) {
+    let base_port = find_free_ports(4 * PORTS_PER_NODE);
+    for (name, index) in MEMBERS.into_iter().zip(0..) {
+        let (port, issue) = (
+            base_port + index * PORTS_PER_NODE,
+            if index == 0 { "--issue EUR:2" } else { "" },
+        );
+        let arguments = format!(
+            "member init --dir {name} --name {name} --host 127.0.0.1 --base-port {port} {issue}"
+        );
+        run_command(directory, &arguments).assert_exit(0);
+    }
+}
+
+fn format_assemble_command(members: impl Iterator<Item = &'static str>) -> String {
+    let descriptors: String = members
+        .map(|name| format!(" {name}/descriptor.toml"))
+        .collect();
+    format!("genesis assemble --name clearing --delta-ms 50{descriptors}")
+}
+
+/// Writes `genesis.toml` and returns its chain id.
+fn assemble_genesis(directory: &Path, members: impl Iterator<Item = &'static str>) -> String {
+    let output = run_command(directory, &format_assemble_command(members)).assert_exit(0);
+    output.stdout.split_whitespace().last().unwrap().to_owned()
+}
+
+#[test]
+fn four_members_launch_pay_and_replace_a_lost_disk() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    initialize_members(directory);
+    let chain_id = assemble_genesis(directory, MEMBERS.into_iter());
+    let start_node = |name| Process::spawn_command(directory, &format!("node --dir {name}"));
+    let mut nodes = MEMBERS.map(|name| {
+        let arguments =
+            format!("member join --dir {name} --genesis genesis.toml --chain-id {chain_id}");
+        run_command(directory, &arguments).assert_exit(0);
+        start_node(name)
+    });
+
+    let run_as = |name: &str, arguments| run_command(&directory.join(name), arguments);
+    run_as("bank-a", "account open alice").assert_exit(0);
+    run_as("bank-b", "account open bob").assert_exit(0);
+    run_as("bank-a", "issue alice --amount 100").assert_exit(0);
+    run_as("bank-a", "pay --from alice --to bob --amount 12.50").assert_exit(0);
+    run_as("bank-b", "issue bob --amount 100")
+        .assert_exit(1)
+        .assert_contains("no key for account issuer-eur");
+
+    nodes[1].stop_with(Signal::KILL);
+    fs::remove_dir_all(directory.join("bank-b/data")).unwrap();
+    nodes[1] = start_node("bank-b");
+    run_as("bank-b", "pay --from bob --to alice --amount 2.50").assert_exit(0);
+    // From here on, every quorum includes the member that lost its disk.
+    assert!(nodes[3].stop_with(Signal::TERM).success());
+    run_as("bank-b", "pay --from bob --to alice --amount 1").assert_exit(0);
+    run_as("bank-b", "balance bob")
+        .assert_exit(0)
+        .assert_contains("bob: 9.00 EUR");
+    assert!(nodes[1].stop_with(Signal::TERM).success());
+    run_command(directory, "audit --genesis genesis.toml bank-b").assert_exit(0);
+}
+
+#[test]
+fn the_genesis_file_is_deterministic_and_checked() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    initialize_members(directory);
+    let read_file = |name| fs::read_to_string(directory.join(name)).unwrap();
+    for name in [
+        "bank-a/node.key",
+        "bank-a/keys/bank-a.key",
+        "bank-a/keys/issuer-eur.key",
+    ] {
+        assert_eq!(
+            fs::metadata(directory.join(name))
+                .unwrap()
+                .permissions()
+                .mode()
+                & 0o777,
+            0o600
+        );
+    }
+    let chain_id = assemble_genesis(directory, MEMBERS.into_iter());
+    let genesis = read_file("genesis.toml");
+    assemble_genesis(directory, MEMBERS.into_iter().rev());
+    assert_eq!(read_file("genesis.toml"), genesis);
+
+    let assert_error = |arguments: &str, exit_code, expected| {
+        run_command(directory, arguments)
+            .assert_exit(exit_code)
+            .assert_contains(expected);
+    };
+    let assemble_all = format_assemble_command(MEMBERS.into_iter());
+    assert_error(&assemble_all.replace("--delta-ms 50", ""), 2, "--delta-ms");
+    assert_error(
+        &format!("{assemble_all} bank-b/descriptor.toml"),
+        1,
+        "twice",
+    );
+    assert_error(
+        &format_assemble_command(MEMBERS.into_iter().skip(1)),
+        1,
+        "no member issues a currency",
+    );
+    assert_error(
+        "member init --dir bank-a --name bank-a --host 127.0.0.1",
+        1,
+        "cannot create key file",
+    );
+
+    let other_chain_id = assemble_genesis(directory, MEMBERS.into_iter().take(3));
+    let join = "member join --dir bank-d --genesis genesis.toml --chain-id";
+    assert_error(&format!("{join} {chain_id}"), 1, "has chain id");
+    assert_error(
+        &format!("{join} {other_chain_id}"),
+        1,
+        "does not list bank-d",
+    );
+
+    let changed = read_file("bank-c/descriptor.toml").replace("127.0.0.1", "127.0.0.2");
+    fs::write(directory.join("bank-c/descriptor.toml"), changed).unwrap();
+    assert_error(&assemble_all, 1, "changed after it was signed");
+}
