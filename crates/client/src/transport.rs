@@ -41,7 +41,8 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
-pub(crate) type RpcClient = LedgerClient<Http2Channel>;
+/// The generated client on one connection. It verifies no answer.
+pub type RpcClient = LedgerClient<Http2Channel>;
 
 /// Sets the TCP options of both ends of an API connection.
 pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
@@ -53,11 +54,11 @@ pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
 }
 
 /// How to reach and authenticate one node.
-pub(crate) struct Endpoint {
+pub struct Endpoint {
     key: PublicKey,
     address: String,
     /// Differs per node, so that no node can claim the certificates that another one sends.
-    pub certificate_group: CertificateGroupId,
+    pub(crate) certificate_group: CertificateGroupId,
     connector: OnceLock<TlsConnector>,
 }
 
@@ -104,7 +105,7 @@ impl Endpoint {
 
 /// One HTTP/2 connection. Unlike tonic's `Channel`, it never reconnects and adds no buffer task.
 #[derive(Clone)]
-pub(crate) struct Http2Channel(SendRequest<Body>);
+pub struct Http2Channel(SendRequest<Body>);
 
 impl Service<http::Request<Body>> for Http2Channel {
     type Response = http::Response<Incoming>;

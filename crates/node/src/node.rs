@@ -43,7 +43,8 @@ impl Node {
             crate::chain::start_threads(&context)?;
             crate::bulk::start_bulk(&context, batch_writer, recovered, hooks.bulk)?;
             crate::control::start_threads(&context, hooks.control)?;
-            crate::execution::start_threads(&context)?;
+            let settlements = crate::execution::start_threads(&context)?;
+            crate::api::start_threads(&context, settlements, hooks.api_filter)?;
             crate::operator::start_thread(&context)?;
             Ok(())
         };

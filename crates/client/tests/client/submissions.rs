@@ -95,7 +95,10 @@ async fn rejects_a_server_with_another_validators_key() {
     let mut mock = MockNetwork::start(1, &[]).await;
     mock.network.genesis.validators[0].key = derive_key("other").get_public_key();
     let error = mock.create_client().get_status(0).await.unwrap_err();
-    assert!(error.to_string().contains("key is not the expected"), "{error}");
+    assert!(
+        error.to_string().contains("key is not the expected"),
+        "{error}"
+    );
 }
 
 #[tokio::test]

@@ -1,0 +1,340 @@
+//! Admission control: whether to accept a transaction now, and if not, why.
+//!
+//! The signal is delay, not queue length: how long the oldest own batch has waited for finality, or
+//! for its outcomes. That finds the bottleneck wherever it is, in any validator's CPU, link or disk.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use vatrena_client::proto::{Refusal, RefusalCause};
+use vatrena_lanes::OWN_LANE_QUOTA_BYTES;
+use vatrena_types::{Parameters, Transaction};
+
+use super::{
+    ApiState,
+    session::{Session, SessionTotals, Ticket},
+};
+
+/// The memory of all admitted transactions until their final answers.
+const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
+/// What a transaction occupies beyond its encoding: its parsed form, tree nodes and ticket.
+const TRANSACTION_OVERHEAD_BYTES: usize = 512;
+/// Under congestion, a stream may have this multiple of the mean over the active streams in flight.
+const FAIR_SHARE_MULTIPLE: usize = 2;
+/// The delay limit in units of Δ, before the bulk round trip is added. Half of it, where congestion
+/// begins, exceeds a view change.
+const DELAY_LIMIT_DELTAS: u32 = 30;
+/// An idle leader proposes a block at this interval.
+const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// Execution that is behind by this many delay limits is catching up, not merely overloaded.
+const CATCH_UP_DELAY_LIMITS: u32 = 4;
+const OVERLOAD_RETRY_AFTER: Duration = Duration::from_millis(100);
+const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
+
+const STARTING_MESSAGE: &str = "the validator is starting";
+
+/// Refuses a transaction that no validator can accept.
+pub(super) fn refuse_permanently(cause: RefusalCause, message: impl ToString) -> Refusal {
+    Refusal {
+        cause: cause.into(),
+        message: message.to_string(),
+        retry_after_ms: 0,
+    }
+}
+
+pub(super) fn refuse_as_overloaded(message: impl ToString) -> Refusal {
+    let retry_after_ms = OVERLOAD_RETRY_AFTER.as_millis() as u32;
+    Refusal {
+        retry_after_ms,
+        ..refuse_permanently(RefusalCause::Overloaded, message)
+    }
+}
+
+pub(super) fn refuse_as_unavailable(message: impl ToString) -> Refusal {
+    let retry_after_ms = UNAVAILABLE_RETRY_AFTER.as_millis() as u32;
+    Refusal {
+        retry_after_ms,
+        ..refuse_permanently(RefusalCause::Unavailable, message)
+    }
+}
+
+/// The measurements on which admission depends.
+#[derive(Debug, Clone, Default)]
+pub(super) struct NodeLoad {
+    is_lane_ready: bool,
+    /// The validators with a bulk connection, this one included.
+    connected_count: usize,
+    quorum: usize,
+    /// `None` if no block was finalized since the node started.
+    time_since_finality: Option<Duration>,
+    unexecuted_block_count: u64,
+    bulk_round_trip: Duration,
+    unfinalized_bytes: usize,
+    oldest_unfinalized_age: Duration,
+    oldest_unsettled_age: Duration,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum Verdict {
+    Open,
+    /// Streams are held to their fair share.
+    Congested,
+    Closed(Refusal),
+}
+
+impl NodeLoad {
+    pub fn measure_load(api: &ApiState) -> Self {
+        let (context, status) = (&api.context, &api.context.status);
+        let own_index = context.signer.as_ref().map(|signer| signer.get_index());
+        let lanes = (0..).zip(&status.lanes);
+        let backlog = context.own_lane.get_backlog();
+        Self {
+            is_lane_ready: context.own_lane.is_ready(),
+            connected_count: lanes
+                .filter(|(index, lane)| {
+                    Some(*index) == own_index || lane.is_connected.load(Relaxed)
+                })
+                .count(),
+            quorum: context.committee.get_quorum(),
+            time_since_finality: api.recent_blocks.get_time_since_finality(),
+            unexecuted_block_count: status
+                .finalized_height
+                .get()
+                .saturating_sub(status.executed_height.get()),
+            bulk_round_trip: Duration::from_micros(status.median_bulk_round_trip_us.get()),
+            unfinalized_bytes: backlog.charged_bytes,
+            oldest_unfinalized_age: backlog.oldest_age,
+            oldest_unsettled_age: api.committed_batches.get_oldest_age(),
+        }
+    }
+
+    pub fn compute_verdict(&self, parameters: &Parameters) -> Verdict {
+        let block_interval = Duration::from_millis(parameters.block_interval_ms);
+        let control_limit =
+            DELAY_LIMIT_DELTAS * Duration::from_millis(parameters.delta_ms) + 2 * block_interval;
+        let control_limit = control_limit.max(IDLE_BLOCK_INTERVAL);
+        let delay_limit = control_limit + 2 * self.bulk_round_trip;
+        let max_unexecuted_count =
+            (CATCH_UP_DELAY_LIMITS * delay_limit).as_millis() / block_interval.as_millis();
+        let close_as_unavailable =
+            |message: String| Verdict::Closed(refuse_as_unavailable(message));
+        let close_as_overloaded = |message: String| Verdict::Closed(refuse_as_overloaded(message));
+
+        let Some(time_since_finality) = self.time_since_finality.filter(|_| self.is_lane_ready)
+        else {
+            return close_as_unavailable(STARTING_MESSAGE.to_owned());
+        };
+        if self.connected_count < self.quorum {
+            close_as_unavailable(format!(
+                "the validator is connected to {} validators, and a quorum is {}",
+                self.connected_count, self.quorum
+            ))
+        } else if time_since_finality > IDLE_BLOCK_INTERVAL + control_limit {
+            close_as_unavailable(format!(
+                "the validator has finalized no block for {time_since_finality:.1?}"
+            ))
+        } else if u128::from(self.unexecuted_block_count) > max_unexecuted_count {
+            close_as_unavailable(format!(
+                "the validator is catching up, {} blocks behind",
+                self.unexecuted_block_count
+            ))
+        } else if self.unfinalized_bytes > OWN_LANE_QUOTA_BYTES / 8 * 7
+            || self.oldest_unfinalized_age > delay_limit
+        {
+            close_as_overloaded(format!(
+                "the lane is full: {} bytes have waited up to {:.1?} for finality",
+                self.unfinalized_bytes, self.oldest_unfinalized_age
+            ))
+        } else if self.oldest_unsettled_age > delay_limit {
+            close_as_overloaded(format!(
+                "execution is {:.1?} behind finality",
+                self.oldest_unsettled_age
+            ))
+        } else if self.unfinalized_bytes > OWN_LANE_QUOTA_BYTES / 2
+            || self.oldest_unfinalized_age.max(self.oldest_unsettled_age) > delay_limit / 2
+        {
+            Verdict::Congested
+        } else {
+            Verdict::Open
+        }
+    }
+}
+
+pub(super) struct Admission {
+    /// The ingress thread renews it on every iteration.
+    verdict: RwLock<Verdict>,
+    pub totals: Arc<SessionTotals>,
+}
+
+impl Admission {
+    pub fn new(is_validator: bool) -> Self {
+        let reason = if is_validator {
+            STARTING_MESSAGE
+        } else {
+            "the node is a follower; submit to a validator"
+        };
+        Self {
+            verdict: RwLock::new(Verdict::Closed(refuse_as_unavailable(reason))),
+            totals: Arc::default(),
+        }
+    }
+
+    pub fn set_verdict(&self, verdict: Verdict) {
+        *self.verdict.write() = verdict;
+    }
+
+    /// Returns the refusal that every transaction gets now, if there is one.
+    pub fn get_refusal(&self) -> Option<Refusal> {
+        match &*self.verdict.read() {
+            Verdict::Closed(refusal) => Some(refusal.clone()),
+            Verdict::Open | Verdict::Congested => None,
+        }
+    }
+
+    /// `is_ingress_congested` extends fair sharing to the queue of unverified transactions.
+    pub fn admit_transaction(
+        &self,
+        session: &Arc<Session>,
+        tag: u64,
+        transaction: &Transaction,
+        is_ingress_congested: bool,
+    ) -> Result<Ticket, Refusal> {
+        let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
+        let is_congested = match &*self.verdict.read() {
+            Verdict::Closed(refusal) => return Err(refusal.clone()),
+            Verdict::Congested => true,
+            Verdict::Open => is_ingress_congested || total_bytes > MAX_IN_FLIGHT_BYTES / 2,
+        };
+        if total_bytes > MAX_IN_FLIGHT_BYTES {
+            return Err(refuse_as_overloaded(format!(
+                "{total_bytes} bytes of transactions are in flight, the maximum is {MAX_IN_FLIGHT_BYTES}"
+            )));
+        }
+        if is_congested {
+            // The divisor exceeds the active streams, so that even a single one leaves room for others.
+            let fair_share_bytes = FAIR_SHARE_MULTIPLE * total_bytes
+                / (self.totals.active_count.load(Relaxed) + FAIR_SHARE_MULTIPLE);
+            let session_bytes = session.get_in_flight_bytes();
+            if session_bytes > fair_share_bytes {
+                return Err(refuse_as_overloaded(format!(
+                    "the stream has {session_bytes} bytes in flight, and its fair share is {fair_share_bytes}"
+                )));
+            }
+        }
+        Ok(Ticket::new(
+            session.clone(),
+            tag,
+            transaction.get_bytes().len() + TRANSACTION_OVERHEAD_BYTES,
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+
+    fn compute_verdict_with(change_load: impl FnOnce(&mut NodeLoad)) -> Verdict {
+        let mut load = NodeLoad {
+            is_lane_ready: true,
+            connected_count: 3,
+            quorum: 3,
+            time_since_finality: Some(Duration::from_millis(990)),
+            bulk_round_trip: Duration::from_millis(80),
+            ..NodeLoad::default()
+        };
+        change_load(&mut load);
+        load.compute_verdict(&Parameters::recommend_for_delta(50))
+    }
+
+    #[track_caller]
+    fn assert_closed(verdict: Verdict, expected_cause: RefusalCause, expected_text: &str) {
+        let Verdict::Closed(refusal) = verdict else {
+            panic!("{verdict:?} is not a refusal")
+        };
+        assert_eq!(refusal.cause(), expected_cause);
+        assert!(
+            refusal.message.contains(expected_text) && refusal.retry_after_ms > 0,
+            "{refusal:?}"
+        );
+    }
+
+    #[test]
+    fn names_the_cause_of_each_refusal() {
+        use RefusalCause::{Overloaded, Unavailable};
+        let delay = Duration::from_secs(3);
+        assert_closed(
+            compute_verdict_with(|load| load.is_lane_ready = false),
+            Unavailable,
+            "starting",
+        );
+        assert_closed(
+            compute_verdict_with(|load| load.connected_count = 2),
+            Unavailable,
+            "quorum is 3",
+        );
+        assert_closed(
+            compute_verdict_with(|load| load.time_since_finality = Some(delay)),
+            Unavailable,
+            "no block for 3.0s",
+        );
+        assert_closed(
+            compute_verdict_with(|load| load.unexecuted_block_count = 999),
+            Unavailable,
+            "999 blocks",
+        );
+        assert_closed(
+            compute_verdict_with(|load| load.oldest_unfinalized_age = delay),
+            Overloaded,
+            "lane is full",
+        );
+        assert_closed(
+            compute_verdict_with(|load| load.unfinalized_bytes = OWN_LANE_QUOTA_BYTES),
+            Overloaded,
+            "lane is full",
+        );
+        assert_closed(
+            compute_verdict_with(|load| load.oldest_unsettled_age = delay),
+            Overloaded,
+            "execution",
+        );
+    }
+
+    #[test]
+    fn stays_open_during_a_view_change_and_on_slow_links() {
+        assert_eq!(
+            compute_verdict_with(|load| load.oldest_unfinalized_age = Duration::from_millis(700)),
+            Verdict::Open
+        );
+        let apply_slow_links = |load: &mut NodeLoad| {
+            load.bulk_round_trip = Duration::from_secs(6);
+            load.oldest_unfinalized_age = Duration::from_secs(4);
+        };
+        assert_eq!(compute_verdict_with(apply_slow_links), Verdict::Open);
+    }
+
+    #[test]
+    fn refuses_only_the_heavy_stream_under_congestion() {
+        let (admission, transaction) = (
+            Admission::new(true),
+            TestNetwork::new(1).sign_payment("alice", 1, "bob", 1),
+        );
+        let [heavy, light] =
+            [(); 2].map(|()| Arc::new(Session::new(0, Arc::default(), admission.totals.clone())));
+        let admit_on = |session| admission.admit_transaction(session, 0, &transaction, false);
+        admission.set_verdict(Verdict::Open);
+        let tickets: Vec<_> = (0..100).map(|_| admit_on(&heavy).unwrap()).collect();
+
+        admission.set_verdict(Verdict::Congested);
+        assert!(admit_on(&heavy).is_err_and(|refusal| refusal.message.contains("fair share")));
+        assert!(admit_on(&light).is_ok());
+        drop(tickets);
+        assert!(admit_on(&heavy).is_ok());
+        assert_eq!(admission.totals.in_flight_bytes.load(Relaxed), 0);
+        assert_eq!(admission.totals.active_count.load(Relaxed), 0);
+    }
+}

@@ -1,0 +1,103 @@
+//! The most recently finalized blocks, which the API learns of before the block store has them.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::RwLock;
+use tokio::sync::watch;
+use vatrena_storage::StorageError;
+use vatrena_types::{CommitCertificate, FinalizedBlock};
+
+use super::ApiState;
+use crate::log::Log;
+
+/// About 1.5 MB at 64 validators.
+const MAX_RECENT_BLOCKS: usize = 256;
+
+pub(super) struct RecentBlocks {
+    state: RwLock<State>,
+    /// The height of `State::head`.
+    head_height: watch::Sender<u64>,
+}
+
+#[derive(Default)]
+struct State {
+    blocks: BTreeMap<u64, FinalizedBlock>,
+    /// The highest known certificate.
+    head: Option<Arc<CommitCertificate>>,
+    last_finalized_at: Option<Instant>,
+}
+
+impl RecentBlocks {
+    /// Starts from the stored head, so that reads work even while the network finalizes nothing.
+    pub fn new(log: &Log) -> Result<Self, StorageError> {
+        let mut head = None;
+        for height in (1..=log.get_block_store().get_contiguous_height()).rev() {
+            head = log.get_block(height)?.and_then(|block| block.certificate);
+            if head.is_some() {
+                break;
+            }
+        }
+        Ok(Self {
+            head_height: watch::Sender::new(
+                head.as_ref()
+                    .map_or(0, |certificate| certificate.statement.0.height),
+            ),
+            state: RwLock::new(State {
+                head,
+                ..State::default()
+            }),
+        })
+    }
+
+    pub fn insert_block(&self, block: FinalizedBlock) {
+        let height = block.header.height;
+        let new_head = block
+            .certificate
+            .clone()
+            .filter(|_| height > self.get_head_height());
+        let mut state = self.state.write();
+        state.blocks.insert(height, block);
+        if state.blocks.len() > MAX_RECENT_BLOCKS {
+            state.blocks.pop_first();
+        }
+        if new_head.is_some() {
+            (state.head, state.last_finalized_at) = (new_head, Some(Instant::now()));
+            drop(state);
+            self.head_height.send_replace(height);
+        }
+    }
+
+    pub fn get_head(&self) -> Option<Arc<CommitCertificate>> {
+        self.state.read().head.clone()
+    }
+
+    pub fn get_head_height(&self) -> u64 {
+        *self.head_height.borrow()
+    }
+
+    pub fn subscribe_head_height(&self) -> watch::Receiver<u64> {
+        self.head_height.subscribe()
+    }
+
+    pub fn get_time_since_finality(&self) -> Option<Duration> {
+        self.state
+            .read()
+            .last_finalized_at
+            .map(|time| time.elapsed())
+    }
+}
+
+impl ApiState {
+    /// Returns a finalized block, or `None` while the node lacks it. It may block on the disk.
+    pub(super) fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
+        let recent_block = self.recent_blocks.state.read().blocks.get(&height).cloned();
+        recent_block.map_or_else(
+            || self.context.log.get_block(height),
+            |block| Ok(Some(block)),
+        )
+    }
+}

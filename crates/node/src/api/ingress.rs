@@ -1,0 +1,207 @@
+//! The ingress thread: verifies the signatures of admitted transactions and seals them into batches.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex};
+use vatrena_client::proto::{Refusal, RefusalCause};
+use vatrena_types::{Batch, Transaction, TransactionError, find_invalid_signatures};
+
+use super::{
+    ApiState,
+    admission::{NodeLoad, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently},
+    session::{Deliveries, Ticket},
+};
+use crate::bulk::{AppendError, TARGET_BATCH_BYTES};
+
+/// The thread is woken before the sealing time once this many transactions wait, so that little
+/// verification remains to be done then. Larger groups are cheaper per signature, but more often
+/// contain an invalid one.
+const VERIFICATION_GROUP_SIZE: usize = 128;
+/// About 100 ms of verification, and a bound in bytes for large transactions.
+const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// How often an idle thread renews the admission verdict.
+const IDLE_WAKE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Admitted transactions whose signatures are not verified yet.
+#[derive(Default)]
+pub(super) struct IngressQueue {
+    state: Mutex<QueueState>,
+    wake_condition: Condvar,
+    is_congested: AtomicBool,
+}
+
+#[derive(Default)]
+struct QueueState {
+    entries: Vec<(Transaction, Ticket)>,
+    size_bytes: usize,
+    /// The sealing time has passed, so the next transaction is sealed at once.
+    is_idle: bool,
+}
+
+impl QueueState {
+    fn has_full_group(&self) -> bool {
+        self.entries.len() >= VERIFICATION_GROUP_SIZE || self.size_bytes >= TARGET_BATCH_BYTES
+    }
+}
+
+impl IngressQueue {
+    /// Whether the queue is over half full.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested.load(Relaxed)
+    }
+
+    pub fn push_transaction(
+        &self,
+        transaction: Transaction,
+        ticket: Ticket,
+    ) -> Result<(), Refusal> {
+        let mut state = self.state.lock();
+        let (count, size_bytes) = (state.entries.len(), state.size_bytes);
+        if count >= MAX_QUEUED_TRANSACTIONS || size_bytes >= MAX_QUEUED_BYTES {
+            return Err(refuse_as_overloaded(format!(
+                "{count} transactions of {size_bytes} bytes wait for signature verification"
+            )));
+        }
+        if count >= MAX_QUEUED_TRANSACTIONS / 2 || size_bytes >= MAX_QUEUED_BYTES / 2 {
+            self.is_congested.store(true, Relaxed);
+        }
+        state.size_bytes += transaction.get_bytes().len();
+        state.entries.push((transaction, ticket));
+        let should_wake = std::mem::take(&mut state.is_idle) || state.has_full_group();
+        drop(state);
+        if should_wake {
+            self.wake_condition.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Waits for a full group or for `seal_at`. If that has passed with nothing to seal, waits for
+    /// the first transaction. Then swaps the queue's entries with the empty `entries`.
+    fn take_entries(
+        &self,
+        entries: &mut Vec<(Transaction, Ticket)>,
+        seal_at: Instant,
+        has_open_batch: bool,
+    ) {
+        let mut state = self.state.lock();
+        self.wake_condition
+            .wait_while_until(&mut state, |state| !state.has_full_group(), seal_at);
+        if state.entries.is_empty() && !has_open_batch {
+            state.is_idle = true;
+            self.wake_condition.wait_for(&mut state, IDLE_WAKE_INTERVAL);
+            state.is_idle = false;
+        }
+        std::mem::swap(&mut state.entries, entries);
+        state.size_bytes = 0;
+        self.is_congested.store(false, Relaxed);
+    }
+}
+
+/// The verified transactions of the next batch.
+struct Sealer<'a> {
+    api: &'a ApiState,
+    deliveries: Deliveries<'a>,
+    transactions: Vec<Transaction>,
+    tickets: Vec<Ticket>,
+    size_bytes: usize,
+    seal_at: Instant,
+}
+
+pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
+    let mut sealer = Sealer {
+        api,
+        deliveries: Deliveries::new(api),
+        transactions: Vec::new(),
+        tickets: Vec::new(),
+        size_bytes: 0,
+        seal_at: Instant::now(),
+    };
+    let mut entries = Vec::new();
+    while !api.context.is_stopping() {
+        api.admission.set_verdict(
+            NodeLoad::measure_load(api).compute_verdict(&api.context.genesis.parameters),
+        );
+        api.ingress_queue.take_entries(
+            &mut entries,
+            sealer.seal_at,
+            !sealer.transactions.is_empty(),
+        );
+        let is_due = Instant::now() >= sealer.seal_at;
+        let group_size = entries
+            .len()
+            .div_ceil((entries.len() / VERIFICATION_GROUP_SIZE).max(1));
+        let mut remaining = entries.drain(..);
+        while remaining.len() > 0 {
+            let invalid_indexes =
+                find_invalid_entries(&remaining.as_slice()[..group_size.min(remaining.len())]);
+            for (index, (transaction, ticket)) in remaining.by_ref().take(group_size).enumerate() {
+                match invalid_indexes.binary_search(&index) {
+                    Ok(_) => sealer.refuse_signature(ticket),
+                    Err(_) => sealer.add_transaction(transaction, ticket),
+                }
+            }
+        }
+        if is_due && !sealer.transactions.is_empty() {
+            sealer.seal_batch();
+        }
+        sealer.deliveries.flush_answers();
+    }
+    Ok(())
+}
+
+fn find_invalid_entries(entries: &[(Transaction, Ticket)]) -> Vec<usize> {
+    let checks: Vec<_> = entries
+        .iter()
+        .map(|(transaction, _)| transaction.get_signature_check())
+        .collect();
+    find_invalid_signatures(&checks)
+}
+
+impl Sealer<'_> {
+    fn refuse_signature(&mut self, ticket: Ticket) {
+        let refusal = refuse_permanently(
+            RefusalCause::InvalidSignature,
+            TransactionError::InvalidSignature,
+        );
+        self.deliveries.add_refusals([ticket], &refusal);
+    }
+
+    fn add_transaction(&mut self, transaction: Transaction, ticket: Ticket) {
+        self.size_bytes += Batch::get_encoded_length(&transaction);
+        self.transactions.push(transaction);
+        self.tickets.push(ticket);
+        if self.size_bytes >= TARGET_BATCH_BYTES {
+            self.seal_batch();
+        }
+    }
+
+    fn seal_batch(&mut self) {
+        let context = &self.api.context;
+        self.seal_at = Instant::now() + Duration::from_millis(context.config.batch_interval_ms);
+        self.size_bytes = 0;
+        let count = self.tickets.len();
+        let transactions = std::mem::replace(&mut self.transactions, Vec::with_capacity(count));
+        let tickets = std::mem::replace(&mut self.tickets, Vec::with_capacity(count));
+        match self
+            .api
+            .sealed_batches
+            .append_batch(context, transactions, tickets)
+        {
+            Ok(()) => context.status.api.accepted_count.add(count as u64),
+            Err((error @ AppendError::NotReady, tickets)) => self
+                .deliveries
+                .add_refusals(tickets, &refuse_as_unavailable(error)),
+            Err((error @ AppendError::LaneFull, tickets)) => self
+                .deliveries
+                .add_refusals(tickets, &refuse_as_overloaded(error)),
+        }
+    }
+}
+
+const _: () =
+    assert!(TARGET_BATCH_BYTES + 2 * vatrena_types::MAX_TRANSACTION_BYTES <= Batch::MAX_BODY_BYTES);

@@ -1,0 +1,171 @@
+//! The settlements thread: issues settlement proofs for committed own batches, in block order.
+//!
+//! It is separate from the commits thread because the proof for a duplicate may need the disk.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
+use vatrena_types::{Outcome, SettlementReceipt, Transaction, encode};
+
+use super::{ApiState, admission::refuse_as_unavailable, commits::OwnBatch, session::Deliveries};
+
+/// The own batches that wait for certified outcomes. Their tickets bound their size.
+#[derive(Default)]
+pub(super) struct CommittedBatches {
+    blocks: Mutex<VecDeque<CommittedBlock>>,
+    block_added: Notify,
+}
+
+struct CommittedBlock {
+    height: u64,
+    committed_at: Instant,
+    batches: Vec<OwnBatch>,
+}
+
+impl CommittedBatches {
+    pub fn push_batches(&self, height: u64, batches: Vec<OwnBatch>) {
+        if !batches.is_empty() {
+            self.blocks.lock().push_back(CommittedBlock {
+                height,
+                committed_at: Instant::now(),
+                batches,
+            });
+            self.block_added.notify_one();
+        }
+    }
+
+    pub fn get_oldest_age(&self) -> Duration {
+        self.blocks
+            .lock()
+            .front()
+            .map_or(Duration::ZERO, |block| block.committed_at.elapsed())
+    }
+
+    async fn wait_for_oldest_height(&self) -> u64 {
+        loop {
+            if let Some(block) = self.blocks.lock().front() {
+                return block.height;
+            }
+            self.block_added.notified().await;
+        }
+    }
+}
+
+pub(super) fn run_settlement_thread(api: &ApiState) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    let mut settled_height = api.settlements.subscribe_height();
+    while !api.context.is_stopping() {
+        let wait_for_block = async {
+            let height = api.committed_batches.wait_for_oldest_height().await;
+            settled_height
+                .wait_for(|settled| *settled >= height)
+                .await
+                .is_ok()
+        };
+        let is_ready = runtime.block_on(async {
+            tokio::select! {
+                is_ready = wait_for_block => is_ready,
+                () = api.context.wait_for_stop() => false,
+            }
+        });
+        let Some(block) = api
+            .committed_batches
+            .blocks
+            .lock()
+            .pop_front_if(|_| is_ready)
+        else {
+            break;
+        };
+        answer_block(api, block);
+    }
+    Ok(())
+}
+
+fn answer_block(
+    api: &ApiState,
+    CommittedBlock {
+        height, batches, ..
+    }: CommittedBlock,
+) {
+    let mut deliveries = Deliveries::new(api);
+    let unavailable =
+        || refuse_as_unavailable(format!("the outcomes of block {height} are not readable"));
+    let Ok(Some(results)) = api.settlements.get_block(height) else {
+        deliveries.add_refusals(
+            batches.into_iter().flat_map(|own| own.tickets),
+            &unavailable(),
+        );
+        return deliveries.flush_answers();
+    };
+    let certificate = Bytes::from(encode(results.get_certificate()));
+    let mut duplicates = Vec::new();
+    for OwnBatch { batch, tickets } in batches {
+        let Some(prover) = results.create_prover(&batch) else {
+            deliveries.add_refusals(tickets, &unavailable());
+            continue;
+        };
+        for (index, ticket) in tickets
+            .into_iter()
+            .enumerate()
+            .filter(|(_, ticket)| !ticket.session.is_closed())
+        {
+            let Some(proof) = prover.prove_outcome(index) else {
+                duplicates.push((
+                    ticket,
+                    batch.get_transactions()[index].clone(),
+                    prover.get_outcomes()[index],
+                ));
+                continue;
+            };
+            let certificate = ticket.session.certificate_group.claim_certificate(
+                CertificateKind::Result,
+                height,
+                &certificate,
+            );
+            let settlement = Settlement {
+                proof: encode(&proof).into(),
+                certificate,
+                transaction: Bytes::new(),
+            };
+            deliveries.add_final(ticket, Event::Settlement(settlement));
+        }
+        deliveries.flush_answers();
+    }
+    // These come last, so that their lookups delay no other proof of the block.
+    for (ticket, transaction, outcome) in duplicates {
+        deliveries.add_final(ticket, answer_non_final_outcome(api, &transaction, outcome));
+    }
+    deliveries.flush_answers();
+}
+
+/// Answers a transaction that consumed nothing with the receipt of the one that consumed its
+/// sequence, if there is one.
+fn answer_non_final_outcome(api: &ApiState, submitted: &Transaction, outcome: Outcome) -> Event {
+    let body = submitted.get_body();
+    match api.settlements.find_settlement(&body.payer, body.sequence) {
+        Ok(Some(receipt)) if receipt.transaction.get_id() == submitted.get_id() => {
+            Event::Settlement(Settlement {
+                transaction: Bytes::new(),
+                ..encode_settlement(&receipt)
+            })
+        }
+        Ok(Some(receipt)) => Event::Settlement(encode_settlement(&receipt)),
+        Ok(None) => Event::NonFinalOutcome(outcome as u32),
+        Err(error) => Event::Refusal(refuse_as_unavailable(error)),
+    }
+}
+
+pub(super) fn encode_settlement(receipt: &SettlementReceipt) -> Settlement {
+    Settlement {
+        proof: encode(&receipt.proof).into(),
+        certificate: encode(&receipt.certificate).into(),
+        transaction: receipt.transaction.get_bytes().clone(),
+    }
+}

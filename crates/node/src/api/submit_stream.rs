@@ -1,0 +1,187 @@
+//! The server's end of one `Submit` stream.
+//!
+//! Requests are read while the responses are polled. So a stream needs no task of its own, and a
+//! client that stops reading responses is itself no longer read.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use futures_util::{Stream, StreamExt};
+use tonic::{Status, Streaming};
+use vatrena_client::proto::{
+    Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
+};
+use vatrena_types::Transaction;
+
+use super::{
+    ApiState, SubmissionAction,
+    admission::{refuse_as_overloaded, refuse_permanently},
+    session::Session,
+};
+
+/// The expected delay is sent again when it has halved or doubled, and changed by at least this.
+const MIN_DELAY_CHANGE_MS: u32 = 100;
+/// An invalid signature fails a whole batch verification and costs about 1 ms to isolate. Each one
+/// uses this much of its stream's allowance, which refills in real time up to the second value.
+const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_millis(2);
+const MAX_PENALTY_ALLOWANCE: Duration = Duration::from_millis(500);
+
+pub(super) struct SubmitStream {
+    api: Arc<ApiState>,
+    session: Arc<Session>,
+    /// `None` once the client has ended its side.
+    requests: Option<Streaming<SubmitRequest>>,
+    announced_delay_ms: u32,
+    /// When the stream's penalties for invalid signatures will have expired.
+    penalized_until: Option<Instant>,
+}
+
+impl SubmitStream {
+    pub fn new(api: Arc<ApiState>, session: Session, requests: Streaming<SubmitRequest>) -> Self {
+        let announced_delay_ms = api.get_expected_delay_ms();
+        session.push_response(0, Event::ExpectedDelayMs(announced_delay_ms));
+        Self {
+            api,
+            session: Arc::new(session),
+            requests: Some(requests),
+            announced_delay_ms,
+            penalized_until: None,
+        }
+    }
+
+    fn handle_request(&mut self, SubmitRequest { tag, transaction }: SubmitRequest) {
+        self.announce_delay_change();
+        let result = self
+            .check_penalty()
+            .and_then(|()| self.decode_transaction(transaction))
+            .and_then(|transaction| {
+                let filter = self.api.filter.as_ref();
+                match filter.map_or(SubmissionAction::Accept, |filter| {
+                    filter.filter_submission(&transaction)
+                }) {
+                    SubmissionAction::Accept => {
+                        self.api
+                            .enqueue_transaction(&self.session, tag, transaction)
+                    }
+                    SubmissionAction::Drop => Ok(()),
+                    SubmissionAction::Refuse(refusal) => Err(refusal),
+                    SubmissionAction::Delay(delay) => {
+                        let (api, session) = (self.api.clone(), self.session.clone());
+                        tokio::spawn(async move {
+                            tokio::time::sleep(delay).await;
+                            _ = api.enqueue_transaction(&session, tag, transaction);
+                        });
+                        Ok(())
+                    }
+                }
+            });
+        if let Err(refusal) = result {
+            self.api.context.status.api.refused_count.add(1);
+            self.session.push_response(tag, Event::Refusal(refusal));
+        }
+    }
+
+    fn decode_transaction(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
+        let transaction = Transaction::decode(bytes)
+            .map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
+        let network_check = transaction.check_network(self.api.context.committee.get_chain_id());
+        network_check.map_err(|error| refuse_permanently(RefusalCause::WrongNetwork, error))?;
+        Ok(transaction)
+    }
+
+    fn announce_delay_change(&mut self) {
+        let delay_ms = self.api.get_expected_delay_ms();
+        let smaller_delay_ms = delay_ms.min(self.announced_delay_ms);
+        if delay_ms.abs_diff(self.announced_delay_ms) > smaller_delay_ms.max(MIN_DELAY_CHANGE_MS) {
+            self.announced_delay_ms = delay_ms;
+            self.session
+                .push_response(0, Event::ExpectedDelayMs(delay_ms));
+        }
+    }
+
+    fn check_penalty(&mut self) -> Result<(), Refusal> {
+        self.penalized_until.take_if(|time| *time <= Instant::now());
+        match self.penalized_until {
+            Some(time) if time > Instant::now() + MAX_PENALTY_ALLOWANCE => Err(
+                refuse_as_overloaded("the stream has sent too many invalid signatures"),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    fn pop_response(&mut self) -> Option<SubmitResponse> {
+        let mut response = self.session.pop_response()?;
+        if matches!(&response.event, Some(Event::Refusal(refusal)) if refusal.cause() == RefusalCause::InvalidSignature)
+        {
+            *self.penalized_until.get_or_insert_with(Instant::now) += INVALID_SIGNATURE_PENALTY;
+        }
+        if let Some(filter) = &self.api.filter {
+            filter.filter_submit_response(&mut response);
+        }
+        Some(response)
+    }
+}
+
+impl Stream for SubmitStream {
+    type Item = Result<SubmitResponse, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        loop {
+            if let Some(response) = self.pop_response() {
+                return Poll::Ready(Some(Ok(response)));
+            }
+            if self.session.is_closed() {
+                return Poll::Ready(Some(Err(Status::resource_exhausted(
+                    "the client read its responses too slowly",
+                ))));
+            }
+            match self
+                .requests
+                .as_mut()
+                .map(|requests| requests.poll_next_unpin(context))
+            {
+                Some(Poll::Ready(Some(Ok(request)))) => self.handle_request(request),
+                Some(Poll::Ready(Some(Err(status)))) => return Poll::Ready(Some(Err(status))),
+                Some(Poll::Ready(None)) => self.requests = None,
+                None if self.session.get_in_flight_bytes() == 0 => return Poll::Ready(None),
+                None | Some(Poll::Pending) => {
+                    // Responses are pushed on this thread, so none can have arrived since the check.
+                    self.session.register_waker(context.waker());
+                    return Poll::Pending;
+                }
+            }
+        }
+    }
+}
+
+impl Drop for SubmitStream {
+    fn drop(&mut self) {
+        self.session.close_outbox();
+    }
+}
+
+impl ApiState {
+    pub(super) fn get_expected_delay_ms(&self) -> u32 {
+        u32::try_from(self.context.status.median_bulk_round_trip_us.get() / 1_000)
+            .unwrap_or(u32::MAX)
+    }
+
+    fn enqueue_transaction(
+        &self,
+        session: &Arc<Session>,
+        tag: u64,
+        transaction: Transaction,
+    ) -> Result<(), Refusal> {
+        let ticket = self.admission.admit_transaction(
+            session,
+            tag,
+            &transaction,
+            self.ingress_queue.is_congested(),
+        )?;
+        self.ingress_queue.push_transaction(transaction, ticket)
+    }
+}
