@@ -1,0 +1,410 @@
+//! The client API of real validators, through the client library and through plain gRPC calls.
+
+use std::{
+    net::{Ipv4Addr, TcpListener},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{future::join_all, stream};
+use tempfile::TempDir;
+use tonic::Code;
+use vatrena_client::{
+    Client, ClientGroup, ClientOptions, LogContent, Settled, SubmitError,
+    proto::{
+        GetAccountRequest, ReadLogRequest, RefusalCause, SubmitRequest, submit_response::Event,
+    },
+    transport::{Endpoint, RpcClient},
+};
+use vatrena_node::{
+    Hooks, Node,
+    config::{NodeConfig, NodeDirectory},
+    setup::write_node_directory,
+};
+use vatrena_types::{
+    MAX_TRANSACTION_BYTES, Operation, Outcome, Transaction, TransactionBody, TransactionError,
+    testing::{TestNetwork, derive_key, get_euro, parse_account},
+};
+
+const VALIDATOR_COUNT: usize = 3;
+const OPENING_BALANCE: u64 = 1_000_000;
+
+/// Validators in this process, with the accounts `alice`, which has funds, and `bob`.
+struct Cluster {
+    network: TestNetwork,
+    nodes: Vec<Node>,
+    client: Client,
+    _directory: TempDir,
+}
+
+impl Cluster {
+    async fn start() -> Self {
+        let (mut network, directory) = (TestNetwork::new(VALIDATOR_COUNT), TempDir::new().unwrap());
+        let mut reserved_ports = Vec::new();
+        let mut configs = Vec::new();
+        for validator in &mut network.genesis.validators {
+            let [control_listen, bulk_listen, api_listen, operator_listen] = [(); 4].map(|()| {
+                reserved_ports.push(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+                reserved_ports.last().unwrap().local_addr().unwrap()
+            });
+            validator.control_address = control_listen.to_string();
+            validator.bulk_address = bulk_listen.to_string();
+            validator.api_address = api_listen.to_string();
+            configs.push(NodeConfig {
+                control_listen,
+                bulk_listen,
+                api_listen,
+                operator_listen,
+                ..NodeConfig::default()
+            });
+        }
+        let start_node = |(index, config)| {
+            let node_directory = NodeDirectory(directory.path().join(format!("validator-{index}")));
+            write_node_directory(
+                &node_directory,
+                &network.genesis,
+                None,
+                config,
+                &derive_key(&format!("validator-{index}")),
+            )
+            .unwrap();
+            reserved_ports.drain(..4);
+            Node::start_threads(&node_directory.0, Hooks::default()).unwrap()
+        };
+        let nodes = configs.iter().enumerate().map(start_node).collect();
+        let client = ClientGroup::new(&network.genesis).create_client(ClientOptions::default());
+        let cluster = Self {
+            network,
+            nodes,
+            client,
+            _directory: directory,
+        };
+
+        for (sequence, name) in [(1, "alice"), (2, "bob")] {
+            let operation = Operation::OpenAccount {
+                account: parse_account(name),
+                currency: get_euro(),
+                key: derive_key(name).get_public_key(),
+            };
+            assert_eq!(
+                cluster
+                    .settle_transaction(
+                        cluster
+                            .network
+                            .sign_operation("member-0", sequence, operation)
+                    )
+                    .await
+                    .get_outcome(),
+                Outcome::Settled
+            );
+        }
+        let operation = Operation::Issue {
+            account: parse_account("alice"),
+            amount: OPENING_BALANCE,
+        };
+        assert_eq!(
+            cluster
+                .settle_transaction(cluster.network.sign_operation("issuer-eur", 1, operation))
+                .await
+                .get_outcome(),
+            Outcome::Settled
+        );
+        cluster
+    }
+
+    /// Submits a transaction, and checks both receipts offline.
+    async fn settle_transaction(&self, transaction: Transaction) -> Settled {
+        let mut submission = self.client.submit(transaction);
+        submission
+            .wait_for_commit()
+            .await
+            .unwrap()
+            .receipt
+            .verify_receipt(&self.network.committee)
+            .unwrap();
+        let settled = submission.wait_for_settlement().await.unwrap().clone();
+        settled
+            .receipt
+            .verify_receipt(&self.network.committee)
+            .unwrap();
+        settled
+    }
+
+    async fn get_balance(&self, name: &str) -> i64 {
+        self.client
+            .get_account(parse_account(name))
+            .await
+            .unwrap()
+            .unwrap()
+            .account
+            .balance
+    }
+
+    /// Connects to validator 0 once it accepts transactions.
+    async fn connect_directly(&self) -> RpcClient {
+        while self.client.get_status(0).await.unwrap().refusal.is_some() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let validator = &self.network.genesis.validators[0];
+        Endpoint::new(validator.key, &validator.api_address)
+            .connect()
+            .await
+            .unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes
+            .iter()
+            .for_each(|node| node.get_context().request_stop());
+        self.nodes
+            .drain(..)
+            .for_each(|node| node.stop_threads().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn each_kind_of_payment_gets_its_outcome_once() {
+    let cluster = Cluster::start().await;
+    let (network, client) = (&cluster.network, &cluster.client);
+    let first = cluster
+        .settle_transaction(network.sign_payment("alice", 1, "bob", 7))
+        .await;
+    assert_eq!(first.get_outcome(), Outcome::Settled);
+    assert_eq!(cluster.get_balance("bob").await, 7);
+
+    let repeated = cluster
+        .settle_transaction(network.sign_payment("alice", 1, "bob", 7))
+        .await;
+    assert_eq!(
+        (repeated.get_outcome(), repeated.get_height()),
+        (Outcome::Settled, first.get_height())
+    );
+    let different = cluster
+        .settle_transaction(network.sign_payment("alice", 1, "bob", 8))
+        .await;
+    assert_eq!(
+        (different.get_outcome(), different.get_transaction()),
+        (Outcome::SequenceUsed, first.get_transaction())
+    );
+    let overdraft = cluster
+        .settle_transaction(network.sign_payment("alice", 2, "bob", OPENING_BALANCE))
+        .await;
+    assert_eq!(overdraft.get_outcome(), Outcome::InsufficientFunds);
+
+    let body = *network.sign_payment("alice", 3, "bob", 1).get_body();
+    let forged = Transaction::sign_body(body, &[], &derive_key("bob")).unwrap();
+    let error = client
+        .submit(forged)
+        .wait_for_settlement()
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(
+            error,
+            SubmitError::Invalid(TransactionError::InvalidSignature)
+        ),
+        "{error}"
+    );
+    let expired = Transaction::sign_body(
+        TransactionBody {
+            expires_at_ms: 1,
+            ..body
+        },
+        &[],
+        &derive_key("alice"),
+    )
+    .unwrap();
+    let error = client
+        .submit(expired)
+        .wait_for_settlement()
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(
+            error,
+            SubmitError::NoEffect {
+                is_expired: true,
+                ..
+            }
+        ),
+        "{error}"
+    );
+
+    let alice = parse_account("alice");
+    assert_eq!(
+        client
+            .get_settlement(alice, 1)
+            .await
+            .unwrap()
+            .unwrap()
+            .receipt
+            .proof,
+        first.receipt.proof
+    );
+    assert!(client.get_settlement(alice, 3).await.unwrap().is_none());
+    assert!(
+        client
+            .get_account(parse_account("nobody"))
+            .await
+            .unwrap()
+            .is_none()
+    );
+    assert_eq!(cluster.get_balance("bob").await, 7);
+}
+
+#[tokio::test]
+async fn log_holds_every_payment_while_other_readers_stall() {
+    const PAYMENT_COUNT: u64 = 600;
+    let cluster = Cluster::start().await;
+    let mut stalled_readers = Vec::new();
+    for _ in 0..20 {
+        let request = ReadLogRequest {
+            from_height: 1,
+            content: LogContent::Transactions.into(),
+        };
+        stalled_readers.push(
+            cluster
+                .connect_directly()
+                .await
+                .read_log(request)
+                .await
+                .unwrap(),
+        );
+    }
+    // About 10 MB, which exceeds a stalled stream's window.
+    let pay = async |sequence| {
+        let body = *cluster
+            .network
+            .sign_payment("alice", sequence, "bob", 1)
+            .get_body();
+        let transaction =
+            Transaction::sign_body(body, &vec![7; 16_000], &derive_key("alice")).unwrap();
+        cluster.settle_transaction(transaction).await.get_height()
+    };
+    let last_height = join_all((1..=PAYMENT_COUNT).map(pay))
+        .await
+        .into_iter()
+        .max()
+        .unwrap();
+    assert!(cluster.client.get_head_height().await.unwrap() >= last_height);
+
+    let (mut reader, mut settled_count) = (cluster.client.read_log(1, LogContent::Outcomes), 0);
+    while reader.get_next_height() <= last_height {
+        let block = reader.read_block().await.unwrap();
+        let results = block.iter_transactions().zip(&block.outcomes);
+        settled_count += results
+            .filter(|(transaction, outcome)| {
+                transaction.get_body().payer.as_str() == "alice" && **outcome == Outcome::Settled
+            })
+            .count() as u64;
+        if block.header.height.is_multiple_of(4) {
+            reader.switch_validator();
+        }
+    }
+    assert_eq!(
+        (settled_count, cluster.get_balance("bob").await),
+        (PAYMENT_COUNT, PAYMENT_COUNT as i64)
+    );
+}
+
+#[tokio::test]
+async fn bad_input_is_refused_by_name_and_spares_the_rest_of_the_stream() {
+    let cluster = Cluster::start().await;
+    let mut rpc_client = cluster.connect_directly().await;
+    let sign_payment = |sequence| {
+        cluster
+            .network
+            .sign_payment("alice", sequence, "bob", 1)
+            .get_bytes()
+            .clone()
+    };
+    let mut altered = sign_payment(99).to_vec();
+    *altered.last_mut().unwrap() ^= 1;
+    let bad_inputs = [
+        (Bytes::new(), RefusalCause::Malformed, "only 0 bytes"),
+        (
+            vec![1; MAX_TRANSACTION_BYTES + 1].into(),
+            RefusalCause::Malformed,
+            "the maximum is 65536",
+        ),
+        (
+            TestNetwork::new(1)
+                .sign_payment("alice", 1, "bob", 1)
+                .get_bytes()
+                .clone(),
+            RefusalCause::WrongNetwork,
+            "is for network",
+        ),
+        (altered.into(), RefusalCause::InvalidSignature, "signature"),
+    ];
+    let transactions = bad_inputs
+        .iter()
+        .map(|(bytes, ..)| bytes.clone())
+        .chain((1..=20).map(sign_payment));
+    let requests: Vec<_> = (0..)
+        .zip(transactions)
+        .map(|(tag, transaction)| SubmitRequest { tag, transaction })
+        .collect();
+
+    // The server ends the stream once it has answered every request.
+    let mut responses = rpc_client
+        .submit(stream::iter(requests))
+        .await
+        .unwrap()
+        .into_inner();
+    let (mut refusal_count, mut settlement_count, mut certificates) = (0, 0, Vec::new());
+    while let Some(response) = responses.message().await.unwrap() {
+        match response.event.unwrap() {
+            Event::Refusal(refusal) => {
+                let (_, expected_cause, expected_text) = &bad_inputs[response.tag as usize];
+                assert_eq!(
+                    (refusal.cause(), refusal.retry_after_ms),
+                    (*expected_cause, 0)
+                );
+                assert!(refusal.message.contains(expected_text), "{refusal:?}");
+                refusal_count += 1;
+            }
+            Event::Commit(commit) if commit.certificate.is_empty() => {
+                assert!(!certificates.is_empty())
+            }
+            Event::Commit(commit) => {
+                assert!(
+                    !certificates.contains(&commit.certificate),
+                    "a certificate was sent twice"
+                );
+                certificates.push(commit.certificate);
+            }
+            Event::Settlement(_) => settlement_count += 1,
+            Event::ExpectedDelayMs(_) | Event::NonFinalOutcome(_) => {}
+        }
+    }
+    assert_eq!((refusal_count, settlement_count), (bad_inputs.len(), 20));
+
+    let request = GetAccountRequest {
+        name: "no spaces".to_owned(),
+        ..GetAccountRequest::default()
+    };
+    let status = rpc_client.get_account(request).await.unwrap_err();
+    assert_eq!(status.code(), Code::InvalidArgument, "{status}");
+}
+
+#[tokio::test]
+async fn validator_without_a_quorum_refuses_with_a_retry_hint() {
+    let mut cluster = Cluster::start().await;
+    cluster
+        .nodes
+        .drain(1..)
+        .for_each(|node| node.stop_threads().unwrap());
+    let refusal = loop {
+        match cluster.client.get_status(0).await.unwrap().refusal {
+            Some(refusal) if refusal.message.contains("a quorum is 2") => break refusal,
+            _ => tokio::time::sleep(Duration::from_millis(20)).await,
+        }
+    };
+    assert_eq!(
+        (refusal.cause(), refusal.retry_after_ms),
+        (RefusalCause::Unavailable, 200)
+    );
+}
