@@ -3,6 +3,7 @@
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
 pub mod api;
+pub mod audit;
 pub mod bulk;
 pub mod chain;
 pub mod config;

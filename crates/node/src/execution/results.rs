@@ -12,8 +12,8 @@ use tokio::sync::watch;
 use vatrena_ledger::{build_batch_result_tree, build_block_result_tree};
 use vatrena_storage::{HeightStore, StorageError};
 use vatrena_types::{
-    Batch, Digest, Outcome, ResultCertificate, SettlementProof, StateCertificate, ValidatorIndex,
-    decode, encode,
+    Batch, CertificateError, Committee, Digest, Outcome, ResultCertificate, SettlementProof,
+    StateCertificate, ValidatorIndex, decode, encode,
     merkle::{MerklePath, MerkleTree},
 };
 
@@ -190,6 +190,15 @@ pub(crate) struct Certificates {
     pub results: Arc<ResultCertificate>,
     /// Present at a checkpoint.
     pub state: Option<Arc<StateCertificate>>,
+}
+
+impl Certificates {
+    pub fn verify_quorums(&self, committee: &Committee) -> Result<(), CertificateError> {
+        self.results.verify_quorum(committee)?;
+        self.state
+            .as_ref()
+            .map_or(Ok(()), |state| state.verify_quorum(committee))
+    }
 }
 
 /// What the result store holds for a complete block, after a version byte.

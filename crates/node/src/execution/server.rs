@@ -193,10 +193,11 @@ impl Server {
             .get_batches()
             .iter()
             .map(|batch| (batch.lane, batch.lane_height));
-        let is_valid = certificates.results.verify_quorum(committee).is_ok()
-            && certificates.state.as_ref().is_none_or(|state| {
-                state.statement.height == header.height && state.verify_quorum(committee).is_ok()
-            })
+        let is_valid = certificates.verify_quorums(committee).is_ok()
+            && certificates
+                .state
+                .as_ref()
+                .is_none_or(|state| state.statement.height == header.height)
             && block.matches_certificate()
             && positions.eq(finalized.header.iter_batches())
             && finalized.header.iter_batches().all(|(lane, lane_height)| {
