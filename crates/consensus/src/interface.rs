@@ -156,6 +156,8 @@ pub enum BlameReason {
 pub enum Violation {
     #[error("invalid certificate")]
     Certificate,
+    #[error("invalid vote or commit vote")]
+    Vote,
     #[error("invalid leader signature")]
     LeaderSignature,
     #[error("invalid equivocation evidence")]

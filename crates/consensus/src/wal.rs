@@ -48,6 +48,8 @@ pub(crate) struct WalProgress {
     synced: SyncToken,
     /// The appends since the last checkpoint.
     pub append_count: usize,
+    /// The records in the last checkpoint.
+    pub checkpoint_length: usize,
     /// The sync that is being timed, and its start.
     timed_sync: Option<(SyncToken, Duration)>,
     /// A moving average.

@@ -47,7 +47,7 @@ impl Consensus {
         }
     }
 
-    /// Blames the current view, and with it the directly following views whose leaders are silent,
+    /// Blames the current view, and with it the directly following views whose leaders are absent,
     /// so that a run of dead leaders is skipped in one step.
     pub(super) fn blame_leader(&mut self, reason: BlameReason) {
         if self.startup.is_some() {
@@ -62,7 +62,7 @@ impl Consensus {
         }
         let mut last_view = current_view;
         while self.peers.has_live_quorum()
-            && self.is_silent(self.committee.get_leader(last_view + 1))
+            && self.is_absent(self.committee.get_leader(last_view + 1))
         {
             last_view += 1;
         }
@@ -82,8 +82,16 @@ impl Consensus {
         }
     }
 
-    fn is_silent(&self, validator: ValidatorIndex) -> bool {
-        validator != self.index && !self.peers.get_live().contains(validator)
+    /// Returns whether `validator` is not live, although it has had 3Δ since a quorum was.
+    fn is_silent(&mut self, validator: ValidatorIndex) -> bool {
+        validator != self.index
+            && !self.peers.get_live().contains(validator)
+            && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
+    }
+
+    fn is_absent(&mut self, validator: ValidatorIndex) -> bool {
+        (validator != self.index && !self.peers.get_connected().contains(validator))
+            || self.is_silent(validator)
     }
 
     pub(super) fn monitor_leader(&mut self) {
@@ -106,9 +114,7 @@ impl Consensus {
         if !self.peers.has_live_quorum() {
             return None;
         }
-        if self.is_silent(leader)
-            && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
-        {
+        if self.is_silent(leader) {
             return Some(BlameReason::Silence);
         }
         if leader == self.index && self.count_voters() < self.settings.quorum {

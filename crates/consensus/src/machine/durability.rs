@@ -30,14 +30,13 @@ impl Consensus {
     }
 
     pub(super) fn compact_wal(&mut self) {
-        // Waiting for as many appends as there are headers keeps the write amplification constant.
-        if self.wal.append_count >= self.checkpoint_record_count {
+        // Waiting for as many appends as the last checkpoint had records bounds write amplification.
+        if self.wal.append_count >= self.checkpoint_record_count.max(self.wal.checkpoint_length) {
             let records = self.build_checkpoint();
-            if records.len() <= self.wal.append_count {
-                self.outbox.push_action(Action::RewriteWal(records));
-                self.wal.register_write();
-                self.wal.append_count = 0;
-            }
+            self.wal.append_count = 0;
+            self.wal.checkpoint_length = records.len();
+            self.outbox.push_action(Action::RewriteWal(records));
+            self.wal.register_write();
         }
     }
 

@@ -3,15 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BlockFields, BlockHeader, BlockRef, CommitVote, Digest, LaneEntry, Proposal, QuorumCertificate,
-    Signature, SignatureCollector, ValidatorIndex, ValidatorSet, Vote, VoteSetting,
+    BlockFields, BlockHeader, BlockRef, Certificate, CommitVote, Digest, LaneEntry, Proposal,
+    QuorumCertificate, Signature, SignatureCollector, ValidatorIndex, ValidatorSet, Vote,
+    VoteSetting,
 };
 
 use super::{
     Consensus, Verdict, get_rank,
     leader_polls::{PollOutcome, Polling},
 };
-use crate::{Message, Urgency, availability::AvailabilityCertificate, config::IDLE_BLOCK_INTERVAL};
+use crate::{
+    Message, Urgency, Violation, availability::AvailabilityCertificate, config::IDLE_BLOCK_INTERVAL,
+};
 
 /// How long the leader avoids the wide setting after a wide round ran into its 2Δ wait. Liars can
 /// echo to the leader alone, so its own echo count is not proof that wide is fast.
@@ -305,6 +308,7 @@ impl Consensus {
             return;
         };
 
+        let senders = round.votes.get_senders();
         let (now, delta) = (self.clock.now, self.settings.delta);
         let echo_count = self
             .view
@@ -323,6 +327,7 @@ impl Consensus {
             VoteSetting::Wide | VoteSetting::Narrow => Duration::ZERO,
         };
         leadership.narrow_until = leadership.narrow_until.max(now + narrow_duration);
+        self.mute_invalid_voters(senders, &certificate);
         self.publish_message(Message::QuorumCertificate(Arc::new(certificate)));
     }
 
@@ -339,7 +344,20 @@ impl Consensus {
                     .commit_votes
                     .add_signature(&self.committee, sender, signature)
         {
+            let senders = round.commit_votes.get_senders();
+            self.mute_invalid_voters(senders, &certificate);
             self.publish_message(Message::CommitCertificate(Arc::new(certificate)));
+        }
+    }
+
+    /// Mutes the `senders` that a just completed certificate omits: their signatures were invalid,
+    /// and each such signature makes a batch verification fail.
+    fn mute_invalid_voters<T>(&mut self, mut senders: ValidatorSet, certificate: &Certificate<T>) {
+        for (signer, _) in &certificate.signatures {
+            senders.remove(*signer);
+        }
+        for offender in senders.iter() {
+            self.mute_peer(offender, Violation::Vote);
         }
     }
 }

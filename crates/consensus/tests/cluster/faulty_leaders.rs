@@ -1,0 +1,192 @@
+//! Replacement of leaders that crash, equivocate, censor or stall (C0, C5, C6, A5).
+
+use std::time::Duration;
+
+use vatrena_consensus::{BlameReason, LeaderStage, Message};
+use vatrena_types::{BlockFields, BlockHeader, CommitRule, Proposal};
+
+use crate::harness::{Cluster, milliseconds};
+
+/// Applies `filter` to the leader's messages. Expects a view change within `timeout` and progress
+/// after it, and returns the reasons of the blames.
+#[track_caller]
+fn replace_leader(
+    timeout: Duration,
+    mut filter: impl FnMut(&mut Message) -> Option<Duration> + 'static,
+) -> Vec<BlameReason> {
+    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
+    cluster.filter = Box::new(move |sender, _, message| {
+        if sender == leader {
+            filter(message)
+        } else {
+            Some(Duration::ZERO)
+        }
+    });
+    cluster.wait_until(timeout, |cluster| cluster.get_view() > view);
+    cluster.kill_validators(&[leader]);
+    cluster.wait_for_new_block(milliseconds(400));
+    cluster.list_blame_reasons(view)
+}
+
+#[test]
+fn a_crashed_leader_costs_the_view_change_wait_and_little_more() {
+    let mut cluster = Cluster::start_loaded(16, CommitRule::Adaptive);
+    cluster.kill_validators(&[cluster.get_leader(0)]);
+    assert!(cluster.measure_latency(milliseconds(500)) < milliseconds(220));
+}
+
+#[test]
+fn killing_the_next_31_leaders_of_64_takes_one_view_change() {
+    let mut cluster = Cluster::new(64, CommitRule::Adaptive);
+    cluster.start_validators(&cluster.list_validators());
+    cluster.wait_for_new_block(milliseconds(600));
+    let view = cluster.get_view();
+    cluster.kill_validators(
+        &(0..31)
+            .map(|offset| cluster.get_leader(offset))
+            .collect::<Vec<_>>(),
+    );
+    cluster.wait_for_new_block(milliseconds(400));
+    assert_eq!(cluster.get_view(), view + 31);
+}
+
+#[test]
+fn a_silent_leader_with_open_connections_is_replaced() {
+    assert!(replace_leader(milliseconds(170), |_| None).contains(&BlameReason::Silence));
+}
+
+#[test]
+fn a_leader_that_sends_only_heartbeats_is_replaced() {
+    let reasons = replace_leader(milliseconds(350), |message| {
+        matches!(message, Message::Heartbeat { .. }).then_some(Duration::ZERO)
+    });
+    assert!(reasons.contains(&BlameReason::NoProposal), "{reasons:?}");
+}
+
+#[test]
+fn a_leader_that_withholds_commit_certificates_does_not_stop_finalization() {
+    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let leader = cluster.get_leader(0);
+    cluster.filter = Box::new(move |sender, _, message| {
+        (sender != leader || !matches!(message, Message::CommitCertificate(_)))
+            .then_some(Duration::ZERO)
+    });
+    cluster.wait_for_new_block(milliseconds(2_200));
+}
+
+#[test]
+fn a_leader_that_delays_all_messages_is_replaced() {
+    let reasons = replace_leader(milliseconds(2_000), |_| Some(milliseconds(110)));
+    assert!(
+        reasons
+            .iter()
+            .any(|reason| matches!(reason, BlameReason::SlowLeader(_))),
+        "{reasons:?}"
+    );
+}
+
+#[test]
+fn a_leader_that_delays_only_proposals_is_replaced() {
+    let reasons = replace_leader(milliseconds(3_000), |message| {
+        Some(milliseconds(
+            if matches!(message, Message::Proposal { .. }) {
+                140
+            } else {
+                0
+            },
+        ))
+    });
+    assert!(
+        reasons.contains(&BlameReason::SlowLeader(LeaderStage::Proposal)),
+        "{reasons:?}"
+    );
+}
+
+#[test]
+fn a_validator_that_the_leader_skips_follows_through_its_peers() {
+    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let (leader, victim) = (cluster.get_leader(0), cluster.get_leader(1));
+    cluster.filter = Box::new(move |sender, target, _| {
+        ((sender, target) != (leader, victim)).then_some(Duration::ZERO)
+    });
+    assert!(cluster.measure_latency(milliseconds(3_000)) < milliseconds(250));
+    let blocks = &cluster.get_validator(victim).stored_blocks;
+    assert_eq!(
+        blocks.len() as u64,
+        *blocks.keys().next_back().unwrap(),
+        "the victim skipped a height"
+    );
+}
+
+#[test]
+fn a_complaint_gets_a_lane_ordered_whose_announcements_are_lost() {
+    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let (view, victim) = (cluster.get_view(), cluster.get_leader(1));
+    cluster.filter = Box::new(move |sender, _, message| {
+        (sender != victim || !matches!(message, Message::Announce(_))).then_some(Duration::ZERO)
+    });
+    assert!(cluster.measure_latency(milliseconds(3_000)) < milliseconds(1_100));
+    assert_eq!(cluster.get_view(), view);
+}
+
+#[test]
+fn a_leader_that_ignores_a_complaint_is_replaced() {
+    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let (view, leader, victim) = (
+        cluster.get_view(),
+        cluster.get_leader(0),
+        cluster.get_leader(2),
+    );
+    cluster.filter = Box::new(move |sender, target, message| {
+        let is_censored = matches!(message, Message::Complaint(_))
+            || (sender == victim && matches!(message, Message::Announce(_)));
+        (target != leader || !is_censored).then_some(Duration::ZERO)
+    });
+    assert!(cluster.measure_latency(milliseconds(2_000)) < milliseconds(1_400));
+    assert!(
+        cluster
+            .list_blame_reasons(view)
+            .contains(&BlameReason::Censorship(victim))
+    );
+    assert_eq!(cluster.get_view(), view + 1);
+}
+
+#[test]
+fn an_equivocating_leader_is_replaced_under_every_rule() {
+    for rule in [
+        CommitRule::Adaptive,
+        CommitRule::Wide,
+        CommitRule::Narrow,
+        CommitRule::AlterBft,
+    ] {
+        let mut cluster = Cluster::start_loaded(5, rule);
+        let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
+        let (signer, victims) = (
+            cluster.signers[usize::from(leader)].clone(),
+            cluster.list_last_leaders(2),
+        );
+        cluster.filter = Box::new(move |sender, target, message| {
+            if let Message::Proposal { header, signature } = message
+                && sender == leader
+                && victims.contains(&target)
+            {
+                let timestamp_ms = header.timestamp_ms + 1;
+                *header = BlockHeader::new(BlockFields {
+                    timestamp_ms,
+                    ..BlockFields::clone(header)
+                });
+                *signature = signer.sign_statement(&Proposal(header.get_ref()));
+            }
+            Some(Duration::ZERO)
+        });
+        cluster.wait_until(milliseconds(60), |cluster| cluster.get_view() > view);
+        cluster.wait_for_new_block(milliseconds(400));
+        assert!(
+            cluster
+                .list_blame_reasons(view)
+                .iter()
+                .all(|reason| *reason == BlameReason::Equivocation)
+        );
+    }
+}

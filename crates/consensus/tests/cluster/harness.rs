@@ -1,0 +1,592 @@
+//! A cluster of state machines in virtual time, with FIFO links, disks and a model of the data plane.
+//!
+//! Every message and log record passes through its encoding, and every finalized block is checked
+//! against those of the other validators.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use vatrena_consensus::{
+    Action, BlameReason, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, SyncToken,
+    WalRecord,
+};
+use vatrena_types::{
+    BatchId, BlockHeader, CommitRule, Committee, Digest, Parameters, Signer, ValidatorIndex,
+    testing::{TestNetwork, derive_key},
+};
+
+const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
+const SYNC_LATENCY: Duration = Duration::from_millis(1);
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+
+pub const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Returns the extra delay of a message from the first validator to the second, or `None` to drop it.
+pub type Filter = Box<dyn FnMut(ValidatorIndex, ValidatorIndex, &mut Message) -> Option<Duration>>;
+
+enum Scheduled {
+    /// An input that is lost if the validator restarts.
+    Input {
+        target: ValidatorIndex,
+        instance: u64,
+        input: Input,
+    },
+    /// A message that is lost if its connection closes.
+    Delivery {
+        sender: ValidatorIndex,
+        target: ValidatorIndex,
+        connection: u64,
+        message: Message,
+    },
+    Sync {
+        target: ValidatorIndex,
+        instance: u64,
+        token: SyncToken,
+        records: Vec<WalRecord>,
+    },
+    Traffic,
+}
+
+#[derive(Default)]
+pub struct Validator {
+    machine: Option<Consensus>,
+    instance: u64,
+    written_records: Vec<WalRecord>,
+    pub synced_records: Vec<WalRecord>,
+    pub stored_blocks: BTreeMap<u64, BlockHeader>,
+    contiguous_height: u64,
+    emitted_height: u64,
+    pub recovered_headers: Vec<BlockHeader>,
+    pub events: Vec<Event>,
+    /// The creation time of each own batch.
+    batch_times: Vec<Duration>,
+    /// From creation to finalization at the owner, for each own batch.
+    pub latencies: Vec<Duration>,
+}
+
+pub struct Cluster {
+    pub committee: Arc<Committee>,
+    pub signers: Vec<Signer>,
+    pub config: Config,
+    pub now: Duration,
+    pub control_delay: Duration,
+    pub bulk_delay: Duration,
+    pub filter: Filter,
+    /// The block stores report no progress beyond this height.
+    pub stored_height_limit: u64,
+    /// The validators that create a batch every 20 ms.
+    pub active_lanes: Vec<ValidatorIndex>,
+    pub validators: Vec<Validator>,
+    /// The hash of every block that any validator has finalized.
+    pub chain: BTreeMap<u64, Digest>,
+    queue: BTreeMap<(Duration, u64), Scheduled>,
+    sequence: u64,
+    /// Per open directed link, its connection number and the arrival time of its last message.
+    links: BTreeMap<(ValidatorIndex, ValidatorIndex), (u64, Duration)>,
+}
+
+pub fn get_batch_id(lane: ValidatorIndex, height: u64) -> BatchId {
+    BatchId {
+        lane,
+        height,
+        digest: Digest::hash_value("test", &(lane, height)),
+    }
+}
+
+impl Cluster {
+    /// Creates a cluster with Δ = 50 ms in which no validator runs yet.
+    pub fn new(validator_count: usize, commit_rule: CommitRule) -> Self {
+        let network = TestNetwork::new(validator_count);
+        let committee = Arc::new(Committee::clone(&network.committee).with_simulated_signatures());
+        let signers = (0..validator_count)
+            .map(|index| {
+                Signer::new(committee.clone(), derive_key(&format!("validator-{index}"))).unwrap()
+            })
+            .collect();
+        let mut config = Config::new(Parameters {
+            commit_rule,
+            ..network.genesis.parameters
+        });
+        config.checkpoint_record_count = 32;
+        Self {
+            committee,
+            signers,
+            config,
+            now: Duration::ZERO,
+            control_delay: milliseconds(3),
+            bulk_delay: milliseconds(10),
+            filter: Box::new(|_, _, _| Some(Duration::ZERO)),
+            stored_height_limit: u64::MAX,
+            active_lanes: Vec::new(),
+            validators: (0..validator_count).map(|_| Validator::default()).collect(),
+            chain: BTreeMap::new(),
+            queue: BTreeMap::from([((Duration::ZERO, 0), Scheduled::Traffic)]),
+            sequence: 0,
+            links: BTreeMap::new(),
+        }
+    }
+
+    /// Returns a cluster that is finalizing batches of every lane.
+    pub fn start_loaded(validator_count: usize, commit_rule: CommitRule) -> Self {
+        let mut cluster = Self::new(validator_count, commit_rule);
+        cluster.start_validators(&cluster.list_validators());
+        cluster.wait_for_new_block(milliseconds(600));
+        cluster.active_lanes = cluster.list_validators();
+        cluster.run_for(milliseconds(200));
+        cluster
+    }
+
+    pub fn list_validators(&self) -> Vec<ValidatorIndex> {
+        self.committee.iter_validators().collect()
+    }
+
+    pub fn list_running(&self) -> Vec<ValidatorIndex> {
+        let is_running = |index: &ValidatorIndex| self.get_validator(*index).machine.is_some();
+        self.committee
+            .iter_validators()
+            .filter(is_running)
+            .collect()
+    }
+
+    pub fn get_validator(&self, index: ValidatorIndex) -> &Validator {
+        &self.validators[usize::from(index)]
+    }
+
+    pub fn get_status(&self, index: ValidatorIndex) -> ConsensusStatus {
+        self.get_validator(index)
+            .machine
+            .as_ref()
+            .expect("the validator runs")
+            .get_status()
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.list_running()
+            .into_iter()
+            .map(|index| self.get_status(index).view)
+            .max()
+            .unwrap()
+    }
+
+    /// Returns the leader of the view `offset` after the current one.
+    pub fn get_leader(&self, offset: u64) -> ValidatorIndex {
+        self.committee.get_leader(self.get_view() + offset)
+    }
+
+    /// Returns the `count` validators that are last in line to lead.
+    pub fn list_last_leaders(&self, count: usize) -> Vec<ValidatorIndex> {
+        let size = self.committee.get_size();
+        (size - count..size)
+            .map(|offset| self.get_leader(offset as u64))
+            .collect()
+    }
+
+    pub fn list_blame_reasons(&self, view: u64) -> Vec<BlameReason> {
+        let events = self
+            .validators
+            .iter()
+            .flat_map(|validator| &validator.events);
+        events
+            .filter_map(|event| match *event {
+                Event::Blamed {
+                    view: blamed_view,
+                    reason,
+                } if blamed_view == view => Some(reason),
+                _ => None,
+            })
+            .collect()
+    }
+
+    pub fn start_validators(&mut self, indexes: &[ValidatorIndex]) {
+        for &index in indexes {
+            let now = self.get_time();
+            self.sequence += 1;
+            let validator = &mut self.validators[usize::from(index)];
+            validator.instance = self.sequence;
+            validator.written_records = validator.synced_records.clone();
+            validator.emitted_height = 0;
+            let signer = self.signers[usize::from(index)].clone();
+            let records = validator.synced_records.clone();
+            validator.machine = Some(Consensus::new(
+                self.config,
+                signer,
+                records,
+                self.sequence,
+                now,
+            ));
+            let contiguous_height = validator.contiguous_height;
+            let stored_lanes = validator
+                .stored_blocks
+                .values()
+                .next_back()
+                .map(|header| header.lanes.clone());
+            self.apply_input(
+                index,
+                Input::LogStored {
+                    contiguous_height,
+                    emitted_height: 0,
+                },
+            );
+            for peer in self.list_running() {
+                if peer != index {
+                    self.connect_validators(index, peer);
+                }
+            }
+            for lane in self.list_validators() {
+                let stored_height = stored_lanes
+                    .as_ref()
+                    .map_or(0, |lanes| lanes[usize::from(lane)].height);
+                for height in stored_height + 1..=self.get_validator(lane).batch_times.len() as u64
+                {
+                    self.schedule_input(
+                        index,
+                        self.bulk_delay,
+                        Input::Held(get_batch_id(lane, height)),
+                    );
+                }
+            }
+        }
+    }
+
+    /// Cuts the validators' power: their connections close, and unsynced records are lost.
+    pub fn kill_validators(&mut self, indexes: &[ValidatorIndex]) {
+        for &index in indexes {
+            self.validators[usize::from(index)].machine = None;
+        }
+        for &index in indexes {
+            for peer in self.list_validators() {
+                self.disconnect_validators(index, peer);
+            }
+        }
+    }
+
+    /// Drops the blocks above `height` from the block store of a stopped validator.
+    pub fn truncate_block_store(&mut self, index: ValidatorIndex, height: u64) {
+        let validator = &mut self.validators[usize::from(index)];
+        validator.stored_blocks.split_off(&(height + 1));
+        validator.contiguous_height = validator.contiguous_height.min(height);
+    }
+
+    pub fn connect_validators(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
+        self.sequence += 1;
+        self.links
+            .insert((first, second), (self.sequence, self.now));
+        self.links
+            .insert((second, first), (self.sequence, self.now));
+        for (index, peer) in [(first, second), (second, first)] {
+            self.apply_input(index, Input::Connected(peer));
+            self.apply_input(
+                index,
+                Input::LinkMeasured {
+                    peer,
+                    round_trip: Some(2 * self.control_delay),
+                },
+            );
+        }
+    }
+
+    pub fn disconnect_validators(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
+        self.links.remove(&(first, second));
+        if self.links.remove(&(second, first)).is_some() {
+            self.apply_input(first, Input::Disconnected(second));
+            self.apply_input(second, Input::Disconnected(first));
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.run_step();
+        }
+    }
+
+    /// Runs until `condition` holds, and returns how long that took.
+    #[track_caller]
+    pub fn wait_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            if self.now > start + timeout {
+                let statuses: Vec<_> = self
+                    .list_running()
+                    .iter()
+                    .take(4)
+                    .map(|&index| self.get_status(index))
+                    .collect();
+                panic!("the condition did not hold within {timeout:?}: {statuses:#?}");
+            }
+            self.run_step();
+        }
+        self.now - start
+    }
+
+    /// Runs until every running validator has finalized a block that is not yet proposed.
+    #[track_caller]
+    pub fn wait_for_new_block(&mut self, timeout: Duration) -> Duration {
+        let start_ms = self.get_time().wall_ms;
+        self.wait_until(timeout, |cluster| {
+            cluster.list_running().into_iter().all(|index| {
+                let tip = cluster
+                    .get_validator(index)
+                    .stored_blocks
+                    .values()
+                    .next_back();
+                tip.is_some_and(|header| header.timestamp_ms > start_ms)
+            })
+        })
+    }
+
+    /// Runs for `duration`, and returns the worst latency of the batches finalized meanwhile.
+    #[track_caller]
+    pub fn measure_latency(&mut self, duration: Duration) -> Duration {
+        let counts: Vec<_> = self
+            .validators
+            .iter()
+            .map(|validator| validator.latencies.len())
+            .collect();
+        self.run_for(duration);
+        let lanes = self
+            .list_running()
+            .into_iter()
+            .filter(|lane| self.active_lanes.contains(lane));
+        let maxima = lanes.map(|lane| {
+            let latencies = &self.get_validator(lane).latencies[counts[usize::from(lane)]..];
+            *latencies
+                .iter()
+                .max()
+                .unwrap_or_else(|| panic!("lane {lane} finalized nothing"))
+        });
+        maxima.max().unwrap()
+    }
+
+    pub fn get_time(&self) -> Now {
+        Now {
+            monotonic: self.now,
+            wall_ms: WALL_ORIGIN_MS + self.now.as_millis() as u64,
+        }
+    }
+
+    /// Advances time by one millisecond, handles what is due, and then ticks.
+    fn run_step(&mut self) {
+        self.now += milliseconds(1);
+        while let Some(entry) = self
+            .queue
+            .first_entry()
+            .filter(|entry| entry.key().0 <= self.now)
+        {
+            let scheduled = entry.remove();
+            self.handle_scheduled(scheduled);
+        }
+        for index in self.list_running() {
+            let get_deadline = |cluster: &Self| {
+                cluster
+                    .get_validator(index)
+                    .machine
+                    .as_ref()
+                    .unwrap()
+                    .get_next_deadline()
+            };
+            if get_deadline(self) <= self.now {
+                self.apply_input(index, Input::Tick);
+                assert!(
+                    get_deadline(self) > self.now,
+                    "validator {index} asks for a tick in the past"
+                );
+            }
+        }
+    }
+
+    fn handle_scheduled(&mut self, scheduled: Scheduled) {
+        match scheduled {
+            Scheduled::Input {
+                target,
+                instance,
+                input,
+            } => {
+                if self.get_validator(target).instance == instance {
+                    self.apply_input(target, input);
+                }
+            }
+            Scheduled::Delivery {
+                sender,
+                target,
+                connection,
+                message,
+            } => {
+                if self
+                    .links
+                    .get(&(sender, target))
+                    .is_some_and(|link| link.0 == connection)
+                {
+                    self.apply_input(
+                        target,
+                        Input::Message {
+                            peer: sender,
+                            message,
+                        },
+                    );
+                }
+            }
+            Scheduled::Sync {
+                target,
+                instance,
+                token,
+                records,
+            } => {
+                let validator = &mut self.validators[usize::from(target)];
+                if validator.instance == instance && validator.machine.is_some() {
+                    validator.synced_records = records;
+                    self.apply_input(target, Input::Synced(token));
+                }
+            }
+            Scheduled::Traffic => {
+                let running = self.list_running();
+                for &lane in running
+                    .iter()
+                    .filter(|lane| self.active_lanes.contains(lane))
+                    .collect::<Vec<_>>()
+                {
+                    let batch_times = &mut self.validators[usize::from(lane)].batch_times;
+                    batch_times.push(self.now);
+                    let batch = get_batch_id(lane, batch_times.len() as u64);
+                    for &holder in &running {
+                        let delay = if holder == lane {
+                            SYNC_LATENCY
+                        } else {
+                            self.bulk_delay
+                        };
+                        self.schedule_input(holder, delay, Input::Held(batch));
+                    }
+                }
+                self.schedule_event(self.now + BATCH_INTERVAL, Scheduled::Traffic);
+            }
+        }
+    }
+
+    fn schedule_event(&mut self, time: Duration, scheduled: Scheduled) {
+        self.sequence += 1;
+        self.queue.insert((time, self.sequence), scheduled);
+    }
+
+    fn schedule_input(&mut self, target: ValidatorIndex, delay: Duration, input: Input) {
+        let instance = self.get_validator(target).instance;
+        self.schedule_event(
+            self.now + delay,
+            Scheduled::Input {
+                target,
+                instance,
+                input,
+            },
+        );
+    }
+
+    pub fn apply_input(&mut self, index: ValidatorIndex, input: Input) {
+        let now = self.get_time();
+        let Some(machine) = &mut self.validators[usize::from(index)].machine else {
+            return;
+        };
+        machine.handle_input(now, input);
+        for action in std::iter::from_fn(|| machine.poll_action()).collect::<Vec<_>>() {
+            self.execute_action(index, action);
+        }
+    }
+
+    fn execute_action(&mut self, index: ValidatorIndex, action: Action) {
+        let validator = &mut self.validators[usize::from(index)];
+        let reencode_record =
+            |record: &WalRecord| WalRecord::decode_record(&record.encode_record()).unwrap();
+        match action {
+            Action::Send {
+                recipients,
+                message,
+                ..
+            } => {
+                let size = self.committee.get_size();
+                let message =
+                    Message::decode_bounded(&message.encode_bounded(size).unwrap(), size).unwrap();
+                for target in recipients.iter() {
+                    self.send_message(index, target, message.clone());
+                }
+            }
+            Action::AwaitFlush(token) => {
+                self.schedule_input(index, Duration::ZERO, Input::Flushed(token))
+            }
+            Action::AppendWal(record) => validator.written_records.push(reencode_record(&record)),
+            Action::RewriteWal(records) => {
+                validator.written_records = records.iter().map(reencode_record).collect()
+            }
+            Action::SyncWal(token) => {
+                let (instance, records) = (validator.instance, validator.written_records.clone());
+                self.schedule_event(
+                    self.now + SYNC_LATENCY,
+                    Scheduled::Sync {
+                        target: index,
+                        instance,
+                        token,
+                        records,
+                    },
+                );
+            }
+            Action::Finalized(block) => self.store_block(index, block.header),
+            Action::HeaderRecovered(header) => validator.recovered_headers.push(header),
+            Action::Report(event) => validator.events.push(event),
+            Action::SafetyViolation { .. } => panic!("validator {index} reports {action:?}"),
+            Action::Acknowledged { .. } | Action::Equivocation(_) => {}
+        }
+    }
+
+    fn send_message(
+        &mut self,
+        sender: ValidatorIndex,
+        target: ValidatorIndex,
+        mut message: Message,
+    ) {
+        if let Some(extra_delay) = (self.filter)(sender, target, &mut message)
+            && let Some((connection, last_arrival)) = self.links.get_mut(&(sender, target))
+        {
+            *last_arrival = (self.now + self.control_delay + extra_delay).max(*last_arrival);
+            let (time, connection) = (*last_arrival, *connection);
+            self.schedule_event(
+                time,
+                Scheduled::Delivery {
+                    sender,
+                    target,
+                    connection,
+                    message,
+                },
+            );
+        }
+    }
+
+    fn store_block(&mut self, index: ValidatorIndex, header: BlockHeader) {
+        let hash = *self.chain.entry(header.height).or_insert(header.get_hash());
+        assert_eq!(hash, header.get_hash(), "fork at height {}", header.height);
+        let validator = &mut self.validators[usize::from(index)];
+        assert!(
+            header.height > validator.emitted_height,
+            "height {} does not ascend",
+            header.height
+        );
+        let lane_height = header.lanes[usize::from(index)].height as usize;
+        let created = validator
+            .batch_times
+            .get(validator.latencies.len()..lane_height)
+            .unwrap_or_default();
+        validator
+            .latencies
+            .extend(created.iter().map(|created_at| self.now - *created_at));
+        validator.emitted_height = header.height;
+        validator.stored_blocks.insert(header.height, header);
+        while validator
+            .stored_blocks
+            .contains_key(&(validator.contiguous_height + 1))
+        {
+            validator.contiguous_height += 1;
+        }
+        let input = Input::LogStored {
+            contiguous_height: validator.contiguous_height.min(self.stored_height_limit),
+            emitted_height: validator.emitted_height.min(self.stored_height_limit),
+        };
+        self.schedule_input(index, SYNC_LATENCY, input);
+    }
+}

@@ -1,0 +1,6 @@
+//! One validator against scripted peers: each test pins one clause of `docs/protocol.md`.
+
+mod encoding;
+mod probe;
+mod view_change;
+mod voting;
