@@ -13,6 +13,8 @@ mod payment_file;
 mod session;
 mod signals;
 mod supervisor;
+mod survey;
+mod table;
 mod transact;
 
 use std::process::ExitCode;
@@ -72,6 +74,12 @@ enum Command {
     Genesis(commands::genesis::Command),
     /// Run a validator or a follower
     Node(commands::node::Arguments),
+    /// Show the health of a running node, and why the network is slow or stalled
+    Status(commands::status::Arguments),
+    /// Measure the members' links under bulk load before launch, and recommend a delay bound
+    Probe(commands::probe::Arguments),
+    /// Check stored evidence of equivocation offline
+    Evidence(commands::evidence::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -106,6 +114,9 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Key(command) => commands::key::run_command(command),
         Command::Member(command) => commands::member::run_command(command),
         Command::Genesis(command) => commands::genesis::run_command(command),
+        Command::Status(arguments) => commands::status::run_command(arguments),
+        Command::Probe(arguments) => commands::probe::run_command(arguments),
+        Command::Evidence(arguments) => commands::evidence::run_command(arguments),
         Command::Node(arguments) => commands::node::run_command(arguments),
     }
 }

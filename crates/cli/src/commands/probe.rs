@@ -1,0 +1,107 @@
+//! `vatrena probe`: measures the members' links under bulk load, and recommends Δ.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use vatrena_node::config::{NodeConfig, NodeDirectory};
+use vatrena_node::key_file::read_secret_key;
+
+use crate::descriptor::read_descriptors;
+use crate::output::{Exit, print_line};
+use crate::survey::{Measurement, Protection, Survey};
+use crate::table::{format_microseconds, print_table};
+
+/// Covers the handling of consensus messages, which the probe does not perform.
+const HANDLING_MARGIN_MS: u64 = 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `member init` created; bulk_mbit_s in its node.toml sets the load
+    #[arg(long)]
+    dir: PathBuf,
+    /// How long to measure
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    duration_s: u64,
+    /// How long to wait for the other members to start this command
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    wait_s: u64,
+    /// How bulk data is kept from delaying control messages; a node always uses `full`
+    #[arg(long, value_enum, default_value_t = Protection::Full)]
+    protection: Protection,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+    /// The descriptors of all members, including the own one
+    #[arg(required = true, num_args = 2..)]
+    descriptors: Vec<PathBuf>,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<Exit> {
+    let directory = NodeDirectory(arguments.dir);
+    let secret_key = read_secret_key(&directory.get_key_path())?;
+    let descriptors = read_descriptors(&arguments.descriptors)?;
+    let members: Vec<_> = descriptors
+        .into_iter()
+        .map(|descriptor| descriptor.validator)
+        .collect();
+    let own_key = secret_key.get_public_key();
+    let own_index = (members.iter().position(|member| member.key == own_key))
+        .with_context(|| format!("no descriptor has this member's key {own_key}"))?;
+    let survey = Survey {
+        config: NodeConfig::read_file(&directory.get_config_path())?,
+        secret_key,
+        members,
+        own_index,
+        protection: arguments.protection,
+        wait_timeout: Duration::from_secs(arguments.wait_s),
+        duration: Duration::from_secs(arguments.duration_s),
+    };
+    let measurements = survey.measure_links()?;
+    let delta_ms = recommend_delta_ms(
+        measurements
+            .iter()
+            .map(|entry| entry.max_us)
+            .max()
+            .unwrap_or(0),
+    );
+    if arguments.json {
+        let result =
+            serde_json::json!({ "members": measurements, "recommended_delta_ms": delta_ms });
+        print_line(result)?;
+        return Ok(Exit::Success);
+    }
+    let format_row = |entry: &Measurement| {
+        let [p50, p99, p9999, max] = [entry.p50_us, entry.p99_us, entry.p9999_us, entry.max_us]
+            .map(|value| format_microseconds(Some(value)));
+        let bulk = format!("{} Mbit/s", entry.bulk_received_mbit_s);
+        [
+            entry.name.to_string(),
+            p50,
+            p99,
+            p9999,
+            max,
+            entry.slowest_sender.to_string(),
+            bulk,
+        ]
+    };
+    print_table(
+        [
+            "receiver",
+            "delay p50",
+            "p99",
+            "p99.99",
+            "worst",
+            "worst from",
+            "bulk received",
+        ],
+        measurements.iter().map(format_row).collect(),
+    )?;
+    print_line(format_args!("\nrecommended: --delta-ms {delta_ms}"))?;
+    Ok(Exit::Success)
+}
+
+/// Doubles the worst delay, since a short measurement misses rare events, and rounds up to 10 ms.
+fn recommend_delta_ms(max_delay_us: u64) -> u64 {
+    (2 * max_delay_us.div_ceil(1_000) + HANDLING_MARGIN_MS).next_multiple_of(10)
+}
