@@ -1,0 +1,183 @@
+"""The subset of Borsh that the ledger uses, driven by type annotations.
+
+A dataclass is a struct, a union of dataclasses is an enum in declaration order, `T | None` is an
+option and `tuple[T, ...]` is a vector. `Annotated` attaches the codec of a primitive.
+"""
+
+import dataclasses
+import enum
+import functools
+import re
+import types
+import typing
+from collections.abc import Callable
+from typing import Annotated, Any, NamedTuple, TypeVar
+
+from .errors import FormatError
+
+_T = TypeVar("_T")
+
+
+class Reader:
+    """A cursor over bytes."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._offset = 0
+
+    def get_remaining_length(self) -> int:
+        return len(self._data) - self._offset
+
+    def read_bytes(self, length: int) -> bytes:
+        if length > self.get_remaining_length():
+            raise FormatError(f"expected {length} more bytes at offset {self._offset}")
+        self._offset += length
+        return self._data[self._offset - length : self._offset]
+
+    def read_value(self, value_type: type[_T]) -> _T:
+        return typing.cast(_T, _get_codec(typing.cast(Any, value_type)).read(self))
+
+
+class Codec(NamedTuple):
+    read: Callable[[Reader], Any]
+    write: Callable[[Any], bytes]
+
+
+def encode_value(value: object, value_type: Any = None) -> bytes:
+    """Return the canonical encoding of `value`, as `value_type` or else as its own class."""
+    encoded_type: Any = value_type or type(value)
+    return _get_codec(encoded_type).write(value)
+
+
+def decode_value(value_type: type[_T], data: bytes) -> _T:
+    """Decode a `value_type` that spans all of `data`."""
+    reader = Reader(data)
+    value = reader.read_value(value_type)
+    if remaining_length := reader.get_remaining_length():
+        raise FormatError(f"{remaining_length} bytes follow the encoded value")
+    return value
+
+
+def _create_integer_codec(length: int, *, signed: bool = False) -> Codec:
+    def write_integer(value: int) -> bytes:
+        if type(value) is not int:
+            raise FormatError(f"expected an integer, got {value!r}")
+        try:
+            return value.to_bytes(length, "little", signed=signed)
+        except OverflowError:
+            raise FormatError(f"{value} is out of range for a {length}-byte integer") from None
+
+    return Codec(
+        lambda reader: int.from_bytes(reader.read_bytes(length), "little", signed=signed),
+        write_integer,
+    )
+
+
+def _create_array_codec(length: int) -> Codec:
+    def write_array(value: bytes) -> bytes:
+        if len(value) != length:
+            raise FormatError(f"expected {length} bytes, got {len(value)}")
+        return value
+
+    return Codec(lambda reader: reader.read_bytes(length), write_array)
+
+
+def _create_prefixed_codec(length_codec: Codec) -> Codec:
+    return Codec(
+        lambda reader: reader.read_bytes(length_codec.read(reader)),
+        lambda value: length_codec.write(len(value)) + value,
+    )
+
+
+def _create_text_codec(bytes_codec: Codec, description: str, pattern: str) -> Codec:
+    expression = re.compile(pattern, re.DOTALL)
+
+    def check_text(text: str) -> str:
+        if not expression.fullmatch(text):
+            raise FormatError(f"invalid {description} {text!r}: expected {pattern}")
+        return text
+
+    return Codec(
+        lambda reader: check_text(bytes_codec.read(reader).decode(errors="replace")),
+        lambda text: bytes_codec.write(check_text(text).encode()),
+    )
+
+
+_U8_CODEC = _create_integer_codec(1)
+_U32_CODEC = _create_integer_codec(4)
+BYTES_CODEC = _create_prefixed_codec(_U32_CODEC)
+_ACCOUNT_NAME_CODEC = _create_text_codec(
+    _create_prefixed_codec(_U8_CODEC), "account name", "[A-Za-z0-9][A-Za-z0-9._-]{0,33}"
+)
+
+U8 = Annotated[int, _U8_CODEC]
+U16 = Annotated[int, _create_integer_codec(2)]
+U32 = Annotated[int, _U32_CODEC]
+U64 = Annotated[int, _create_integer_codec(8)]
+I64 = Annotated[int, _create_integer_codec(8, signed=True)]
+Bytes32 = Annotated[bytes, _create_array_codec(32)]
+Bytes64 = Annotated[bytes, _create_array_codec(64)]
+String = Annotated[str, _create_text_codec(BYTES_CODEC, "string", ".*")]
+AccountName = Annotated[str, _ACCOUNT_NAME_CODEC]
+CurrencyCode = Annotated[str, _create_text_codec(_create_array_codec(3), "currency", "[A-Z]{3}")]
+
+
+def _create_tag_codec(values: dict[int, Any]) -> Codec:
+    def read_tag(reader: Reader) -> Any:
+        tag = _U8_CODEC.read(reader)
+        if tag not in values:
+            raise FormatError(f"invalid tag {tag}: expected one of {list(values)}")
+        return values[tag]
+
+    return Codec(read_tag, lambda value: _U8_CODEC.write(int(value)))
+
+
+def _create_struct_codec(struct_type: Any) -> Codec:
+    annotations = typing.get_type_hints(struct_type, include_extras=True)
+    codecs = {f.name: _get_codec(annotations[f.name]) for f in dataclasses.fields(struct_type)}
+    return Codec(
+        lambda reader: struct_type(*[codec.read(reader) for codec in codecs.values()]),
+        lambda value: b"".join([c.write(getattr(value, name)) for name, c in codecs.items()]),
+    )
+
+
+def _create_vector_codec(element: Codec) -> Codec:
+    # The declared length allocates nothing: reading fails at the end of the input.
+    return Codec(
+        lambda reader: tuple(element.read(reader) for _ in range(_U32_CODEC.read(reader))),
+        lambda values: _U32_CODEC.write(len(values)) + b"".join(map(element.write, values)),
+    )
+
+
+def _create_option_codec(element: Codec) -> Codec:
+    return Codec(
+        lambda reader: element.read(reader) if reader.read_value(bool) else None,
+        lambda value: b"\x00" if value is None else b"\x01" + element.write(value),
+    )
+
+
+def _create_enum_codec(variants: tuple[Any, ...]) -> Codec:
+    tag_codec = _create_tag_codec(dict(enumerate(variants)))
+    return Codec(
+        lambda reader: reader.read_value(tag_codec.read(reader)),
+        lambda value: bytes([variants.index(type(value))]) + encode_value(value),
+    )
+
+
+@functools.cache
+def _get_codec(value_type: Any) -> Codec:
+    origin, arguments = typing.get_origin(value_type), typing.get_args(value_type)
+    if origin is Annotated:
+        return typing.cast(Codec, arguments[1])
+    if origin is tuple:
+        return _create_vector_codec(_get_codec(arguments[0]))
+    if origin in (types.UnionType, typing.Union):
+        is_option = arguments[-1] is types.NoneType
+        if is_option:
+            return _create_option_codec(_get_codec(arguments[0]))
+        return _create_enum_codec(arguments)
+    if value_type is bool:
+        return _create_tag_codec({0: False, 1: True})
+    if issubclass(value_type, enum.IntEnum):
+        return _create_tag_codec({member.value: member for member in value_type})
+    return _create_struct_codec(value_type)

@@ -1,0 +1,92 @@
+"""A gRPC channel to one validator, authenticated by its key in the genesis file."""
+
+import ssl
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any, TypeVar, cast
+
+import grpc
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from google.protobuf.message import Message
+
+from .crypto import is_signed_by
+from .errors import VerificationError
+
+_SERVER_NAME = "vatrena"
+_ENDORSEMENT_DOMAIN = "vatrena/1/api-certificate"
+_ENDORSEMENT_PREFIX = "vatrena:endorsement:"
+_SERVICE_PATH = "/vatrena.v1.Ledger/"
+
+_Response = TypeVar("_Response", bound=Message)
+
+
+def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> bytes:
+    """Return the server's self-signed certificate, if the validator's `key` has signed its key."""
+    host, _, port = address.rpartition(":")
+    pem = ssl.get_server_certificate((host.strip("[]"), int(port)), timeout=timeout).encode()
+    certificate = x509.load_pem_x509_certificate(pem)
+    key_info = certificate.public_key().public_bytes(
+        Encoding.DER, PublicFormat.SubjectPublicKeyInfo
+    )
+    for extension in certificate.extensions:
+        if isinstance(extension.value, x509.SubjectAlternativeName):
+            for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier):
+                signature = bytes.fromhex(uri.removeprefix(_ENDORSEMENT_PREFIX))
+                if is_signed_by(key, _ENDORSEMENT_DOMAIN, key_info, signature):
+                    return pem
+    raise VerificationError(f"the certificate of {address} is not endorsed by key {key.hex()}")
+
+
+class Connection:
+    """A validator generates its certificate at start, so discard a connection after a failure."""
+
+    def __init__(self, address: str, key: bytes, timeout: float) -> None:
+        try:
+            certificate = _fetch_endorsed_certificate(address, key, timeout)
+        except VerificationError:
+            raise
+        except Exception as error:
+            # The X.509 parser raises unrelated exception types, and the server is not trusted.
+            raise ConnectionError(f"cannot connect to {address}: {error}") from error
+        self._channel = grpc.secure_channel(
+            address,
+            grpc.ssl_channel_credentials(certificate),
+            options=[
+                ("grpc.ssl_target_name_override", _SERVER_NAME),
+                # The certificate was fetched without a proxy.
+                ("grpc.enable_http_proxy", 0),
+                ("grpc.use_local_subchannel_pool", 1),
+            ],
+        )
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def call_method(
+        self, method: str, request: Message, response_type: type[_Response], timeout: float
+    ) -> _Response:
+        call: Any = self._channel.unary_unary(
+            _SERVICE_PATH + method, type(request).SerializeToString, response_type.FromString
+        )
+        return cast(_Response, call(request, timeout=timeout))
+
+    @contextmanager
+    def open_stream(
+        self,
+        method: str,
+        requests: Iterable[Message],
+        response_type: type[_Response],
+        timeout: float,
+    ) -> Iterator[Iterator[_Response]]:
+        """Send `requests` and yield the responses. Leaving the block cancels the call."""
+        call: Any = self._channel.stream_stream(
+            _SERVICE_PATH + method,
+            lambda request: cast(Message, request).SerializeToString(),
+            response_type.FromString,
+        )
+        responses = call(iter(requests), timeout=timeout)
+        try:
+            yield responses
+        finally:
+            responses.cancel()

@@ -1,0 +1,92 @@
+"""Accounts and proofs of their state."""
+
+from dataclasses import dataclass
+
+from ._borsh import I64, U16, U32, U64, AccountName, Bytes32, CurrencyCode, encode_value
+from .certificate import StateCertificate, verify_certificate
+from .crypto import hash_message
+from .errors import VerificationError
+from .genesis import Genesis
+from .merkle import MerklePath, hash_leaf
+
+
+@dataclass(frozen=True)
+class Customer:
+    """Holds funds at the member bank with validator index `member`."""
+
+    member: U16
+    currency: CurrencyCode
+
+
+@dataclass(frozen=True)
+class Member:
+    """Administers the customer accounts of one member bank. Holds no funds."""
+
+    member: U16
+
+
+@dataclass(frozen=True)
+class Issuer:
+    """Issues and redeems a currency. Its balance is the negated money supply."""
+
+    currency: CurrencyCode
+
+
+@dataclass(frozen=True)
+class Account:
+    """The state of an account. Amounts are in minor units."""
+
+    name: AccountName
+    role: Customer | Member | Issuer
+    key: Bytes32
+    balance: I64
+    credit_limit: U64
+    is_frozen: bool
+    sequences_digest: Bytes32
+
+
+@dataclass(frozen=True)
+class SequenceRange:
+    first: U64
+    last: U64
+
+
+@dataclass(frozen=True)
+class _SequenceSummary:
+    retired_below: U64
+    paged_range_count: U32
+    highest: SequenceRange | None
+
+
+@dataclass(frozen=True)
+class SequenceSet(_SequenceSummary):
+    """The sequences that an account can no longer use."""
+
+    pages: tuple[tuple[SequenceRange, ...], ...]
+
+    def compute_digest(self) -> bytes:
+        page_digests = tuple(
+            hash_message("vatrena/1/sequence-page", encode_value(page, tuple[SequenceRange, ...]))
+            for page in self.pages
+        )
+        summary = encode_value(self, _SequenceSummary)
+        return hash_message(
+            "vatrena/1/sequences", summary + encode_value(page_digests, tuple[Bytes32, ...])
+        )
+
+
+@dataclass(frozen=True)
+class AccountProof:
+    """Proves the state of an account after the block at `certificate.statement.height`."""
+
+    account: Account
+    sequences: SequenceSet | None
+    path: MerklePath
+    certificate: StateCertificate
+
+    def verify_proof(self, genesis: Genesis) -> None:
+        if self.sequences and self.sequences.compute_digest() != self.account.sequences_digest:
+            raise VerificationError("the sequences do not match the account")
+        state = self.certificate.statement
+        self.path.verify_leaf(hash_leaf(encode_value(self.account)), state.accounts_root, "account")
+        verify_certificate(self.certificate, state, genesis)

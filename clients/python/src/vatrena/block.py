@@ -1,0 +1,129 @@
+"""Batches and block headers."""
+
+import enum
+from dataclasses import dataclass
+from typing import Self
+
+from ._borsh import U16, U32, U64, Bytes32, Bytes64, Reader, encode_value
+from .certificate import BlockRef, CommitCertificate
+from .crypto import hash_message
+from .errors import VerificationError
+from .merkle import compute_root, hash_leaf
+from .transaction import Transaction
+
+
+@dataclass(frozen=True)
+class BatchHeader:
+    lane: U16
+    height: U64
+    parent: Bytes32
+    transactions_root: Bytes32
+    transaction_count: U32
+    size_bytes: U32
+
+    def compute_digest(self) -> bytes:
+        return hash_message("vatrena/1/batch", encode_value(self))
+
+
+@dataclass(frozen=True)
+class _SignedBatchHeader:
+    header: BatchHeader
+    signature: Bytes64
+
+
+@dataclass(frozen=True)
+class Batch:
+    header: BatchHeader
+    transactions: tuple[Transaction, ...]
+
+    @classmethod
+    def decode_bytes(cls, data: bytes) -> Self:
+        """Parse `data`, and check the transactions against the header."""
+        reader = Reader(data)
+        header = reader.read_value(_SignedBatchHeader).header
+        transactions = []
+        while reader.get_remaining_length():
+            length = int.from_bytes(reader.read_bytes(4), "little")
+            transactions.append(Transaction.decode_bytes(reader.read_bytes(length)))
+        actual = (compute_root(map(Transaction.hash_leaf, transactions)), len(transactions))
+        expected = (header.transactions_root, header.transaction_count)
+        if actual != expected or len(data) != header.size_bytes:
+            raise VerificationError("batch body does not match the count, size or Merkle root")
+        return cls(header, tuple(transactions))
+
+
+@dataclass(frozen=True)
+class LaneEntry:
+    """The state of one lane after a block, which orders `tip` and its nearest ancestors."""
+
+    height: U64
+    batch_count: U32
+    tip: Bytes32
+
+    def hash_leaf(self) -> bytes:
+        return hash_leaf(encode_value(self))
+
+    def verify_batches(self, lane: int, headers: tuple[BatchHeader, ...]) -> None:
+        """Check that `headers` are a hash chain that ends at `tip` and that the block orders."""
+        if not 0 < len(headers) <= self.batch_count:
+            raise VerificationError(
+                f"the block orders {self.batch_count} batches of lane {lane}, not {len(headers)}"
+            )
+        height, digest = self.height, self.tip
+        for header in reversed(headers):
+            if (header.lane, header.height, header.compute_digest()) != (lane, height, digest):
+                raise VerificationError(
+                    f"the block does not order the batch at height {header.height} of lane {lane}"
+                )
+            height, digest = height - 1, header.parent
+
+
+class VoteSetting(enum.IntEnum):
+    WIDE = 0
+    NARROW = 1
+
+
+@dataclass(frozen=True)
+class _BlockFields:
+    view: U64
+    round: U64
+    height: U64
+    parent: Bytes32
+    timestamp_ms: U64
+    child_setting: VoteSetting
+
+    def _hash_with_lanes(self, lanes_root: bytes) -> BlockRef:
+        digest = hash_message("vatrena/1/block", encode_value(self, _BlockFields) + lanes_root)
+        return BlockRef(self.view, self.round, self.height, digest)
+
+
+@dataclass(frozen=True)
+class BlockSummary(_BlockFields):
+    """A header with its lane entries replaced by their Merkle root."""
+
+    lanes_root: Bytes32
+
+    def compute_ref(self) -> BlockRef:
+        return self._hash_with_lanes(self.lanes_root)
+
+
+@dataclass(frozen=True)
+class BlockHeader(_BlockFields):
+    lanes: tuple[LaneEntry, ...]
+
+    def compute_ref(self) -> BlockRef:
+        return self._hash_with_lanes(compute_root(map(LaneEntry.hash_leaf, self.lanes)))
+
+    def get_advanced_lanes(self) -> list[tuple[int, LaneEntry]]:
+        """Return the lanes that the block advances, in execution order."""
+        lane_count = len(self.lanes)
+        lanes = ((self.height + offset) % lane_count for offset in range(lane_count))
+        return [(lane, self.lanes[lane]) for lane in lanes if self.lanes[lane].batch_count]
+
+
+@dataclass(frozen=True)
+class FinalizedBlock:
+    """A header. Without a certificate of its own, a descendant's certificate finalizes it."""
+
+    header: BlockHeader
+    certificate: CommitCertificate | None

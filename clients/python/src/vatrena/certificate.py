@@ -1,0 +1,99 @@
+"""Certificates: exactly a quorum of validator signatures on one statement."""
+
+import functools
+import itertools
+from dataclasses import dataclass
+from typing import ClassVar
+
+from ._borsh import U16, U64, Bytes32, Bytes64, encode_value
+from .crypto import is_signed_by
+from .errors import VerificationError
+from .genesis import Genesis
+
+_COMMITTEE_EPOCH = bytes(8)
+# All receipts of one block share a certificate, so recent verdicts are kept.
+_VERIFIED_CERTIFICATE_COUNT = 256
+
+
+@dataclass(frozen=True)
+class BlockRef:
+    view: U64
+    round: U64
+    height: U64
+    hash: Bytes32
+
+
+@dataclass(frozen=True)
+class ResultHeader:
+    """The outcomes of one block."""
+
+    height: U64
+    block_hash: Bytes32
+    timestamp_ms: U64
+    results_root: Bytes32
+
+
+@dataclass(frozen=True)
+class StateHeader:
+    """The accounts after one block."""
+
+    height: U64
+    block_hash: Bytes32
+    timestamp_ms: U64
+    accounts_root: Bytes32
+
+
+@dataclass(frozen=True)
+class ValidatorSignature:
+    signer: U16
+    signature: Bytes64
+
+
+@dataclass(frozen=True)
+class CommitCertificate:
+    """Finalizes a block and its ancestors."""
+
+    DOMAIN: ClassVar[str] = "vatrena/1/commit-vote"
+    statement: BlockRef
+    signatures: tuple[ValidatorSignature, ...]
+
+
+@dataclass(frozen=True)
+class ResultCertificate:
+    DOMAIN: ClassVar[str] = "vatrena/1/results"
+    statement: ResultHeader
+    signatures: tuple[ValidatorSignature, ...]
+
+
+@dataclass(frozen=True)
+class StateCertificate:
+    DOMAIN: ClassVar[str] = "vatrena/1/state"
+    statement: StateHeader
+    signatures: tuple[ValidatorSignature, ...]
+
+
+Certificate = CommitCertificate | ResultCertificate | StateCertificate
+
+
+def verify_certificate(certificate: Certificate, expected: object, genesis: Genesis) -> None:
+    """Check that exactly a quorum of distinct validators signed the statement `expected`."""
+    if certificate.statement != expected:
+        raise VerificationError("the certificate is for a different statement than the proof")
+    _verify_signatures(certificate, genesis)
+
+
+@functools.lru_cache(maxsize=_VERIFIED_CERTIFICATE_COUNT)
+def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
+    signatures, quorum = certificate.signatures, genesis.get_quorum()
+    if len(signatures) != quorum:
+        raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
+    if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):
+        raise VerificationError("certificate signers are not distinct and ascending")
+    message = genesis.chain_id + _COMMITTEE_EPOCH + encode_value(certificate.statement)
+    for entry in signatures:
+        if entry.signer >= len(genesis.validators) or not is_signed_by(
+            genesis.validators[entry.signer].key, certificate.DOMAIN, message, entry.signature
+        ):
+            raise VerificationError(
+                f"certificate signature of validator {entry.signer} is not valid on this network"
+            )

@@ -1,0 +1,368 @@
+"""The verifying client."""
+
+import collections
+import contextlib
+import os
+import random
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Self, TypeVar
+
+import grpc
+
+from ._borsh import AccountName, decode_value, encode_value
+from ._connection import Connection
+from .account import Account, AccountProof, Member
+from .certificate import ResultCertificate, ResultHeader
+from .crypto import SecretKey
+from .errors import (
+    FormatError,
+    OutcomeUnknownError,
+    UnavailableError,
+    UnknownAccountError,
+    VerificationError,
+)
+from .genesis import Genesis
+from .log import Block, verify_blocks
+from .receipt import Outcome, SettlementProof, SettlementReceipt
+from .transaction import Operation, Pay, Transaction, TransactionBody
+from .v1 import ledger_pb2
+
+# One validator gets this long, or 20 delta if that is longer, before the next one is asked.
+_MIN_ATTEMPT_TIMEOUT_S = 3.0
+# A log stream has no read timeout, so it is reopened at the next validator after this many
+# attempt timeouts.
+_LOG_STREAM_TIMEOUT_FACTOR = 3
+# The pause after as many attempts as there are validators.
+_RETRY_PAUSE_S = 0.2
+# A transaction stays valid for this long after the timeout, which allows for clock differences.
+_EXPIRY_MARGIN_S = 60
+_MAX_TRANSACTIONS_IN_FLIGHT = 1_000
+# What a validator that is down, slow or lying can cause.
+_VALIDATOR_ERRORS = (grpc.RpcError, OSError, FormatError, VerificationError)
+
+_T = TypeVar("_T")
+
+
+@dataclass(frozen=True)
+class Settlement:
+    """The final outcome of a submitted transaction."""
+
+    outcome: Outcome
+    """`SEQUENCE_USED` if a different instruction consumed the sequence."""
+    is_repeated: bool
+    """Whether this is the outcome of an earlier, separately signed copy of the instruction."""
+    receipt: SettlementReceipt
+    """The verified receipt of the transaction that consumed the sequence."""
+
+    @property
+    def is_settled(self) -> bool:
+        return self.outcome is Outcome.SETTLED
+
+    @property
+    def height(self) -> int:
+        return self.receipt.proof.header.height
+
+
+class Client:
+    """Submits transactions and reads the ledger, trusting only the genesis file.
+
+    It verifies every answer, and moves to another validator when one is down, slow or lying. No
+    read returns a state older than `high_water_mark`, the greatest height verified so far; store
+    that value and pass it to the next client to keep the guarantee across restarts. An instance is
+    not thread-safe.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis | str | os.PathLike[str],
+        *,
+        timeout_s: float = 30.0,
+        high_water_mark: int = 0,
+    ) -> None:
+        self.genesis = genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis)
+        self.timeout_s = timeout_s
+        self.high_water_mark = high_water_mark
+        validator_count = len(self.genesis.validators)
+        # The first validator of the queue is in use.
+        self._queue = collections.deque(random.sample(range(validator_count), validator_count))
+        self._connections: dict[int, Connection] = {}
+        self._fault_limit = (validator_count - 1) // 2
+        self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, self.genesis.parameters.delta_ms / 50)
+        self._last_error = "no validator was asked"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
+
+    def send_payment(
+        self,
+        key: SecretKey,
+        *,
+        payer: str,
+        payee: str,
+        amount: Decimal | str,
+        currency: str,
+        sequence: int,
+        remittance: str = "",
+    ) -> Settlement:
+        """Pay, and return the verified outcome.
+
+        `sequence` is the idempotency key: repeating a payment with its sequence returns the first
+        outcome and moves no more money. Do so after an `OutcomeUnknownError`.
+        """
+        operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
+        transaction = self.sign_operation(key, payer, sequence, operation, remittance.encode())
+        return self.submit_transactions([transaction])[0]
+
+    def sign_operation(
+        self,
+        key: SecretKey,
+        payer: str,
+        sequence: int,
+        operation: Operation,
+        remittance: bytes = b"",
+        *,
+        validity_s: float | None = None,
+    ) -> Transaction:
+        """Sign a transaction that expires after `validity_s`; by default, the timeout plus 60 s."""
+        if validity_s is None:
+            validity_s = self.timeout_s + _EXPIRY_MARGIN_S
+        expires_at_ms = int((time.time() + validity_s) * 1000)
+        chain_id = self.genesis.chain_id
+        body = TransactionBody(chain_id, key.public_key, payer, sequence, expires_at_ms, operation)
+        return Transaction.sign_body(body, remittance, key)
+
+    def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Settlement]:
+        """Submit `transactions` and return their outcomes. They execute in no particular order.
+
+        The timeout applies to each group of 1,000. After an `OutcomeUnknownError`, any of them may
+        have taken effect; submitting all of them again is safe.
+        """
+        settlements: list[Settlement] = []
+        for start in range(0, len(transactions), _MAX_TRANSACTIONS_IN_FLIGHT):
+            end = start + _MAX_TRANSACTIONS_IN_FLIGHT
+            settlements += self._settle_group(transactions[start:end])
+        return settlements
+
+    def find_receipt(self, payer: str, sequence: int) -> SettlementReceipt | None:
+        """Return the receipt of the transaction that consumed a sequence, or `None` if none has."""
+        encode_value(payer, AccountName)
+        request = ledger_pb2.GetSettlementRequest(
+            payer=payer, sequence=sequence, minimum_height=self.high_water_mark
+        )
+
+        def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
+            response_type = ledger_pb2.GetSettlementResponse
+            response = connection.call_method("GetSettlement", request, response_type, timeout_s)
+            if response.HasField("absence"):
+                self._check_height(response.absence.height)
+                return None
+            transaction = Transaction.decode_bytes(response.settlement.transaction)
+            return self._verify_settlement(response.settlement, transaction, (payer, sequence), {})
+
+        return self._read_value(ask_validator)
+
+    def get_account(self, name: str) -> Account:
+        """Return the verified state of an account."""
+        encode_value(name, AccountName)
+        request = ledger_pb2.GetAccountRequest(name=name, minimum_height=self.high_water_mark)
+
+        def ask_validator(connection: Connection, timeout_s: float) -> Account | None:
+            response_type = ledger_pb2.GetAccountResponse
+            response = connection.call_method("GetAccount", request, response_type, timeout_s)
+            if response.HasField("absence"):
+                self._check_height(response.absence.height)
+                return None
+            proof = decode_value(AccountProof, response.proof)
+            if proof.account.name != name:
+                raise VerificationError(f"proof of account {proof.account.name}, expected {name}")
+            self._check_height(proof.certificate.statement.height)
+            proof.verify_proof(self.genesis)
+            self._raise_high_water_mark(proof.certificate.statement.height)
+            return proof.account
+
+        account = self._read_value(ask_validator)
+        if account is None:
+            raise UnknownAccountError(f"account {name} does not exist")
+        return account
+
+    def get_balance(self, name: str) -> Decimal:
+        """Return the verified balance of an account, in its currency."""
+        account = self.get_account(name)
+        if isinstance(account.role, Member):
+            raise UnknownAccountError(f"{name} is an administrative account and holds no funds")
+        return self.genesis.get_currency(account.role.currency).convert_to_decimal(account.balance)
+
+    def follow_log(self, from_height: int = 1) -> Iterator[Block]:
+        """Yield consecutive verified blocks without end; an idle network makes one per second.
+
+        After an `UnavailableError`, call it again with the height that comes next.
+        """
+        next_height = max(from_height, 1)
+        stream_timeout_s = _LOG_STREAM_TIMEOUT_FACTOR * self._attempt_timeout_s
+        while True:
+            first_height = next_height
+            request = ledger_pb2.ReadLogRequest(
+                from_height=first_height, content=ledger_pb2.LOG_CONTENT_OUTCOMES
+            )
+            for index, timeout_s in self._iterate_attempts(stream_timeout_s):
+                with self._absorb_failure(index):
+                    connection = self._connect_validator(index)
+                    with connection.open_stream(
+                        "ReadLog", [request], ledger_pb2.ReadLogResponse, timeout_s
+                    ) as responses:
+                        for block in verify_blocks(responses, first_height, self.genesis):
+                            self._raise_high_water_mark(block.height)
+                            next_height += 1
+                            yield block
+                if next_height > first_height:
+                    self._queue.rotate(-1)
+                    break
+            else:
+                raise UnavailableError(self._describe_timeout(f"block {next_height}"))
+
+    def _settle_group(self, transactions: Sequence[Transaction]) -> list[Settlement]:
+        settlements: dict[int, Settlement] = {}
+        no_effect_reporters: dict[int, set[int]] = collections.defaultdict(set)
+        for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
+            pending = {tag: item for tag, item in enumerate(transactions) if tag not in settlements}
+            with self._absorb_failure(index):
+                for tag, result in self._submit_to_validator(index, pending, timeout_s):
+                    if isinstance(result, Settlement):
+                        settlements[tag] = result
+                        continue
+                    no_effect_reporters[tag].add(index)
+                    if len(no_effect_reporters[tag]) > self._fault_limit:
+                        body = transactions[tag].body
+                        raise OutcomeUnknownError(
+                            f"sequence {body.sequence} of {body.payer} had no effect "
+                            f"({result.name.lower()}); that is final only once it has expired"
+                        )
+            if len(settlements) == len(transactions):
+                return [settlements[tag] for tag in range(len(transactions))]
+        raise OutcomeUnknownError(self._describe_timeout("outcome"))
+
+    def _submit_to_validator(
+        self, index: int, pending: dict[int, Transaction], timeout_s: float
+    ) -> Iterator[tuple[int, Settlement | Outcome]]:
+        """Yield each tag with its settlement, or with an unproven outcome that is not final."""
+        requests = [
+            ledger_pb2.SubmitRequest(tag=tag, transaction=transaction.encode_bytes())
+            for tag, transaction in pending.items()
+        ]
+        certificates: dict[ResultHeader, ResultCertificate] = {}
+        with self._connect_validator(index).open_stream(
+            "Submit", requests, ledger_pb2.SubmitResponse, timeout_s
+        ) as responses:
+            for response in responses:
+                kind = response.WhichOneof("event")
+                is_last_answer = kind in ("settlement", "non_final_outcome", "refusal")
+                if not is_last_answer or response.tag not in pending:
+                    continue
+                submitted = pending.pop(response.tag)
+                if kind == "settlement":
+                    event = response.settlement
+                    yield response.tag, self._convert_settlement(event, submitted, certificates)
+                elif kind == "non_final_outcome":
+                    code = bytes([response.non_final_outcome % 256])
+                    yield response.tag, decode_value(Outcome, code)
+                else:
+                    self._last_error = f"validator {index} refused: {response.refusal.message}"
+                if not pending:
+                    return
+
+    def _convert_settlement(
+        self,
+        event: ledger_pb2.Settlement,
+        submitted: Transaction,
+        certificates: dict[ResultHeader, ResultCertificate],
+    ) -> Settlement:
+        consumer = Transaction.decode_bytes(event.transaction) if event.transaction else submitted
+        expected = (submitted.body.payer, submitted.body.sequence)
+        receipt = self._verify_settlement(event, consumer, expected, certificates)
+        if not submitted.has_same_instruction(consumer):
+            return Settlement(Outcome.SEQUENCE_USED, False, receipt)
+        return Settlement(receipt.proof.outcome, consumer.id != submitted.id, receipt)
+
+    def _verify_settlement(
+        self,
+        event: ledger_pb2.Settlement,
+        transaction: Transaction,
+        expected: tuple[str, int],
+        certificates: dict[ResultHeader, ResultCertificate],
+    ) -> SettlementReceipt:
+        """Verify a settlement. `certificates` holds those that its stream does not repeat."""
+        if (transaction.body.payer, transaction.body.sequence) != expected:
+            raise VerificationError(f"the settlement is not for payer and sequence {expected}")
+        proof = decode_value(SettlementProof, event.proof)
+        certificate = certificates.get(proof.header) or decode_value(
+            ResultCertificate, event.certificate
+        )
+        receipt = SettlementReceipt(transaction, proof, certificate)
+        receipt.verify_receipt(self.genesis)
+        certificates[proof.header] = certificate
+        self._raise_high_water_mark(proof.header.height)
+        return receipt
+
+    def _read_value(self, ask_validator: Callable[[Connection, float], _T | None]) -> _T | None:
+        """Return the first proven value. Absence has no proof, so it takes f + 1 validators."""
+        absence_reporters = set()
+        for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
+            with self._absorb_failure(index):
+                value = ask_validator(self._connect_validator(index), timeout_s)
+                if value is not None:
+                    return value
+                absence_reporters.add(index)
+                if len(absence_reporters) > self._fault_limit:
+                    return None
+        raise UnavailableError(self._describe_timeout("answer"))
+
+    def _iterate_attempts(self, attempt_timeout_s: float) -> Iterator[tuple[int, float]]:
+        """Yield the index and the time limit of one validator after another, until the timeout."""
+        deadline = time.monotonic() + self.timeout_s
+        while True:
+            for _ in range(len(self._queue)):
+                remaining_s = deadline - time.monotonic()
+                if remaining_s <= 0:
+                    return
+                yield self._queue[0], min(attempt_timeout_s, remaining_s)
+                self._queue.rotate(-1)
+            time.sleep(_RETRY_PAUSE_S)
+
+    @contextlib.contextmanager
+    def _absorb_failure(self, index: int) -> Iterator[None]:
+        try:
+            yield
+        except _VALIDATOR_ERRORS as error:
+            cause = error.details() if isinstance(error, grpc.Call) else error
+            self._last_error = f"validator {index}: {cause}"
+            if connection := self._connections.pop(index, None):
+                connection.close()
+
+    def _connect_validator(self, index: int) -> Connection:
+        if index not in self._connections:
+            address, key = self.genesis.api_addresses[index], self.genesis.validators[index].key
+            timeout_s = min(self._attempt_timeout_s, self.timeout_s)
+            self._connections[index] = Connection(address, key, timeout_s)
+        return self._connections[index]
+
+    def _check_height(self, height: int) -> None:
+        if height < self.high_water_mark:
+            raise VerificationError(
+                f"stale answer at height {height}, expected at least {self.high_water_mark}"
+            )
+
+    def _raise_high_water_mark(self, height: int) -> None:
+        self.high_water_mark = max(self.high_water_mark, height)
+
+    def _describe_timeout(self, subject: str) -> str:
+        return f"no verified {subject} within {self.timeout_s} s; last error: {self._last_error}"

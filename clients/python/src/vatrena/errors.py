@@ -1,0 +1,28 @@
+"""The exceptions of this package."""
+
+
+class VatrenaError(Exception):
+    """Base class of every error that this package raises."""
+
+
+class FormatError(VatrenaError, ValueError):
+    """A value, a file or a byte string does not have the required format."""
+
+
+class VerificationError(VatrenaError):
+    """A signature, a certificate or a proof is not valid for this network."""
+
+
+class UnavailableError(VatrenaError):
+    """No validator returned a verifiable answer to a read before the timeout."""
+
+
+class OutcomeUnknownError(VatrenaError):
+    """No outcome was proven before the timeout.
+
+    The transaction may have taken effect, or may still do so. Repeat it with the same sequence.
+    """
+
+
+class UnknownAccountError(VatrenaError, LookupError):
+    """The account does not exist, as more validators confirm than may be faulty."""

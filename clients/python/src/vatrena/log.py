@@ -1,0 +1,91 @@
+"""Verification of a `ReadLog` stream."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from ._borsh import decode_value
+from .block import Batch, BlockHeader, FinalizedBlock
+from .certificate import ResultCertificate, ResultHeader, verify_certificate
+from .errors import VerificationError
+from .genesis import Genesis
+from .merkle import compute_root, hash_leaf
+from .receipt import Outcome, hash_result
+from .transaction import Transaction
+from .v1 import ledger_pb2
+
+# Bounds the memory that a validator can make a reader spend on headers that are not yet final.
+_MAX_UNCERTIFIED_HEADERS = 16_384
+
+_Responses = Iterator[ledger_pb2.ReadLogResponse]
+
+
+@dataclass(frozen=True)
+class Block:
+    """A finalized block. A transaction took effect only if its outcome is `SETTLED`."""
+
+    height: int
+    hash: bytes
+    parent: bytes
+    timestamp_ms: int
+    results: tuple[tuple[Transaction, Outcome], ...]
+
+
+def verify_blocks(responses: _Responses, from_height: int, genesis: Genesis) -> Iterator[Block]:
+    """Yield the consecutive blocks of a stream with outcomes, each after it is verified."""
+    while True:
+        for header in _read_certified_headers(responses, from_height, genesis):
+            yield _read_content(responses, header, genesis)
+            from_height += 1
+
+
+def _read_item(responses: _Responses, expected_kind: str) -> ledger_pb2.ReadLogResponse:
+    response = next(responses, None)
+    if response is None or response.WhichOneof("item") != expected_kind:
+        raise VerificationError(f"expected {expected_kind} next in the log stream")
+    return response
+
+
+def _read_certified_headers(
+    responses: _Responses, from_height: int, genesis: Genesis
+) -> list[BlockHeader]:
+    headers: list[BlockHeader] = []
+    for height in range(from_height, from_height + _MAX_UNCERTIFIED_HEADERS):
+        block = decode_value(FinalizedBlock, _read_item(responses, "block").block)
+        header = block.header
+        if header.height != height or len(header.lanes) != len(genesis.validators):
+            raise VerificationError(f"expected a block at height {height}, got {header.height}")
+        if headers and header.parent != headers[-1].compute_ref().hash:
+            raise VerificationError(f"block {height} does not extend its predecessor")
+        headers.append(header)
+        if block.certificate:
+            verify_certificate(block.certificate, header.compute_ref(), genesis)
+            return headers
+    raise VerificationError(f"{_MAX_UNCERTIFIED_HEADERS} blocks in a row have no certificate")
+
+
+def _read_content(responses: _Responses, header: BlockHeader, genesis: Genesis) -> Block:
+    batches: list[Batch] = []
+    for lane, entry in header.get_advanced_lanes():
+        lane_batches = [
+            Batch.decode_bytes(_read_item(responses, "batch").batch)
+            for _ in range(entry.batch_count)
+        ]
+        entry.verify_batches(lane, tuple(batch.header for batch in lane_batches))
+        batches += lane_batches
+
+    item = _read_item(responses, "outcomes").outcomes
+    transactions = [transaction for batch in batches for transaction in batch.transactions]
+    if len(item.outcomes) != len(transactions):
+        raise VerificationError(f"expected {len(transactions)} outcomes, got {len(item.outcomes)}")
+    outcomes = (decode_value(Outcome, bytes([code])) for code in item.outcomes)
+    results = tuple(zip(transactions, outcomes, strict=True))
+    leaves = (hash_result(transaction.id, outcome) for transaction, outcome in results)
+    results_root = compute_root(
+        hash_leaf(compute_root(itertools.islice(leaves, len(batch.transactions))))
+        for batch in batches
+    )
+    block_hash = header.compute_ref().hash
+    expected = ResultHeader(header.height, block_hash, header.timestamp_ms, results_root)
+    verify_certificate(decode_value(ResultCertificate, item.certificate), expected, genesis)
+    return Block(header.height, block_hash, header.parent, header.timestamp_ms, results)

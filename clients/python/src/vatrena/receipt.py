@@ -1,0 +1,125 @@
+"""Receipts, which are verifiable with the genesis file alone."""
+
+import enum
+import itertools
+from dataclasses import dataclass
+
+from ._borsh import decode_value, encode_value
+from .block import BatchHeader, BlockSummary, LaneEntry
+from .certificate import CommitCertificate, ResultCertificate, ResultHeader, verify_certificate
+from .errors import FormatError, VerificationError
+from .genesis import Genesis
+from .merkle import MerklePath, hash_leaf
+from .transaction import EmbeddedTransaction
+
+_FILE_PREFIX = b"VATRENA-RECEIPT\x01"
+_FIRST_NON_CONSUMING_CODE = 128
+
+
+class Outcome(enum.IntEnum):
+    """What executing a transaction did. Only `SETTLED` changes balances or accounts."""
+
+    SETTLED = 0
+    INSUFFICIENT_FUNDS = 1
+    UNKNOWN_ACCOUNT = 2
+    CURRENCY_MISMATCH = 3
+    PAYER_FROZEN = 4
+    PAYEE_FROZEN = 5
+    INVALID_AMOUNT = 6
+    NOT_PERMITTED = 7
+    ACCOUNT_EXISTS = 8
+    INVALID_KEY = 9
+    UNKNOWN_CURRENCY = 10
+    SEQUENCE_USED = 128
+    UNKNOWN_PAYER = 129
+    WRONG_KEY = 130
+    EXPIRED = 131
+    SEQUENCE_RETIRED = 132
+
+    def consumes_sequence(self) -> bool:
+        return self < _FIRST_NON_CONSUMING_CODE
+
+
+def hash_result(transaction_id: bytes, outcome: Outcome) -> bytes:
+    """Return a transaction's leaf in the result tree of its batch."""
+    return hash_leaf(transaction_id + bytes([outcome]))
+
+
+@dataclass(frozen=True)
+class CommitProof:
+    transaction_path: MerklePath
+    batches: tuple[BatchHeader, ...]
+    lane_entry: LaneEntry
+    lane_path: MerklePath
+    blocks: tuple[BlockSummary, ...]
+
+
+@dataclass(frozen=True)
+class CommitReceipt:
+    """Proves that a transaction is in the finalized log. It does not prove that money moved."""
+
+    transaction: EmbeddedTransaction
+    proof: CommitProof
+    certificate: CommitCertificate
+
+    def verify_receipt(self, genesis: Genesis) -> None:
+        proof, batches, blocks = self.proof, self.proof.batches, self.proof.blocks
+        if not batches or not blocks:
+            raise VerificationError("the proof has no batch header or no block header")
+        self.transaction.verify_signature(genesis.chain_id)
+        leaf = self.transaction.hash_leaf()
+        proof.transaction_path.verify_leaf(leaf, batches[0].transactions_root, "transaction")
+        proof.lane_entry.verify_batches(proof.lane_path.index, batches)
+        proof.lane_path.verify_leaf(proof.lane_entry.hash_leaf(), blocks[0].lanes_root, "lane")
+        for parent, child in itertools.pairwise(blocks):
+            if child.parent != parent.compute_ref().hash:
+                raise VerificationError("the block headers do not form a hash chain")
+        verify_certificate(self.certificate, blocks[-1].compute_ref(), genesis)
+
+
+@dataclass(frozen=True)
+class SettlementProof:
+    outcome: Outcome
+    result_path: MerklePath
+    batch_path: MerklePath
+    header: ResultHeader
+
+
+@dataclass(frozen=True)
+class SettlementReceipt:
+    """Proves the outcome of the one transaction that consumed a payer's sequence."""
+
+    transaction: EmbeddedTransaction
+    proof: SettlementProof
+    certificate: ResultCertificate
+
+    def verify_receipt(self, genesis: Genesis) -> None:
+        proof = self.proof
+        if not proof.outcome.consumes_sequence():
+            raise VerificationError(f"outcome {proof.outcome.name} is not final")
+        self.transaction.verify_signature(genesis.chain_id)
+        batch_root = proof.result_path.compute_root(hash_result(self.transaction.id, proof.outcome))
+        proof.batch_path.verify_leaf(hash_leaf(batch_root), proof.header.results_root, "outcome")
+        verify_certificate(self.certificate, proof.header, genesis)
+
+
+Receipt = CommitReceipt | SettlementReceipt
+
+
+@dataclass(frozen=True)
+class _ReceiptFile:
+    receipt: Receipt
+
+
+def encode_receipt_file(receipt: Receipt) -> bytes:
+    """Return the content of a file that `vatrena verify` accepts."""
+    return _FILE_PREFIX + encode_value(_ReceiptFile(receipt))
+
+
+def verify_receipt_file(content: bytes, genesis: Genesis) -> Receipt:
+    """Decode and verify the content of a receipt file."""
+    if not content.startswith(_FILE_PREFIX):
+        raise FormatError("not a receipt file of format version 1")
+    receipt = decode_value(_ReceiptFile, content.removeprefix(_FILE_PREFIX)).receipt
+    receipt.verify_receipt(genesis)
+    return receipt

@@ -1,0 +1,1 @@
+"""Generated from ledger.proto; `tests/test_protobuf.py` has the command."""

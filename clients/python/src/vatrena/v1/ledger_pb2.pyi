@@ -1,0 +1,208 @@
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class RefusalCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    REFUSAL_CAUSE_UNSPECIFIED: _ClassVar[RefusalCause]
+    REFUSAL_CAUSE_MALFORMED: _ClassVar[RefusalCause]
+    REFUSAL_CAUSE_WRONG_NETWORK: _ClassVar[RefusalCause]
+    REFUSAL_CAUSE_INVALID_SIGNATURE: _ClassVar[RefusalCause]
+    REFUSAL_CAUSE_OVERLOADED: _ClassVar[RefusalCause]
+    REFUSAL_CAUSE_UNAVAILABLE: _ClassVar[RefusalCause]
+
+class CertificateKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    CERTIFICATE_KIND_UNSPECIFIED: _ClassVar[CertificateKind]
+    CERTIFICATE_KIND_COMMIT: _ClassVar[CertificateKind]
+    CERTIFICATE_KIND_RESULT: _ClassVar[CertificateKind]
+
+class LogContent(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    LOG_CONTENT_HEADERS: _ClassVar[LogContent]
+    LOG_CONTENT_TRANSACTIONS: _ClassVar[LogContent]
+    LOG_CONTENT_OUTCOMES: _ClassVar[LogContent]
+REFUSAL_CAUSE_UNSPECIFIED: RefusalCause
+REFUSAL_CAUSE_MALFORMED: RefusalCause
+REFUSAL_CAUSE_WRONG_NETWORK: RefusalCause
+REFUSAL_CAUSE_INVALID_SIGNATURE: RefusalCause
+REFUSAL_CAUSE_OVERLOADED: RefusalCause
+REFUSAL_CAUSE_UNAVAILABLE: RefusalCause
+CERTIFICATE_KIND_UNSPECIFIED: CertificateKind
+CERTIFICATE_KIND_COMMIT: CertificateKind
+CERTIFICATE_KIND_RESULT: CertificateKind
+LOG_CONTENT_HEADERS: LogContent
+LOG_CONTENT_TRANSACTIONS: LogContent
+LOG_CONTENT_OUTCOMES: LogContent
+
+class SubmitRequest(_message.Message):
+    __slots__ = ("tag", "transaction")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    transaction: bytes
+    def __init__(self, tag: _Optional[int] = ..., transaction: _Optional[bytes] = ...) -> None: ...
+
+class SubmitResponse(_message.Message):
+    __slots__ = ("tag", "refusal", "commit", "settlement", "expected_delay_ms", "non_final_outcome")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    NON_FINAL_OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    refusal: Refusal
+    commit: Commit
+    settlement: Settlement
+    expected_delay_ms: int
+    non_final_outcome: int
+    def __init__(self, tag: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., expected_delay_ms: _Optional[int] = ..., non_final_outcome: _Optional[int] = ...) -> None: ...
+
+class Refusal(_message.Message):
+    __slots__ = ("cause", "message", "retry_after_ms")
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    cause: RefusalCause
+    message: str
+    retry_after_ms: int
+    def __init__(self, cause: _Optional[_Union[RefusalCause, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
+
+class Commit(_message.Message):
+    __slots__ = ("proof", "certificate")
+    PROOF_FIELD_NUMBER: _ClassVar[int]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    proof: bytes
+    certificate: bytes
+    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ...) -> None: ...
+
+class Settlement(_message.Message):
+    __slots__ = ("proof", "certificate", "transaction")
+    PROOF_FIELD_NUMBER: _ClassVar[int]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    proof: bytes
+    certificate: bytes
+    transaction: bytes
+    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[bytes] = ..., transaction: _Optional[bytes] = ...) -> None: ...
+
+class GetCertificateRequest(_message.Message):
+    __slots__ = ("kind", "height")
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    kind: CertificateKind
+    height: int
+    def __init__(self, kind: _Optional[_Union[CertificateKind, str]] = ..., height: _Optional[int] = ...) -> None: ...
+
+class GetCertificateResponse(_message.Message):
+    __slots__ = ("certificate",)
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    certificate: bytes
+    def __init__(self, certificate: _Optional[bytes] = ...) -> None: ...
+
+class GetSettlementRequest(_message.Message):
+    __slots__ = ("payer", "sequence", "minimum_height")
+    PAYER_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    payer: str
+    sequence: int
+    minimum_height: int
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ...) -> None: ...
+
+class GetSettlementResponse(_message.Message):
+    __slots__ = ("settlement", "absence")
+    SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
+    ABSENCE_FIELD_NUMBER: _ClassVar[int]
+    settlement: Settlement
+    absence: Absence
+    def __init__(self, settlement: _Optional[_Union[Settlement, _Mapping]] = ..., absence: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
+
+class Absence(_message.Message):
+    __slots__ = ("height", "timestamp_ms")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    timestamp_ms: int
+    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ...) -> None: ...
+
+class GetAccountRequest(_message.Message):
+    __slots__ = ("name", "minimum_height", "with_sequences")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    WITH_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    minimum_height: int
+    with_sequences: bool
+    def __init__(self, name: _Optional[str] = ..., minimum_height: _Optional[int] = ..., with_sequences: _Optional[bool] = ...) -> None: ...
+
+class GetAccountResponse(_message.Message):
+    __slots__ = ("proof", "absence")
+    PROOF_FIELD_NUMBER: _ClassVar[int]
+    ABSENCE_FIELD_NUMBER: _ClassVar[int]
+    proof: bytes
+    absence: Absence
+    def __init__(self, proof: _Optional[bytes] = ..., absence: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
+
+class GetHeadRequest(_message.Message):
+    __slots__ = ("minimum_height",)
+    MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    minimum_height: int
+    def __init__(self, minimum_height: _Optional[int] = ...) -> None: ...
+
+class GetHeadResponse(_message.Message):
+    __slots__ = ("certificate",)
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    certificate: bytes
+    def __init__(self, certificate: _Optional[bytes] = ...) -> None: ...
+
+class ReadLogRequest(_message.Message):
+    __slots__ = ("from_height", "content")
+    FROM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
+    from_height: int
+    content: LogContent
+    def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ...) -> None: ...
+
+class ReadLogResponse(_message.Message):
+    __slots__ = ("block", "batch", "outcomes")
+    BLOCK_FIELD_NUMBER: _ClassVar[int]
+    BATCH_FIELD_NUMBER: _ClassVar[int]
+    OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    block: bytes
+    batch: bytes
+    outcomes: BlockOutcomes
+    def __init__(self, block: _Optional[bytes] = ..., batch: _Optional[bytes] = ..., outcomes: _Optional[_Union[BlockOutcomes, _Mapping]] = ...) -> None: ...
+
+class BlockOutcomes(_message.Message):
+    __slots__ = ("certificate", "outcomes")
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    certificate: bytes
+    outcomes: bytes
+    def __init__(self, certificate: _Optional[bytes] = ..., outcomes: _Optional[bytes] = ...) -> None: ...
+
+class GetStatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class GetStatusResponse(_message.Message):
+    __slots__ = ("chain_id", "finalized_height", "stored_height", "settled_height", "expected_delay_ms", "refusal")
+    CHAIN_ID_FIELD_NUMBER: _ClassVar[int]
+    FINALIZED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    STORED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    SETTLED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    chain_id: bytes
+    finalized_height: int
+    stored_height: int
+    settled_height: int
+    expected_delay_ms: int
+    refusal: Refusal
+    def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ...) -> None: ...

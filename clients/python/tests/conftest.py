@@ -1,0 +1,42 @@
+"""Fixtures: the shared test vectors, and a local network of real validators."""
+
+import json
+import os
+import random
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+REPOSITORY = Path(__file__).parents[3]
+VECTORS: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/v1.json").read_text())
+
+_MAX_START_ATTEMPTS = 5
+
+
+@pytest.fixture(scope="session")
+def binary() -> str:
+    path = shutil.which(os.environ.get("VATRENA_BINARY", REPOSITORY / "target/debug/vatrena"))
+    assert path, "run `cargo build -p vatrena`, or set VATRENA_BINARY"
+    return path
+
+
+@pytest.fixture
+def devnet(binary: str, tmp_path: Path) -> Iterator[Path]:
+    """The directory of a running network of three validators."""
+    for _ in range(_MAX_START_ATTEMPTS):
+        port = str(random.randrange(24_000, 32_000))
+        command = [binary, "devnet", "--validators=3", f"--dir={tmp_path}", f"--base-port={port}"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            assert process.stdout
+            try:
+                # The devnet exits without a line if one of its ports is taken.
+                if process.stdout.readline().startswith("ready"):
+                    yield tmp_path
+                    return
+            finally:
+                process.terminate()
+    pytest.fail("the devnet did not start")

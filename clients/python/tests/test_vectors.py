@@ -1,0 +1,106 @@
+"""The test vectors that the Rust implementation generates and checks."""
+
+from collections.abc import Callable
+from decimal import Decimal
+from typing import Any
+
+import pytest
+from conftest import VECTORS
+
+from vatrena import (
+    AccountProof,
+    FormatError,
+    Genesis,
+    SecretKey,
+    Transaction,
+    VerificationError,
+    encode_receipt_file,
+    verify_receipt_file,
+)
+from vatrena._borsh import decode_value, encode_value
+from vatrena._zip215 import check_cofactored_equation, is_valid_signature
+from vatrena.merkle import compute_root, hash_leaf
+
+GENESIS = Genesis.parse_toml(VECTORS["genesis"]["toml"])
+
+
+def verify_receipt(content: bytes) -> None:
+    assert encode_receipt_file(verify_receipt_file(content, GENESIS)) == content
+
+
+def verify_account_proof(content: bytes) -> None:
+    proof = decode_value(AccountProof, content)
+    proof.verify_proof(GENESIS)
+    assert encode_value(proof) == content
+
+
+def test_chain_id() -> None:
+    assert GENESIS.chain_id.hex() == VECTORS["genesis"]["chain_id"]
+
+
+@pytest.mark.parametrize("vector", VECTORS["transactions"], ids=lambda vector: vector["operation"])
+def test_transactions(vector: dict[str, Any]) -> None:
+    transaction = Transaction.decode_bytes(bytes.fromhex(vector["bytes"]))
+    transaction.verify_signature(GENESIS.chain_id)
+    body = transaction.body
+    assert (type(body.operation).__name__, transaction.id.hex()) == (
+        vector["operation"],
+        vector["id"],
+    )
+    assert (body.payer, body.sequence) == (vector["payer"], vector["sequence"])
+    assert {
+        name: value.hex() if isinstance(value, bytes) else value
+        for name, value in vars(body.operation).items()
+    } == vector["fields"]
+    key = SecretKey(bytes.fromhex(vector["secret_key"]))
+    signed = Transaction.sign_body(body, bytes.fromhex(vector["remittance"]), key)
+    assert signed.encode_bytes().hex() == vector["bytes"]
+
+
+def test_merkle_roots() -> None:
+    for vector in VECTORS["merkle_roots"]:
+        leaves = (hash_leaf(bytes.fromhex(content)) for content in vector["leaf_contents"])
+        assert compute_root(leaves).hex() == vector["root"]
+
+
+def test_signature_edge_cases() -> None:
+    for vector in VECTORS["signatures"]:
+        arguments = [bytes.fromhex(vector[name]) for name in ("key", "message", "signature")]
+        assert is_valid_signature(*arguments) == vector["is_valid"], vector
+        assert check_cofactored_equation(*arguments) == vector["is_valid"], vector
+
+
+@pytest.mark.parametrize(
+    ("vector", "verify_content"),
+    [pytest.param(vector, verify_receipt, id=vector["name"]) for vector in VECTORS["receipts"]]
+    + [
+        pytest.param(vector, verify_account_proof, id=vector["name"])
+        for vector in VECTORS["account_proofs"]
+    ],
+)
+def test_proofs(vector: dict[str, Any], verify_content: Callable[[bytes], None]) -> None:
+    content = bytes.fromhex(vector["bytes"])
+    invalid_contents = [content]
+    if vector["is_valid"]:
+        verify_content(content)
+        invalid_contents = [content + b"\0"]
+        for offset, byte in enumerate(content):
+            invalid_contents.append(content[:offset])
+            invalid_contents.append(content[:offset] + bytes([byte ^ 1]) + content[offset + 1 :])
+    for invalid_content in invalid_contents:
+        with pytest.raises((FormatError, VerificationError)):
+            verify_content(invalid_content)
+
+
+def test_amounts_are_exact() -> None:
+    euro = GENESIS.get_currency("EUR")
+    assert [euro.parse_amount(text) for text in ("12", "12.5", Decimal("1E+2"))] == [
+        1200,
+        1250,
+        10000,
+    ]
+    assert str(euro.convert_to_decimal(-(2**63 - 1))) == "-92233720368547758.07"
+    invalid_amounts: list[Any] = ["1.005", "1,50", "-1", "1e3", "9" * 20, Decimal("NaN"), 12.5, 12]
+    for amount in invalid_amounts:
+        with pytest.raises(FormatError):
+            euro.parse_amount(amount)
