@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_node::key_file::{read_secret_key, write_secret_key};
-use vatrena_types::{AccountId, PublicKey, SecretKey};
+use vatrena_types::{AccountId, MAX_VALIDATORS, PublicKey, SecretKey};
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
 pub const MAX_TIMEOUT_S: u64 = 3_600;
@@ -23,6 +23,16 @@ pub struct ClientConfig {
     pub timeout_s: u64,
     /// The name of the validator that is asked first.
     pub preferred_validator: Option<AccountId>,
+    /// If set, the client reads from these nodes instead of the validators, and cannot pay.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<FollowerEndpoint>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FollowerEndpoint {
+    pub key: PublicKey,
+    pub api_address: String,
 }
 
 impl Default for ClientConfig {
@@ -32,6 +42,7 @@ impl Default for ClientConfig {
             key_directory: "keys".into(),
             timeout_s: 30,
             preferred_validator: None,
+            followers: Vec::new(),
         }
     }
 }
@@ -44,6 +55,15 @@ impl ClientConfig {
             ensure!(
                 (1..=MAX_TIMEOUT_S).contains(&timeout_s),
                 "timeout_s is {timeout_s}, expected 1 to {MAX_TIMEOUT_S}"
+            );
+            ensure!(
+                config.followers.is_empty() || config.preferred_validator.is_none(),
+                "followers and preferred_validator exclude each other"
+            );
+            let follower_count = config.followers.len();
+            ensure!(
+                follower_count <= MAX_VALIDATORS,
+                "followers has {follower_count} entries, expected at most {MAX_VALIDATORS}"
             );
             Ok(config)
         };

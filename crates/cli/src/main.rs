@@ -72,6 +72,9 @@ enum Command {
     /// Assemble and show the genesis file
     #[command(subcommand)]
     Genesis(commands::genesis::Command),
+    /// Set up a non-voting node
+    #[command(subcommand)]
+    Follower(commands::follower::Command),
     /// Run a validator or a follower
     Node(commands::node::Arguments),
     /// Show the health of a running node, and why the network is slow or stalled
@@ -80,6 +83,8 @@ enum Command {
     Probe(commands::probe::Arguments),
     /// Check stored evidence of equivocation offline
     Evidence(commands::evidence::Arguments),
+    /// Move a node's sealed segments to another file system
+    Archive(commands::archive::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -117,6 +122,8 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Status(arguments) => commands::status::run_command(arguments),
         Command::Probe(arguments) => commands::probe::run_command(arguments),
         Command::Evidence(arguments) => commands::evidence::run_command(arguments),
+        Command::Follower(command) => commands::follower::run_command(command),
+        Command::Archive(arguments) => commands::archive::run_command(arguments),
         Command::Node(arguments) => commands::node::run_command(arguments),
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use vatrena_client::{Client, ClientGroup, ClientOptions, SubmitError};
 use vatrena_node::config::read_genesis;
 use vatrena_types::{
@@ -78,6 +78,7 @@ pub struct Session {
     client: Client,
     stored_high_water_mark: u64,
     timeout: Duration,
+    is_read_only: bool,
 }
 
 impl Session {
@@ -95,7 +96,17 @@ impl Session {
             index.map(|index| index as u16)
         };
         let timeout = Duration::from_secs(arguments.timeout.unwrap_or(config.timeout_s));
-        let client = ClientGroup::new(&genesis).create_client(ClientOptions {
+        let followers = config.followers.iter();
+        let followers: Vec<_> = followers
+            .map(|node| (node.key, node.api_address.as_str()))
+            .collect();
+        let is_read_only = !followers.is_empty();
+        let group = if is_read_only {
+            ClientGroup::with_nodes(&genesis, &followers)
+        } else {
+            ClientGroup::new(&genesis)
+        };
+        let client = group.create_client(ClientOptions {
             preferred_validator: config.preferred_validator.map(find_validator).transpose()?,
             timeout,
             ..ClientOptions::default()
@@ -110,6 +121,7 @@ impl Session {
             state_file,
             client,
             timeout,
+            is_read_only,
         })
     }
 
@@ -126,6 +138,15 @@ impl Session {
         warn_on_error(self.state_file.raise_high_water_mark(height));
     }
 
+    /// Fails if the client is connected to followers.
+    pub fn check_can_submit(&self) -> Result<()> {
+        ensure!(
+            !self.is_read_only,
+            "the configuration lists followers, which accept no transactions"
+        );
+        Ok(())
+    }
+
     /// Returns the verified state of an account that must exist.
     pub async fn read_account(&self, name: AccountId) -> Result<AccountProof> {
         let proof = self.get_reader().get_account(name).await?;
@@ -137,6 +158,7 @@ impl Session {
     /// A state that includes the last command may take a second to be certified. An older one has
     /// the same currency, and normally the same key, so it is tried first.
     pub async fn load_signer(&self, name: AccountId) -> Result<(Account, SecretKey)> {
+        self.check_can_submit()?;
         self.keys.check_key_exists(name)?;
         if let Some(AccountProof { account, .. }) = self.client.get_account(name).await?
             && let Ok(key) = self.keys.load_key(name, account.key)

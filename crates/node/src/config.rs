@@ -79,6 +79,8 @@ pub struct NodeConfig {
     pub batch_interval_ms: u64,
     /// The memory for recent batches. Execution that lags further behind reads them from disk.
     pub batch_cache_mib: usize,
+    /// The size at which a batch segment is sealed, and can then be archived.
+    pub segment_mib: u32,
     /// The threads that serve client connections. One carries about 30,000 payments a second.
     pub api_threads: usize,
     /// Further client connections are closed at once. Each costs about 50 KiB.
@@ -104,6 +106,7 @@ impl Default for NodeConfig {
             bulk_mbit_s: 2_000,
             batch_interval_ms: 20,
             batch_cache_mib: 256,
+            segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             api_threads: 3,
             max_api_connections: 50_000,
             verification_pool_us: 2_000,
@@ -139,6 +142,7 @@ impl NodeConfig {
                 self.max_api_connections as u64,
                 1 << 20,
             ),
+            ("segment_mib", self.segment_mib.into(), 2_048),
             ("batch_cache_mib", self.batch_cache_mib as u64, 1 << 20),
         ] {
             ensure!(

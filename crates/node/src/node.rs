@@ -28,8 +28,11 @@ impl Node {
         let secret_key = read_secret_key(&directory.get_key_path())?;
 
         let blocks = BlockStore::open(&directory.get_blocks_directory())?;
-        let (batch_writer, batch_reader, recovered) =
-            BatchStore::open(&directory.get_batches_directory(), genesis.validators.len())?;
+        let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(
+            &directory.get_batches_directory(),
+            genesis.validators.len(),
+            config.segment_mib << 20,
+        )?;
         let log = Log::new(
             blocks,
             batch_reader,

@@ -1,10 +1,12 @@
 //! One module per subcommand, each with its arguments and `run_command`.
 
 pub mod account;
+pub mod archive;
 pub mod balance;
 pub mod demo;
 pub mod devnet;
 pub mod evidence;
+pub mod follower;
 pub mod genesis;
 pub mod key;
 pub mod log;

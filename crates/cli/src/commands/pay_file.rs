@@ -52,6 +52,7 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding> {
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Arc::new(Session::open_config(&arguments.connection)?);
+    session.check_can_submit()?;
     let describe_file = || arguments.file.display().to_string();
     let mut file = PaymentFile::read_file(
         &arguments.file,

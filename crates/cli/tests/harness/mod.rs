@@ -3,6 +3,8 @@
 // Each test binary uses a different subset of this module.
 #![allow(dead_code)]
 
+pub mod cluster;
+
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -107,9 +109,12 @@ pub struct Process {
 
 impl Process {
     pub fn spawn_command(directory: &Path, arguments: &str) -> Self {
+        Self::spawn_prepared(directory, create_command(directory, arguments))
+    }
+
+    pub fn spawn_prepared(directory: &Path, mut command: Command) -> Self {
         let output_path = directory.join(format!("output-{:08x}.log", rand::random::<u32>()));
         let output = File::create(&output_path).unwrap();
-        let mut command = create_command(directory, arguments);
         let child = command
             .stdout(output.try_clone().unwrap())
             .stderr(output)
