@@ -77,6 +77,8 @@ enum Command {
     Follower(commands::follower::Command),
     /// Run a validator or a follower
     Node(commands::node::Arguments),
+    /// Replay and verify the whole log of a stopped node
+    Audit(commands::audit::Arguments),
     /// Show the health of a running node, and why the network is slow or stalled
     Status(commands::status::Arguments),
     /// Measure the members' links under bulk load before launch, and recommend a delay bound
@@ -125,6 +127,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Follower(command) => commands::follower::run_command(command),
         Command::Archive(arguments) => commands::archive::run_command(arguments),
         Command::Node(arguments) => commands::node::run_command(arguments),
+        Command::Audit(arguments) => commands::audit::run_command(arguments),
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod account;
 pub mod archive;
+pub mod audit;
 pub mod balance;
 pub mod demo;
 pub mod devnet;
