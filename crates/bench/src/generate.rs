@@ -200,3 +200,64 @@ fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -
     genesis.validate_fields()?;
     Ok(genesis)
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::plan::parse_host_list;
+    use crate::workload::tests::build_workload;
+
+    fn build_plan(workload: Workload) -> Plan {
+        Plan::new(
+            workload,
+            &parse_host_list("first both\nsecond validators").unwrap(),
+            7400,
+        )
+        .unwrap()
+    }
+
+    pub(crate) fn build_test_genesis(workload: &Workload) -> Genesis {
+        build_genesis(
+            &build_plan(workload.clone()),
+            build_parameters(workload).unwrap(),
+            Digest::ZERO,
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn each_host_generates_the_same_genesis_and_only_its_own_validators() {
+        let plan = build_plan(build_workload("[node]\nbatch_interval_ms = 7"));
+        let root = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "second"].map(|name| {
+            let directory = RunDirectory(root.path().join(name));
+            // The second call replaces the first one's files.
+            (0..2).for_each(|_| generate_network(&plan, &directory, Some(name)).unwrap());
+            directory
+        });
+        let read_genesis =
+            |directory: &RunDirectory| std::fs::read(directory.get_genesis_path()).unwrap();
+        assert_eq!(read_genesis(&first), read_genesis(&second));
+        assert!(!first.get_node_directory(4).0.exists());
+        let config =
+            NodeConfig::read_file(&second.get_node_directory(4).get_config_path()).unwrap();
+        assert_eq!(config.batch_interval_ms, 7);
+        assert_eq!(config.control_listen.to_string(), "0.0.0.0:7416");
+    }
+
+    #[test]
+    fn another_network_and_unknown_settings_are_refused() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = RunDirectory(root.path().into());
+        std::fs::create_dir(root.path().join("validator-0")).unwrap();
+        for (suffix, expected) in [
+            ("", "which no benchmark run wrote"),
+            ("[node]\nbatch_ms = 7", "unknown field `batch_ms`"),
+        ] {
+            let error = generate_network(&build_plan(build_workload(suffix)), &directory, None)
+                .unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+        assert!(root.path().join("validator-0").exists());
+    }
+}

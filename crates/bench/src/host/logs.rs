@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use vatrena_node::audit::audit_log;
 use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Committee, Digest, Genesis, LaneEntry, ValidatorIndex,
@@ -94,8 +95,16 @@ pub(super) fn inspect_logs(
     inspection
 }
 
-fn audit_validator(_host: &HostState, _validator: usize, _genesis: &Genesis) -> Result<()> {
-    Ok(())
+/// Runs the product's own audit, which also verifies every signature and state root.
+fn audit_validator(host: &HostState, validator: usize, genesis: &Genesis) -> Result<()> {
+    let directory = host.directory.get_node_directory(validator);
+    audit_log(
+        genesis,
+        &directory,
+        std::thread::available_parallelism()?,
+        |_| {},
+    )
+    .map(drop)
 }
 
 struct StoredLog {

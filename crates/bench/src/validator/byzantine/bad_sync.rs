@@ -1,0 +1,155 @@
+//! `bad_sync`: misleads every validator that starts up or catches up.
+//!
+//! It claims a far higher finalized height, reports an empty state, and answers requests for history
+//! with forgeries, denials, delays and silence in turn.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use vatrena_consensus::{Message, Phase};
+use vatrena_node::chain::message::Message as ChainMessage;
+use vatrena_types::{BlockFields, BlockHeader, FinalizedBlock, SignedBatchHeader, decode, encode};
+
+use super::filter::{Disposition, Outbox, Strategy};
+use super::wire::{BulkMessage, ControlMessage, LanesMessage, corrupt_last_byte};
+
+const FALSE_HEIGHT_OFFSET: u64 = 1_000_000;
+const TRICKLE_DELAY: Duration = Duration::from_millis(1_500);
+
+pub struct FalseState;
+
+impl Strategy<ControlMessage> for FalseState {
+    fn filter_outbound(
+        &mut self,
+        _peer: usize,
+        message: &ControlMessage,
+        _outbox: &mut Outbox<ControlMessage>,
+    ) -> Disposition<ControlMessage> {
+        let ControlMessage::Consensus(message @ (Message::Heartbeat { .. } | Message::Echo { .. })) =
+            message
+        else {
+            return Disposition::Forward;
+        };
+        let mut message = message.clone();
+        if let Message::Heartbeat {
+            finalized_height, ..
+        }
+        | Message::Echo {
+            finalized_height, ..
+        } = &mut message
+        {
+            *finalized_height += FALSE_HEIGHT_OFFSET;
+        }
+        Disposition::Replace("false_heights", message.into())
+    }
+
+    fn filter_inbound(
+        &mut self,
+        peer: usize,
+        message: &ControlMessage,
+        outbox: &mut Outbox<ControlMessage>,
+    ) -> Disposition<ControlMessage> {
+        match message {
+            _ if outbox.coalition.is_member(peer) => Disposition::Forward,
+            &ControlMessage::Consensus(Message::StateRequest { nonce }) => {
+                outbox.send_lie(
+                    "empty_states",
+                    [peer],
+                    Message::StateEnd {
+                        nonce,
+                        phase: Phase::Voting,
+                    },
+                );
+                Disposition::Discard("ignored_requests")
+            }
+            ControlMessage::Consensus(
+                Message::CommitRequest { .. } | Message::HeaderRequest(_),
+            ) => Disposition::Discard("ignored_requests"),
+            _ => Disposition::Forward,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct FalseHistory {
+    header_answer_count: usize,
+    batch_answer_count: usize,
+}
+
+/// Changes every header, keeps the hash chain intact, and points the certificates at the new blocks.
+fn forge_blocks(blocks: &mut [FinalizedBlock], height_offset: u64) {
+    let mut parent = None;
+    for block in blocks {
+        block.header = BlockHeader::new(BlockFields {
+            parent: parent.unwrap_or(block.header.parent),
+            height: block.header.height + height_offset,
+            timestamp_ms: block.header.timestamp_ms + 1,
+            ..BlockFields::clone(&block.header)
+        });
+        parent = Some(block.header.get_hash());
+        if let Some(certificate) = &mut block.certificate {
+            Arc::make_mut(certificate).statement.0 = block.header.get_ref();
+        }
+    }
+}
+
+impl Strategy<BulkMessage> for FalseHistory {
+    fn filter_outbound(
+        &mut self,
+        peer: usize,
+        message: &BulkMessage,
+        outbox: &mut Outbox<BulkMessage>,
+    ) -> Disposition<BulkMessage> {
+        match message {
+            _ if outbox.coalition.is_member(peer) => Disposition::Forward,
+            &BulkMessage::Chain(ChainMessage::Response {
+                request_id,
+                ref blocks,
+            }) => {
+                let mut blocks: Vec<FinalizedBlock> =
+                    decode(blocks).expect("the own node encoded the blocks");
+                self.header_answer_count += 1;
+                match self.header_answer_count % 4 {
+                    1 => forge_blocks(&mut blocks, 0),
+                    2 => forge_blocks(&mut blocks, FALSE_HEIGHT_OFFSET),
+                    3 => blocks.iter_mut().for_each(|block| block.certificate = None),
+                    _ => return Disposition::Delay("delayed_answers", TRICKLE_DELAY),
+                }
+                let blocks = encode(&blocks).into();
+                Disposition::Replace(
+                    "forged_header_answers",
+                    ChainMessage::Response { request_id, blocks }.into(),
+                )
+            }
+            BulkMessage::Lanes(LanesMessage::Fetched { bytes }) => {
+                self.batch_answer_count += 1;
+                match (
+                    self.batch_answer_count % 4,
+                    SignedBatchHeader::decode_prefix(bytes),
+                ) {
+                    (1, _) => {
+                        let bytes = corrupt_last_byte(bytes);
+                        Disposition::Replace(
+                            "corrupt_fetch_answers",
+                            LanesMessage::Fetched { bytes }.into(),
+                        )
+                    }
+                    (2, Ok(signed)) => Disposition::Replace(
+                        "denied_batches",
+                        LanesMessage::Missing(signed.header.compute_id()).into(),
+                    ),
+                    (3, _) => Disposition::Delay("delayed_answers", TRICKLE_DELAY),
+                    _ => Disposition::Discard("unanswered_fetches"),
+                }
+            }
+            BulkMessage::Lanes(LanesMessage::Tip(Some(_))) => {
+                Disposition::Replace("denied_lane_tips", LanesMessage::Tip(None).into())
+            }
+            BulkMessage::Opaque(frame) => Disposition::Replace(
+                "corrupt_execution_messages",
+                BulkMessage::Opaque(corrupt_last_byte(frame)),
+            ),
+            _ => Disposition::Forward,
+        }
+    }
+}

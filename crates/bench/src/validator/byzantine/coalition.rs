@@ -1,0 +1,174 @@
+//! One Byzantine validator's view of its accomplices and its targets.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use vatrena_consensus::{Message, Phase};
+use vatrena_types::{
+    Batch, BatchId, Committee, Parameters, Signature, Signer, Statement, Transaction,
+    ValidatorIndex, ValidatorSet,
+};
+
+use super::Identity;
+use crate::identity::derive_key;
+use crate::random::Stream;
+use crate::workload::Behavior;
+
+pub struct Coalition {
+    identity: Arc<Identity>,
+    pub behavior: Behavior,
+    pub members: ValidatorSet,
+    /// The validators outside the coalition, in ascending order.
+    pub outsiders: Vec<usize>,
+    /// The members' keys, in ascending order of index.
+    signers: Vec<Signer>,
+    formed_at: Instant,
+    /// Batches that the bulk strategy leaves for the control strategy to lie about.
+    pub pending_batches: Mutex<Vec<BatchId>>,
+}
+
+impl Coalition {
+    pub(super) fn new(identity: &Arc<Identity>, behavior: Behavior, members: ValidatorSet) -> Self {
+        let create_signer = |member: ValidatorIndex| {
+            let key = derive_key(identity.seed, Stream::ValidatorKey, member.into());
+            Signer::new(identity.committee.clone(), key)
+                .expect("the genesis file was generated from the same seed")
+        };
+        let outsiders = identity
+            .committee
+            .iter_validators()
+            .filter(|&index| !members.contains(index));
+        Self {
+            identity: identity.clone(),
+            behavior,
+            members,
+            outsiders: outsiders.map(usize::from).collect(),
+            signers: members.iter().map(create_signer).collect(),
+            formed_at: Instant::now(),
+            pending_batches: Mutex::default(),
+        }
+    }
+
+    pub fn count_lie(&self, name: &str) {
+        self.identity.lie_counts.lock().add_count(name, 1);
+    }
+
+    pub fn get_own_index(&self) -> ValidatorIndex {
+        self.identity.validator as ValidatorIndex
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        &self.identity.committee
+    }
+
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.identity.parameters
+    }
+
+    pub fn get_delta(&self) -> Duration {
+        Duration::from_millis(self.get_parameters().delta_ms)
+    }
+
+    /// Returns the time since the members began this behavior.
+    pub fn get_age(&self) -> Duration {
+        self.formed_at.elapsed()
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.identity
+            .node
+            .get()
+            .map_or(0, |node| node.status.view.get())
+    }
+
+    pub fn get_finalized_height(&self) -> u64 {
+        self.identity
+            .node
+            .get()
+            .map_or(0, |node| node.status.finalized_height.get())
+    }
+
+    pub fn get_leader(&self) -> ValidatorIndex {
+        self.get_committee().get_leader(self.get_view())
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.get_leader() == self.get_own_index()
+    }
+
+    /// Returns whether the leader of `view` is a member.
+    pub fn controls_view(&self, view: u64) -> bool {
+        self.members.contains(self.get_committee().get_leader(view))
+    }
+
+    pub fn is_member(&self, peer: usize) -> bool {
+        self.members.contains(peer as ValidatorIndex)
+    }
+
+    /// Returns whether `peer` is in the half of the outsiders that is shown the second of two
+    /// versions. The members and the other half form a quorum.
+    pub fn is_victim(&self, peer: usize) -> bool {
+        self.outsiders
+            .binary_search(&peer)
+            .is_ok_and(|position| position % 2 == 1)
+    }
+
+    pub fn iter_victims(&self) -> impl Iterator<Item = usize> {
+        self.outsiders
+            .iter()
+            .copied()
+            .filter(|&peer| self.is_victim(peer))
+    }
+
+    /// Returns the signer of `member`.
+    ///
+    /// # Panics
+    ///
+    /// If `member` is not in the coalition.
+    pub fn get_signer(&self, member: ValidatorIndex) -> &Signer {
+        (self
+            .signers
+            .iter()
+            .find(|signer| signer.get_index() == member))
+        .expect("only members' keys are known")
+    }
+
+    pub fn sign_statement(&self, statement: &impl Statement) -> Signature {
+        self.get_signer(self.get_own_index())
+            .sign_statement(statement)
+    }
+
+    /// Returns every member's signature on `statement`.
+    pub fn sign_jointly(
+        &self,
+        statement: &impl Statement,
+    ) -> impl Iterator<Item = (ValidatorIndex, Signature)> {
+        (self.signers.iter()).map(|signer| (signer.get_index(), signer.sign_statement(statement)))
+    }
+
+    /// Returns a validly signed batch of the own lane with the height and parent of `original`.
+    pub fn seal_sibling(&self, original: &Batch, transactions: Vec<Transaction>) -> Batch {
+        let header = original.get_header();
+        Batch::seal_transactions(
+            self.get_signer(self.get_own_index()),
+            header.height,
+            header.parent,
+            transactions,
+        )
+    }
+
+    /// Returns the heartbeat that the honest node would send.
+    pub fn build_heartbeat(&self) -> Message {
+        Message::Heartbeat {
+            view: self.get_view(),
+            finalized_height: self.get_finalized_height(),
+            phase: Phase::Voting,
+        }
+    }
+
+    /// Returns the validators other than this one.
+    pub fn iter_peers(&self) -> impl Iterator<Item = usize> {
+        (0..self.get_committee().get_size()).filter(|&peer| peer != self.identity.validator)
+    }
+}

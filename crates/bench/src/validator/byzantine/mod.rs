@@ -1,0 +1,157 @@
+//! Byzantine behaviors, one module each, switchable while the node runs.
+//!
+//! A Byzantine validator is an honest node whose frames and API answers pass through a strategy.
+//! Validators with the same behavior form a [`Coalition`]: they share their keys, spare each other,
+//! and never blame a leader among them. Every lie is counted when it is handed to the transport.
+
+mod api;
+mod bad_sync;
+mod censor;
+mod coalition;
+mod equivocate;
+mod false_ack;
+mod filter;
+mod flood;
+mod silent;
+mod slow_leader;
+mod stale_read;
+#[cfg(test)]
+mod tests;
+mod vary_body;
+mod wire;
+mod withhold_body;
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Mutex, RwLock};
+use vatrena_node::Hooks;
+use vatrena_node::context::Context;
+use vatrena_types::{Committee, Genesis, Parameters, ValidatorSet};
+
+use self::coalition::Coalition;
+use self::filter::{Strategy, StrategyFilter};
+use self::wire::{BulkMessage, ControlMessage};
+use crate::counters::Counters;
+use crate::schedule::ScheduledFault;
+use crate::workload::Behavior;
+
+/// What outlasts a change of behavior.
+struct Identity {
+    seed: u64,
+    validator: usize,
+    committee: Arc<Committee>,
+    parameters: Parameters,
+    /// The honest node behind the filters, once it has started.
+    node: OnceLock<Arc<Context>>,
+    lie_counts: Mutex<Counters>,
+}
+
+/// The current behavior of one validator. Clones share it.
+#[derive(Clone)]
+pub struct Adversary {
+    identity: Arc<Identity>,
+    /// `None` while the validator is honest.
+    coalition: Arc<RwLock<Option<Arc<Coalition>>>>,
+}
+
+impl Adversary {
+    /// Creates an adversary that is honest until [`Self::apply_faults`], and counts on from `lie_counts`.
+    pub fn new(genesis: &Genesis, seed: u64, validator: usize, lie_counts: Counters) -> Self {
+        let identity = Identity {
+            seed,
+            validator,
+            committee: Arc::new(genesis.build_committee()),
+            parameters: genesis.parameters,
+            node: OnceLock::new(),
+            lie_counts: Mutex::new(lie_counts),
+        };
+        Self {
+            identity: Arc::new(identity),
+            coalition: Arc::default(),
+        }
+    }
+
+    pub fn install_hooks(&self, hooks: &mut Hooks) {
+        hooks.control.frame_filter = Some(Box::new(StrategyFilter::new(
+            self.clone(),
+            create_control_strategy,
+        )));
+        hooks.bulk.frame_filter = Some(Box::new(StrategyFilter::new(
+            self.clone(),
+            create_bulk_strategy,
+        )));
+        hooks.api_filter = Some(Arc::new(api::ApiSwitch::new(self.clone())));
+    }
+
+    pub fn attach_node(&self, context: &Arc<Context>) {
+        self.identity.node.get_or_init(|| context.clone());
+    }
+
+    /// Replaces the active faults.
+    pub fn apply_faults(&self, faults: &[ScheduledFault]) {
+        let own_faults = faults
+            .iter()
+            .filter(|fault| fault.affects_validator(self.identity.validator));
+        let assignment = own_faults
+            .filter_map(|fault| fault.behavior)
+            .next_back()
+            .map(|behavior| {
+                let members: ValidatorSet = (faults.iter())
+                    .filter(|fault| fault.behavior == Some(behavior))
+                    .flat_map(|fault| fault.validators.iter().flatten().map(|&index| index as u16))
+                    .collect();
+                (behavior, members)
+            });
+        let mut coalition = self.coalition.write();
+        if coalition
+            .as_ref()
+            .map(|current| (current.behavior, current.members))
+            != assignment
+        {
+            *coalition = assignment.map(|(behavior, members)| {
+                Arc::new(Coalition::new(&self.identity, behavior, members))
+            });
+        }
+    }
+
+    pub fn get_lie_counts(&self) -> Counters {
+        self.identity.lie_counts.lock().clone()
+    }
+
+    fn get_coalition(&self) -> Option<Arc<Coalition>> {
+        self.coalition.read().clone()
+    }
+}
+
+/// Passes every message of a plane on which a behavior does not lie.
+struct Honest;
+
+impl<M> Strategy<M> for Honest {}
+
+fn create_control_strategy(behavior: Behavior) -> Box<dyn Strategy<ControlMessage>> {
+    match behavior {
+        Behavior::Equivocate => Box::<equivocate::Proposals>::default(),
+        Behavior::WithholdBody => Box::<withhold_body::Availability>::default(),
+        Behavior::VaryBody => Box::new(vary_body::Announcements),
+        Behavior::Silent => Box::new(silent::Silence),
+        Behavior::SlowLeader => Box::new(slow_leader::SlowLeader),
+        Behavior::Censor => Box::new(censor::LaneCensor),
+        Behavior::FalseAck => Box::<false_ack::Acknowledgements>::default(),
+        Behavior::Flood => Box::<flood::ControlFlood>::default(),
+        Behavior::BadSync => Box::new(bad_sync::FalseState),
+        Behavior::StaleRead => Box::new(Honest),
+    }
+}
+
+fn create_bulk_strategy(behavior: Behavior) -> Box<dyn Strategy<BulkMessage>> {
+    match behavior {
+        Behavior::Equivocate => Box::<equivocate::LaneFork>::default(),
+        Behavior::WithholdBody => Box::new(withhold_body::Bodies),
+        Behavior::VaryBody => Box::<vary_body::Bodies>::default(),
+        Behavior::Silent => Box::new(silent::Silence),
+        Behavior::FalseAck => Box::new(false_ack::Discarding),
+        Behavior::Flood => Box::<flood::BulkFlood>::default(),
+        Behavior::BadSync => Box::<bad_sync::FalseHistory>::default(),
+        Behavior::SlowLeader | Behavior::Censor | Behavior::StaleRead => Box::new(Honest),
+    }
+}

@@ -1,0 +1,59 @@
+//! `slow_leader`: as leader, delays proposals and certificates to just inside the timeouts.
+//!
+//! Polls and heartbeats stay prompt, so only a comparison with measured round trips reveals it.
+
+use std::time::Duration;
+
+use vatrena_consensus::Message;
+
+use super::filter::{Disposition, Outbox, Strategy};
+use super::wire::ControlMessage;
+
+/// In units of Δ. A validator blames after `block_interval` + 5Δ without a proposal, of which an
+/// honest poll can take `block_interval` + Δ; three such delays stay below the progress timeout.
+const DELAY_DELTAS: f64 = 3.75;
+
+pub struct SlowLeader;
+
+impl Strategy<ControlMessage> for SlowLeader {
+    fn filter_outbound(
+        &mut self,
+        _peer: usize,
+        message: &ControlMessage,
+        outbox: &mut Outbox<ControlMessage>,
+    ) -> Disposition<ControlMessage> {
+        let coalition = outbox.coalition;
+        let reveals_progress = matches!(
+            message,
+            ControlMessage::Consensus(
+                Message::CertifiedPoll(_)
+                    | Message::Availability { .. }
+                    | Message::ParentCertificate(_)
+                    | Message::Proposal { .. }
+                    | Message::Echo { .. }
+                    | Message::Header(_)
+                    | Message::QuorumCertificate(_)
+                    | Message::CommitCertificate(_)
+            )
+        );
+        match reveals_progress && coalition.is_leading() {
+            true => Disposition::Delay(
+                "delayed_leader_messages",
+                coalition.get_delta().mul_f64(DELAY_DELTAS),
+            ),
+            false => Disposition::Forward,
+        }
+    }
+
+    fn handle_tick(&mut self, outbox: &mut Outbox<ControlMessage>) -> Option<Duration> {
+        let coalition = outbox.coalition;
+        if coalition.is_leading() {
+            outbox.send_lie(
+                "false_heartbeats",
+                coalition.iter_peers(),
+                coalition.build_heartbeat(),
+            );
+        }
+        Some(coalition.get_delta() / 2)
+    }
+}
