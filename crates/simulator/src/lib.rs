@@ -1,3 +1,7 @@
-//! Verification tools for the Vatrena protocol.
+//! Verification tools for the Vatrena protocol; `docs/testing.md` describes their use.
+//!
+//! [`simulation`] runs the real state machines against a seeded adversary. [`model`] searches every
+//! state of an independent, abstract restatement of the consensus rules.
 
 pub mod model;
+pub mod simulation;

@@ -1,5 +1,7 @@
 //! Command line of the simulator and the model checker.
 
+mod seeds;
+
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -9,12 +11,15 @@ use vatrena_simulator::model::{ModelConfig, check_model};
 /// Searches for violations of the Vatrena protocol's promises. Exits with 1 on finding one.
 #[derive(Parser)]
 enum Command {
+    /// Runs the real state machines against a seeded adversary.
+    Run(seeds::SeedArguments),
     /// Visits every state of an abstract model of consensus rules C0-C5.
     Model(ModelConfig),
 }
 
 fn main() -> ExitCode {
     match Command::parse() {
+        Command::Run(arguments) => ExitCode::from(u8::from(!arguments.run_seeds())),
         Command::Model(config) => run_model(&config),
     }
 }

@@ -1,0 +1,336 @@
+//! A leader that grows rival chains for different audiences, on stale parents, with unavailable
+//! batches and with extreme field values.
+
+use std::{sync::Arc, time::Duration};
+
+use vatrena_consensus::{Attestation, Message, Poll, SignedAttestation, SignedProposal};
+use vatrena_types::{
+    BatchId, BlockFields, BlockHeader, Digest, LaneEntry, Proposal, Signature, ValidatorIndex,
+    ValidatorSet, VoteSetting,
+};
+
+use super::AdversaryEvent;
+use crate::simulation::{Mark, World, event::Event, host::get_true_wall_ms};
+
+const MAX_BRANCH_COUNT: usize = 3;
+/// Attestations in one `Availability` message, which keeps it within the size limit.
+const MAX_ATTESTATIONS_PER_MESSAGE: usize = 40;
+
+#[derive(Clone, Default)]
+struct Branch {
+    /// `None` before round 0.
+    tip: Option<BlockHeader>,
+    audience: ValidatorSet,
+    /// The leader's messages so far, for validators that join the audience later.
+    history: Vec<Message>,
+}
+
+/// The forged chains of one view.
+pub(super) struct Forgery {
+    view: u64,
+    branches: Vec<Branch>,
+    remaining_round_count: u64,
+    /// The probability that a branch forks in a round.
+    fork_percent: u64,
+}
+
+/// A poll of a forging leader, with the honest answers.
+pub(super) struct KnownPoll {
+    poll: Poll,
+    digest: Digest,
+    attestations: Vec<SignedAttestation>,
+}
+
+impl World {
+    pub(super) fn start_forgery(&mut self, view: u64) {
+        let is_new = (self.adversary.forgery.as_ref()).is_none_or(|forgery| forgery.view < view);
+        if is_new && self.get_forging_plan(view).is_some() {
+            let max_round_count = self.random.choose_item(&[2, 4, 24]);
+            self.adversary.forgery = Some(Forgery {
+                view,
+                branches: vec![Branch::default()],
+                remaining_round_count: 1 + self.random.draw_below(max_round_count),
+                fork_percent: self.random.choose_item(&[0, 0, 15, 70]),
+            });
+            let delay = self.delta * self.random.choose_item(&[0, 0, 2, 4]);
+            self.schedule_forging(view, delay);
+        }
+    }
+
+    fn schedule_forging(&mut self, view: u64, delay: Duration) {
+        let event = Event::Adversary(AdversaryEvent::Forge(view));
+        self.queue.push_event(self.now + delay, event);
+    }
+
+    pub(super) fn extend_forgery(&mut self, view: u64) {
+        let forgery = (self.adversary.forgery).take_if(|forgery| forgery.view == view);
+        let Some(mut forgery) = forgery else { return };
+        self.extend_audiences(&mut forgery);
+        if forgery.remaining_round_count == 0 {
+            // The leader resigns to a few validators, or else falls silent.
+            if self.random.draw_percent(80) {
+                let (targets, delay) = (
+                    self.random.choose_members(self.honest, 1),
+                    self.draw_edge_delay(),
+                );
+                self.inject_blames(view, targets, delay);
+            }
+        } else {
+            forgery.remaining_round_count -= 1;
+            self.fork_branch(&mut forgery);
+            for branch in &mut forgery.branches {
+                self.extend_branch(view, branch);
+            }
+            self.send_poll(view);
+            let delay = self.random.draw_scaled_duration(5 * self.delta, 3);
+            self.schedule_forging(view, delay);
+        }
+        self.adversary.forgery = Some(forgery);
+    }
+
+    /// Adds the validators that have entered the view since the last round to random audiences.
+    fn extend_audiences(&mut self, forgery: &mut Forgery) {
+        let leader = self.committee.get_leader(forgery.view);
+        for validator in self.list_validators_in_view(forgery.view).iter() {
+            if !(forgery.branches.iter()).any(|branch| branch.audience.contains(validator)) {
+                let index = self.random.draw_index(forgery.branches.len());
+                let branch = &mut forgery.branches[index];
+                branch.audience.insert(validator);
+                for message in &branch.history {
+                    let target = ValidatorSet::from_iter([validator]);
+                    self.inject_message(leader, target, Duration::ZERO, message);
+                }
+            }
+        }
+    }
+
+    fn fork_branch(&mut self, forgery: &mut Forgery) {
+        let index = self.random.draw_index(forgery.branches.len());
+        let audience = forgery.branches[index].audience;
+        if audience.len() < 2
+            || forgery.branches.len() == MAX_BRANCH_COUNT
+            || !self.random.draw_percent(forgery.fork_percent)
+        {
+            return;
+        }
+        self.coverage.add_mark(Mark::RivalBlocksSigned);
+        let count = 1 + self.random.draw_index(audience.len() - 1);
+        let mut rival = forgery.branches[index].clone();
+        rival.audience = self.random.choose_members(audience, count);
+        for validator in rival.audience.iter() {
+            forgery.branches[index].audience.remove(validator);
+        }
+        forgery.branches.push(rival);
+    }
+
+    fn extend_branch(&mut self, view: u64, branch: &mut Branch) {
+        let leader = self.committee.get_leader(view);
+        let mut messages = Vec::new();
+        let (parent, round) = match &branch.tip {
+            Some(tip) => (tip.clone(), tip.round.saturating_add(1)),
+            None => (
+                self.choose_first_parent(view, branch.audience, &mut messages),
+                0,
+            ),
+        };
+        let now_ms = get_true_wall_ms(self.now) + self.random.draw_below(16);
+        let mut fields = BlockFields {
+            view,
+            round,
+            height: parent.height.saturating_add(1),
+            parent: parent.get_hash(),
+            timestamp_ms: now_ms.max(parent.timestamp_ms.saturating_add(1)),
+            child_setting: self
+                .random
+                .choose_item(&[VoteSetting::Wide, VoteSetting::Narrow]),
+            lanes: parent.lanes.iter().map(LaneEntry::repeat_tip).collect(),
+        };
+        if self.random.draw_percent(40) {
+            self.order_polled_tips(&mut fields, &mut messages);
+        }
+        if self.random.draw_percent(4) {
+            self.falsify_field(&mut fields);
+        }
+        let header = BlockHeader::new(fields);
+        self.transcript.record_header(&header);
+        let block = header.get_ref();
+        let signature = (self.hosts[usize::from(leader)].signer).sign_statement(&Proposal(block));
+        branch.tip = Some(header.clone());
+        messages.push(Message::Proposal { header, signature });
+
+        let common_delay = self.draw_edge_delay();
+        let echo = Message::Echo {
+            proposal: SignedProposal { block, signature },
+            finalized_height: 0,
+        };
+        for target in branch
+            .audience
+            .iter()
+            .map(|index| ValidatorSet::from_iter([index]))
+        {
+            let is_separate = self.random.draw_percent(30);
+            let delay = if is_separate {
+                self.draw_edge_delay()
+            } else {
+                common_delay
+            };
+            for message in &messages {
+                self.inject_message(leader, target, delay, message);
+            }
+            if self.random.draw_percent(80) {
+                self.inject_from_all_liars(target, delay, &echo);
+            }
+        }
+        branch.history.append(&mut messages);
+    }
+
+    /// Chooses the lowest lock in the audience, which is the most dangerous valid parent, or any
+    /// recently certified block.
+    fn choose_first_parent(
+        &mut self,
+        view: u64,
+        audience: ValidatorSet,
+        messages: &mut Vec<Message>,
+    ) -> BlockHeader {
+        let block = if self.random.draw_percent(40) {
+            let processes = (audience.iter())
+                .filter_map(|validator| self.hosts[usize::from(validator)].process.as_ref());
+            let locks = processes.map(|process| process.consensus.get_status().lock);
+            locks.min().flatten()
+        } else {
+            self.choose_certified_block(view)
+        };
+        let Some(block) = block else {
+            return self.transcript.genesis.clone();
+        };
+        let certificate = self.transcript.build_quorum_certificate(block);
+        messages.extend(certificate.map(Arc::new).map(Message::ParentCertificate));
+        self.transcript.headers[&block.hash].clone()
+    }
+
+    /// Polls for recent batches, whoever holds them, and for some that do not exist.
+    fn send_poll(&mut self, view: u64) {
+        let mut candidates = Vec::new();
+        for lane in self.committee.iter_validators() {
+            let get_bound = |height| BatchId {
+                lane,
+                height,
+                digest: Digest::ZERO,
+            };
+            let batches = self
+                .transcript
+                .batches
+                .range(get_bound(0)..get_bound(u64::MAX));
+            match batches.rev().nth(self.random.draw_index(3)) {
+                Some((id, _)) if self.random.draw_percent(5) => {
+                    candidates.push(get_bound(id.height))
+                }
+                Some((id, _)) => candidates.push(*id),
+                None => {}
+            }
+        }
+        if candidates.is_empty() {
+            return;
+        }
+        let skew_ms = self.scenario.parameters.max_clock_skew_ms;
+        let poll = Poll {
+            timestamp_ms: get_true_wall_ms(self.now) + self.random.draw_below(skew_ms),
+            candidates,
+        };
+        self.adversary.polls.push(KnownPoll {
+            digest: poll.compute_digest(),
+            poll: poll.clone(),
+            attestations: Vec::new(),
+        });
+        let leader = self.committee.get_leader(view);
+        self.inject_message(
+            leader,
+            self.honest,
+            Duration::ZERO,
+            &Message::Poll { round: 0, poll },
+        );
+    }
+
+    pub(super) fn record_attestation(
+        &mut self,
+        signer: ValidatorIndex,
+        attestation: &Attestation,
+        signature: Signature,
+    ) {
+        if let Some(known) = self.adversary.polls.last_mut()
+            && known.digest == attestation.poll
+        {
+            known.attestations.push(SignedAttestation {
+                signer,
+                held: attestation.held.clone(),
+                signature,
+            });
+        }
+    }
+
+    /// Orders the candidates of a recent or an expired poll, sometimes those without q bits too.
+    fn order_polled_tips(&mut self, fields: &mut BlockFields, messages: &mut Vec<Message>) {
+        let polls = &self.adversary.polls;
+        let max_age = if self.random.draw_percent(75) {
+            2
+        } else {
+            polls.len()
+        };
+        let Some(known) = polls.iter().rev().nth(self.random.draw_index(max_age)) else {
+            return;
+        };
+        let statement = Attestation::attest_all(&known.poll);
+        let mut attestations = known.attestations.clone();
+        attestations.extend(
+            self.transcript
+                .liar_signers
+                .iter()
+                .map(|liar| SignedAttestation {
+                    signer: liar.get_index(),
+                    held: statement.held.clone(),
+                    signature: liar.sign_statement(&statement),
+                }),
+        );
+        let missing_bit_count = usize::from(self.random.draw_percent(10));
+        for (index, tip) in known.poll.candidates.iter().enumerate() {
+            let bit_count = (attestations.iter())
+                .filter(|signed| signed.held.get_bit(index))
+                .count();
+            if bit_count + missing_bit_count >= self.committee.get_quorum()
+                && let Some(entry) = fields.lanes.get_mut(usize::from(tip.lane))
+            {
+                *entry = entry.advance_tip(tip).unwrap_or(*entry);
+            }
+        }
+        messages.push(Message::CertifiedPoll(known.poll.clone()));
+        messages.extend(
+            attestations
+                .chunks(MAX_ATTESTATIONS_PER_MESSAGE)
+                .map(|part| Message::Availability {
+                    poll: known.digest,
+                    attestations: part.to_vec(),
+                }),
+        );
+    }
+
+    fn falsify_field(&mut self, fields: &mut BlockFields) {
+        let skew_ms = self.scenario.parameters.max_clock_skew_ms;
+        let offset = self
+            .random
+            .choose_item(&[1, 2, 100, skew_ms, 4 * skew_ms, 1 << 40, u64::MAX]);
+        let is_raised = self.random.draw_percent(70);
+        let lane = self.random.draw_index(fields.lanes.len());
+        let value = match self.random.draw_below(6) {
+            0 => &mut fields.round,
+            1 => &mut fields.height,
+            2 => &mut fields.lanes[lane].height,
+            3 => return fields.lanes.push(LaneEntry::default()),
+            _ => &mut fields.timestamp_ms,
+        };
+        *value = if is_raised {
+            value.saturating_add(offset)
+        } else {
+            value.saturating_sub(offset)
+        };
+    }
+}

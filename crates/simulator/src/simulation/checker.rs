@@ -1,0 +1,315 @@
+//! The safety checks, which run throughout a simulation.
+//!
+//! A block counts as committed as soon as the honest commit votes and the liars' keys suffice for
+//! a certificate, whether or not anyone assembles it: liars could hand it to a client at any time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatrena_consensus::{Equivocation, Event, Message, WalRecord};
+use vatrena_types::{BlockHeader, BlockRef, FinalizedBlock, Signature, ValidatorIndex};
+
+use super::{
+    Failure, Mark, World,
+    disk::{Location, replay_wal},
+    host::{HostIndex, get_true_wall_ms},
+};
+
+/// What an honest validator signs at most once per round, across restarts too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RoundStatement {
+    Proposal,
+    Echo,
+    Vote,
+    CommitVote,
+}
+
+pub(super) struct Checker {
+    /// The committed blocks by height, from the genesis block.
+    pub chain: Vec<BlockHeader>,
+    /// The highest view that an honest validator has entered.
+    pub highest_view: u64,
+    /// By view, round, statement and signer.
+    statements: BTreeMap<(u64, u64, RoundStatement, ValidatorIndex), BlockRef>,
+    /// Per validator, the highest view of a status that it has sent.
+    status_views: Vec<u64>,
+}
+
+impl Checker {
+    pub fn new(genesis: BlockHeader) -> Self {
+        Self {
+            status_views: vec![0; genesis.lanes.len()],
+            chain: vec![genesis],
+            highest_view: 0,
+            statements: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_committed_height(&self) -> u64 {
+        self.chain.len() as u64 - 1
+    }
+}
+
+impl World {
+    /// Checks a message that an honest validator sends, and records its signatures.
+    pub fn check_message(&mut self, host: HostIndex, message: &Message) {
+        let sender = self.hosts[host].get_validator();
+        if let Err(error) = message.encode_bounded(self.scenario.validator_count) {
+            self.report_failure(Failure::OversizedMessage(sender, error));
+        }
+        match *message {
+            Message::Proposal { ref header, .. } => {
+                self.check_statement(sender, RoundStatement::Proposal, header.get_ref());
+            }
+            Message::Echo { proposal, .. } => {
+                self.check_statement(sender, RoundStatement::Echo, proposal.block);
+            }
+            Message::Vote { block, signature } => {
+                self.check_statement(sender, RoundStatement::Vote, block);
+                self.record_vote(sender, block, signature);
+            }
+            Message::CommitVote { block, signature } => {
+                self.check_statement(sender, RoundStatement::CommitVote, block);
+                self.record_commit_vote(sender, block, signature);
+            }
+            // A leader's own signatures appear only in its certificates.
+            Message::QuorumCertificate(ref certificate) => {
+                for &(signer, signature) in &certificate.signatures {
+                    self.record_vote(signer, certificate.statement.0, signature);
+                }
+            }
+            Message::CommitCertificate(ref certificate) => {
+                for &(signer, signature) in &certificate.signatures {
+                    self.record_commit_vote(signer, certificate.statement.0, signature);
+                }
+            }
+            Message::Blame { view, signature } => {
+                if self
+                    .transcript
+                    .blames
+                    .add_signature(view, sender, signature)
+                {
+                    self.react_to_blame_quorum(view);
+                }
+            }
+            Message::Status { view, .. } => {
+                let status_view = &mut self.checker.status_views[usize::from(sender)];
+                *status_view = view.max(*status_view);
+            }
+            _ => {}
+        }
+    }
+
+    fn check_statement(&mut self, signer: ValidatorIndex, kind: RoundStatement, block: BlockRef) {
+        if self.is_amnesic(signer.into()) {
+            return;
+        }
+        let key = (block.view, block.round, kind, signer);
+        match self.checker.statements.insert(key, block) {
+            Some(earlier) if earlier != block => {
+                self.report_failure(Failure::Contradiction {
+                    signer,
+                    kind,
+                    blocks: [earlier, block],
+                });
+            }
+            None if block.view < self.checker.status_views[usize::from(signer)] => {
+                self.report_failure(Failure::SignatureInEndedView {
+                    signer,
+                    kind,
+                    block,
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn record_vote(&mut self, signer: ValidatorIndex, block: BlockRef, signature: Signature) {
+        if self.honest.contains(signer)
+            && self
+                .transcript
+                .votes
+                .add_signature(block, signer, signature)
+        {
+            self.react_to_vote_quorum(block);
+        }
+    }
+
+    fn record_commit_vote(
+        &mut self,
+        signer: ValidatorIndex,
+        block: BlockRef,
+        signature: Signature,
+    ) {
+        if self.honest.contains(signer)
+            && (self.transcript.commit_votes).add_signature(block, signer, signature)
+        {
+            self.commit_block(block);
+            self.react_to_commit_quorum(block);
+        }
+    }
+
+    /// P2: extends the committed chain to `block`, which must not conflict with it.
+    fn commit_block(&mut self, block: BlockRef) {
+        let committed_height = self.checker.get_committed_height();
+        let mut header = self.transcript.headers[&block.hash].clone();
+        let mut new_headers = Vec::new();
+        while header.height > committed_height {
+            let parent = self.transcript.headers[&header.parent].clone();
+            new_headers.push(std::mem::replace(&mut header, parent));
+        }
+        let committed = self.checker.chain[header.height as usize].get_ref();
+        if committed != header.get_ref() {
+            return self.report_failure(Failure::Fork(committed, header.get_ref()));
+        }
+        for child in new_headers.into_iter().rev() {
+            self.check_block_content(&child, &header);
+            self.checker.chain.push(child.clone());
+            header = child;
+        }
+    }
+
+    fn check_block_content(&mut self, header: &BlockHeader, parent: &BlockHeader) {
+        let block = header.get_ref();
+        let continues_lanes = header.lanes.len() == parent.lanes.len()
+            && (header.lanes.iter().zip(&parent.lanes)).all(|(entry, previous)| {
+                previous.height + u64::from(entry.batch_count) == entry.height
+            });
+        if header.height != parent.height + 1 || !continues_lanes {
+            self.report_failure(Failure::BrokenChain(block));
+        }
+        // An honest voter's clock is at most half of the skew ahead of the true time.
+        let max_skew_ms = self.scenario.parameters.max_clock_skew_ms;
+        let max_timestamp_ms = get_true_wall_ms(self.now) + max_skew_ms + max_skew_ms / 2;
+        let timestamps_ms = parent.timestamp_ms + 1..=max_timestamp_ms.max(parent.timestamp_ms + 1);
+        if !timestamps_ms.contains(&header.timestamp_ms) {
+            self.report_failure(Failure::Timestamp {
+                block,
+                timestamp_ms: header.timestamp_ms,
+                expected: timestamps_ms,
+            });
+        }
+        let invalid_batch = match self.transcript.list_ordered_batches(header) {
+            Ok(ids) => (ids.into_iter()).find(|id| !self.transcript.batches[id].is_valid),
+            Err(id) => Some(id),
+        };
+        if let Some(batch) = invalid_batch {
+            self.report_failure(Failure::InvalidBatch { block, batch });
+        }
+    }
+
+    /// P2: an honest validator finalizes only committed blocks, with valid certificates.
+    pub fn check_finalized_block(&mut self, host: HostIndex, block: &FinalizedBlock) {
+        let (validator, reference) = (self.hosts[host].get_validator(), block.header.get_ref());
+        if let Some(certificate) = &block.certificate
+            && (certificate.statement.0 != reference
+                || certificate.verify_quorum(&self.committee).is_err())
+        {
+            return self.report_failure(Failure::UnprovenFinality(validator, reference));
+        }
+        match self.checker.chain.get(reference.height as usize) {
+            None => self.report_failure(Failure::UnprovenFinality(validator, reference)),
+            Some(committed) if *committed != block.header => {
+                self.report_failure(Failure::Fork(committed.get_ref(), reference));
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// P5: an honest validator assembles every block in order, from exactly the ordered batches.
+    pub fn check_assembled_block(
+        &mut self,
+        host: HostIndex,
+        header: &BlockHeader,
+        locations: &[Location],
+    ) {
+        let disk = &self.hosts[host].disk;
+        let ids = (locations.iter()).map(|&location| disk.batches.get_entry(location).id);
+        if self.checker.chain.get(disk.assembled.get_length() + 1) != Some(header)
+            || self.transcript.list_ordered_batches(header) != Ok(ids.collect())
+        {
+            let validator = self.hosts[host].get_validator();
+            self.report_failure(Failure::WrongBody(validator, header.get_ref()));
+        }
+    }
+
+    /// P1: every committed header and batch is synced to the disk of an honest validator.
+    pub fn check_durability(&mut self) {
+        let (mut hashes, mut batches) = (BTreeSet::new(), BTreeSet::new());
+        let mut stored_height = 0;
+        for disk in (self.honest.iter()).map(|validator| &self.hosts[usize::from(validator)].disk) {
+            let heights = disk
+                .blocks
+                .iter_synced_entries()
+                .map(|header| header.height);
+            let contiguous_count = (1..)
+                .zip(heights)
+                .take_while(|(left, right)| left == right)
+                .count();
+            let assembled_count = disk.assembled.iter_synced_entries().count();
+            stored_height = stored_height.max(contiguous_count.min(assembled_count));
+        }
+        if stored_height as u64 == self.checker.get_committed_height() {
+            return;
+        }
+        for disk in (self.honest.iter()).map(|validator| &self.hosts[usize::from(validator)].disk) {
+            let records = replay_wal(disk.wal.iter_synced_entries()).into_iter();
+            let logged = records.filter_map(|record| match record {
+                WalRecord::Header(header) => Some(header),
+                _ => None,
+            });
+            let headers = logged.chain(disk.blocks.iter_synced_entries());
+            hashes.extend(
+                headers
+                    .filter(|header| header.height > stored_height as u64)
+                    .map(BlockHeader::get_hash),
+            );
+            let lanes = &self.checker.chain[stored_height].lanes;
+            let ids = disk.batches.iter_synced_entries().map(|batch| batch.id);
+            batches.extend(ids.filter(|id| id.height > lanes[usize::from(id.lane)].height));
+        }
+        let failure = self.checker.chain[stored_height + 1..]
+            .iter()
+            .find_map(|header| {
+                let block = header.get_ref();
+                if !hashes.contains(&block.hash) {
+                    return Some(Failure::LostHeader(block));
+                }
+                let ids = self.transcript.list_ordered_batches(header).ok()?;
+                let batch = ids.into_iter().find(|id| !batches.contains(id))?;
+                Some(Failure::LostBatch { block, batch })
+            });
+        if let Some(failure) = failure {
+            self.report_failure(failure);
+        }
+    }
+
+    /// Evidence must verify and must name a liar.
+    pub fn check_evidence(&mut self, evidence: &Equivocation) {
+        self.coverage.add_mark(Mark::EquivocationDetected);
+        if !(evidence.verify_evidence(&self.committee))
+            .is_ok_and(|leader| self.liars.contains(leader) || self.is_amnesic(leader.into()))
+        {
+            self.report_failure(Failure::FalseEvidence(evidence.first.block));
+        }
+    }
+
+    pub fn check_report(&mut self, host: HostIndex, event: Event) {
+        let validator = self.hosts[host].get_validator();
+        match event {
+            Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
+                self.checker.highest_view = view;
+                self.coverage.add_mark(Mark::ViewChanged);
+            }
+            Event::Blamed { view, reason } => self.check_blame(host, view, reason),
+            Event::PeerMuted { peer, violation } if self.honest.contains(peer) => {
+                self.report_failure(Failure::HonestPeerMuted {
+                    validator,
+                    peer,
+                    violation,
+                });
+            }
+            Event::PeerMuted { .. } => self.coverage.add_mark(Mark::LiarMuted),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A validator's files. Each is append-only, so every storage fault is a truncation.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use vatrena_consensus::WalRecord;
+use vatrena_types::{BatchId, BlockHeader, SignedBatchHeader};
+
+use super::random::Random;
+
+/// An index into [`Disk::batches`].
+pub(super) type Location = usize;
+
+pub(super) struct File<T> {
+    /// With the time of the write.
+    entries: Vec<(Duration, T)>,
+    synced_length: usize,
+}
+
+impl<T> Default for File<T> {
+    fn default() -> Self {
+        Self {
+            entries: Vec::new(),
+            synced_length: 0,
+        }
+    }
+}
+
+impl<T> File<T> {
+    pub fn append_entry(&mut self, now: Duration, entry: T) -> usize {
+        self.entries.push((now, entry));
+        self.entries.len() - 1
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_entry(&self, index: usize) -> &T {
+        &self.entries[index].1
+    }
+
+    pub fn sync_prefix(&mut self, length: usize) {
+        self.synced_length = self.synced_length.max(length);
+    }
+
+    pub fn sync_all(&mut self) {
+        self.synced_length = self.entries.len();
+    }
+
+    pub fn iter_entries(&self) -> impl DoubleEndedIterator<Item = &T> {
+        self.entries.iter().map(|(_, entry)| entry)
+    }
+
+    pub fn iter_synced_entries(&self) -> impl DoubleEndedIterator<Item = &T> {
+        let synced = &self.entries[..self.synced_length];
+        synced.iter().map(|(_, entry)| entry)
+    }
+
+    fn lose_power(&mut self, random: &mut Random) {
+        if random.draw_percent(30) {
+            self.synced_length += random.draw_index(self.entries.len() - self.synced_length + 1);
+        }
+        self.entries.truncate(self.synced_length);
+    }
+
+    fn restore_backup(&mut self, time: Duration) {
+        self.entries.retain(|(written_at, _)| *written_at < time);
+        self.sync_all();
+    }
+}
+
+pub(super) enum WalWrite {
+    Append(WalRecord),
+    Rewrite(Vec<WalRecord>),
+}
+
+/// Returns the records that `writes` leave in the log.
+pub(super) fn replay_wal<'a>(
+    writes: impl DoubleEndedIterator<Item = &'a WalWrite>,
+) -> Vec<&'a WalRecord> {
+    let mut records = Vec::new();
+    for write in writes.rev() {
+        match write {
+            WalWrite::Append(record) => records.push(record),
+            WalWrite::Rewrite(checkpoint) => {
+                records.extend(checkpoint.iter().rev());
+                break;
+            }
+        }
+    }
+    records.reverse();
+    records
+}
+
+pub(super) struct StoredBatch {
+    pub id: BatchId,
+    pub signed_header: SignedBatchHeader,
+    pub bytes: Bytes,
+}
+
+#[derive(Default)]
+pub(super) struct Disk {
+    pub wal: File<WalWrite>,
+    /// Finalized headers, in any order.
+    pub blocks: File<BlockHeader>,
+    pub batches: File<StoredBatch>,
+    /// The blocks whose bodies are complete, in order.
+    pub assembled: File<(BlockHeader, Vec<Location>)>,
+}
+
+impl Disk {
+    pub fn lose_power(&mut self, random: &mut Random) {
+        self.wal.lose_power(random);
+        self.blocks.lose_power(random);
+        self.batches.lose_power(random);
+        self.assembled.lose_power(random);
+    }
+
+    /// Discards everything written at or after `time`.
+    pub fn restore_backup(&mut self, time: Duration) {
+        self.wal.restore_backup(time);
+        self.blocks.restore_backup(time);
+        self.batches.restore_backup(time);
+        self.assembled.restore_backup(time);
+    }
+}

@@ -1,0 +1,319 @@
+//! Injects faults into honest validators, as many at a time as the fault model allows.
+
+use std::time::Duration;
+
+use vatrena_consensus::Phase;
+use vatrena_types::ValidatorSet;
+
+use super::{FaultKind, FaultModel, Mark, World, event::Event, host::HostIndex, network::Plane};
+
+/// A validator is faulty until this many Δ after its last reconnection: one for the state exchange,
+/// two by the fault model, and one because the next victim loses what it sent in its last Δ.
+const RECOVERY_DELTAS: u32 = 4;
+/// Dialing, the notice of the connection, a state request and its answer take this many Δ.
+const STARTUP_EXCHANGE_DELTAS: u32 = 5;
+/// Restarts after a quorum outage are spread over this time.
+const MAX_RESTART_STAGGER: Duration = Duration::from_secs(20);
+
+pub(super) struct SlowControl {
+    pub until: Duration,
+    pub max_extra_delay: Duration,
+    /// The peers whose messages to this validator are slow.
+    pub senders: ValidatorSet,
+    pub receivers: ValidatorSet,
+}
+
+#[derive(Clone, Copy)]
+enum DiskRecovery {
+    /// Availability certificates that the lost disk signed are valid until this time.
+    AwaitingExpiry(Duration),
+    /// The validator must store every body up to this block height.
+    AwaitingBodies(u64),
+}
+
+/// The faults of one host.
+#[derive(Default)]
+pub(super) struct Health {
+    /// `None` while the validator counts as faulty.
+    pub timely_since: Option<Duration>,
+    /// The end of the last fault or of the reconnections after it.
+    disturbed_until: Duration,
+    disk_recovery: Option<DiskRecovery>,
+    /// From a start until the validator first votes again (C7).
+    is_rejoining: bool,
+    /// 0 is the majority's side.
+    pub partition_side: u8,
+    pub reaches_liars: bool,
+    pub slow_control: Option<SlowControl>,
+    pub slow_bulk_until: Duration,
+    pub slow_disk_until: Duration,
+}
+
+impl World {
+    /// Starts all hosts as after a total power loss.
+    pub fn start_all_hosts(&mut self) {
+        for host in 0..self.hosts.len() {
+            let delay = self.draw_common_restart_delay() / 4;
+            self.restart_host(host, delay);
+        }
+    }
+
+    /// Returns a delay short enough for the host to answer every peer before `startup_timeout`.
+    fn draw_common_restart_delay(&mut self) -> Duration {
+        let timeout = Duration::from_millis(self.scenario.parameters.startup_timeout_ms);
+        let maximum = timeout - STARTUP_EXCHANGE_DELTAS * self.delta;
+        self.random.draw_scaled_duration(maximum, 3)
+    }
+
+    fn restart_host(&mut self, host: HostIndex, delay: Duration) {
+        self.stop_host(host);
+        self.hosts[host].health.is_rejoining = true;
+        self.schedule_start(host, self.now + delay);
+        self.mark_faulty(host, self.now + delay);
+    }
+
+    fn mark_faulty(&mut self, host: HostIndex, until: Duration) {
+        let health = &mut self.hosts[host].health;
+        health.timely_since = None;
+        health.disturbed_until = health.disturbed_until.max(until);
+        self.progress.postpone_fault_end(until);
+    }
+
+    /// A faulty validator that connects to an honest one has a state exchange ahead of it.
+    pub fn record_reconnection(&mut self, first: HostIndex, second: HostIndex) {
+        for (host, peer_host) in [(first, second), (second, first)] {
+            if self.hosts[host].health.timely_since.is_none() && !self.hosts[peer_host].is_liar {
+                let health = &mut self.hosts[host].health;
+                health.disturbed_until = health.disturbed_until.max(self.now);
+            }
+        }
+    }
+
+    /// Returns the number of faulty validators, after releasing those that have recovered.
+    pub fn count_faulty_validators(&mut self) -> usize {
+        let mut faulty_count = self.liars.len();
+        for host in self.honest.iter().map(usize::from) {
+            if self.hosts[host].health.timely_since.is_some() {
+                continue;
+            }
+            if self.has_recovered(host) {
+                self.hosts[host].health.timely_since = Some(self.now);
+            } else {
+                faulty_count += 1;
+            }
+        }
+        faulty_count
+    }
+
+    fn has_recovered(&mut self, host: HostIndex) -> bool {
+        let (now, committed_height) = (self.now, self.checker.get_committed_height());
+        let state = &mut self.hosts[host];
+        let Some(process) = &state.process else {
+            return false;
+        };
+        let health = &mut state.health;
+        if health.is_rejoining && process.consensus.get_status().phase != Phase::Voting {
+            return false;
+        }
+        health.is_rejoining = false;
+        let stored_height = state.disk.assembled.iter_synced_entries().count() as u64;
+        health.disk_recovery = match health.disk_recovery {
+            Some(DiskRecovery::AwaitingExpiry(time)) if time <= now => {
+                Some(DiskRecovery::AwaitingBodies(committed_height))
+            }
+            Some(DiskRecovery::AwaitingBodies(height)) if height <= stored_height => None,
+            unchanged => unchanged,
+        };
+        health.disk_recovery.is_none()
+            && health.disturbed_until + RECOVERY_DELTAS * self.delta <= now
+            && self.honest.iter().map(usize::from).all(|peer| {
+                self.hosts[peer].health.timely_since.is_none()
+                    || (self.is_connected(host, Plane::Control, peer)
+                        && self.is_connected(peer, Plane::Control, host))
+            })
+    }
+
+    /// Returns whether at most f validators are faulty if `host` is.
+    fn is_within_fault_limit(&mut self, host: HostIndex) -> bool {
+        let faulty_count = self.count_faulty_validators();
+        let is_timely = self.hosts[host].health.timely_since.is_some();
+        faulty_count + usize::from(is_timely) <= self.committee.get_fault_limit()
+    }
+
+    fn permits_fault(&mut self, kind: FaultKind, host: HostIndex) -> bool {
+        match (kind, self.scenario.fault_model) {
+            (
+                FaultKind::TotalPowerLoss
+                | FaultKind::BulkReset
+                | FaultKind::SlowBulk
+                | FaultKind::SlowDisk,
+                _,
+            ) => true,
+            // Wall clocks never affect agreement, but a quorum of wrong ones can stop the ordering.
+            (FaultKind::ClockJump, _) => {
+                self.hosts[host].clock.wall_jump_ms == 0 && self.is_within_fault_limit(host)
+            }
+            (_, FaultModel::Hybrid) => self.is_within_fault_limit(host),
+            (FaultKind::OldDisk | FaultKind::EmptyDisk, FaultModel::Asynchronous) => {
+                self.is_amnesic(host)
+            }
+            (_, FaultModel::Asynchronous) => true,
+        }
+    }
+
+    /// Returns whether `host` is the one validator that P7 allows to lose its disk.
+    pub fn is_amnesic(&self, host: HostIndex) -> bool {
+        self.scenario.fault_model == FaultModel::Asynchronous
+            && self.scenario.validator_count.is_multiple_of(2)
+            && self.liars.is_empty()
+            && host == 0
+    }
+
+    /// Prefers the leader, whose faults have the most consequences.
+    fn choose_victim(&mut self) -> HostIndex {
+        let leader = self.committee.get_leader(self.checker.highest_view);
+        if self.honest.contains(leader) && self.random.draw_percent(35) {
+            return leader.into();
+        }
+        let hosts: Vec<_> = self.honest.iter().map(usize::from).collect();
+        self.random.choose_item(&hosts)
+    }
+
+    pub fn inject_fault(&mut self) {
+        self.check_durability();
+        if self.now >= self.scenario.fault_period {
+            return self.start_quorum_outage();
+        }
+        let time = self.now + self.random.draw_duration(2 * self.scenario.fault_interval);
+        self.queue
+            .push_event(time.min(self.scenario.fault_period), Event::InjectFault);
+        if self.scenario.fault_kinds.is_empty() {
+            return;
+        }
+        let kind = self.random.choose_item(&self.scenario.fault_kinds);
+        let host = self.choose_victim();
+        // Frequent total power losses would leave no time to commit anything.
+        let is_skipped = kind == FaultKind::TotalPowerLoss && self.random.draw_percent(75);
+        if !is_skipped && self.permits_fault(kind, host) {
+            self.trace_item(host, &kind);
+            self.coverage.add_mark(Mark::FaultInjected(kind));
+            self.apply_fault(kind, host);
+            self.check_durability();
+        }
+    }
+
+    fn apply_fault(&mut self, kind: FaultKind, host: HostIndex) {
+        let duration = self.random.draw_scaled_duration(60 * self.delta, 6);
+        let until = self.now + duration;
+        match kind {
+            FaultKind::Crash => self.restart_host(host, duration),
+            FaultKind::PowerLoss => {
+                self.hosts[host].disk.lose_power(&mut self.random);
+                self.restart_host(host, duration);
+            }
+            FaultKind::TotalPowerLoss => self.cut_all_power(host),
+            FaultKind::OldDisk => {
+                let age = self.random.draw_scaled_duration(self.now, 5);
+                self.restore_backup(host, self.now - age, duration);
+            }
+            FaultKind::EmptyDisk => self.restore_backup(host, Duration::ZERO, duration),
+            FaultKind::Pause => {
+                if let Some(process) = &mut self.hosts[host].process {
+                    process.deferred_events.get_or_insert_default();
+                    self.queue.push_event(until, Event::EndPause(host));
+                    self.mark_faulty(host, until);
+                }
+            }
+            FaultKind::Partition => {
+                let health = &mut self.hosts[host].health;
+                health.partition_side = self.random.choose_item(&[1, 1, 2]);
+                health.reaches_liars = self.random.draw_percent(75);
+                self.queue.push_event(until, Event::EndPartition(host));
+                self.mark_faulty(host, until);
+                self.reconcile_links(host);
+            }
+            FaultKind::SlowControl => {
+                let mut choose_peers = || {
+                    let percent = self.random.choose_item(&[0, 50, 100]);
+                    self.random.choose_subset(self.honest, percent)
+                };
+                self.hosts[host].health.slow_control = Some(SlowControl {
+                    senders: choose_peers(),
+                    receivers: choose_peers(),
+                    until,
+                    max_extra_delay: self.random.draw_scaled_duration(60 * self.delta, 6),
+                });
+                self.mark_faulty(host, until + self.delta);
+            }
+            FaultKind::ControlReset => {
+                self.reset_link(Plane::Control, host);
+                self.mark_faulty(host, self.now + 2 * self.delta);
+            }
+            FaultKind::ClockJump => {
+                let size = self
+                    .random
+                    .draw_scaled_duration(Duration::from_secs(3_600), 14);
+                let sign = self.random.choose_item(&[-1, 1]);
+                self.hosts[host].clock.wall_jump_ms = sign * size.as_millis() as i64;
+                self.queue.push_event(until, Event::EndClockJump(host));
+                self.mark_faulty(host, until);
+            }
+            FaultKind::BulkReset => self.reset_link(Plane::Bulk, host),
+            FaultKind::SlowBulk => {
+                self.hosts[host].health.slow_bulk_until = until;
+                self.progress.postpone_fault_end(until);
+            }
+            FaultKind::SlowDisk => {
+                self.hosts[host].health.slow_disk_until = until;
+                self.progress.excuse_blames(until + 20 * self.delta);
+                self.progress.postpone_fault_end(until);
+            }
+        }
+    }
+
+    fn reset_link(&mut self, plane: Plane, host: HostIndex) {
+        let hosts = [host, self.random.draw_index(self.hosts.len())];
+        self.close_link(plane, hosts);
+        self.dial_link(plane, hosts);
+    }
+
+    fn restore_backup(&mut self, host: HostIndex, backup_time: Duration, downtime: Duration) {
+        let parameters = &self.scenario.parameters;
+        let validity_ms = parameters.availability_ttl_ms + 2 * parameters.max_clock_skew_ms;
+        let expiry = self.now + Duration::from_millis(validity_ms);
+        self.hosts[host].health.disk_recovery = Some(DiskRecovery::AwaitingExpiry(expiry));
+        self.hosts[host].disk.restore_backup(backup_time);
+        self.restart_host(host, downtime);
+    }
+
+    /// All return before `startup_timeout`, except that `late_host` may not if f allows it.
+    fn cut_all_power(&mut self, late_host: HostIndex) {
+        let has_late_host = self.is_within_fault_limit(late_host);
+        for host in self.honest.iter().map(usize::from) {
+            let mut delay = self.draw_common_restart_delay();
+            if host == late_host && has_late_host {
+                delay += self.random.draw_duration(100 * self.delta);
+            }
+            self.hosts[host].disk.lose_power(&mut self.random);
+            self.restart_host(host, delay);
+        }
+    }
+
+    fn start_quorum_outage(&mut self) {
+        let Some(outage) = self.scenario.quorum_outage else {
+            return;
+        };
+        self.coverage.add_mark(Mark::QuorumOutage);
+        let min_count = self.scenario.validator_count - self.committee.get_quorum() + 1;
+        let count = min_count + self.random.draw_index(self.committee.get_quorum());
+        for validator in self.random.choose_members(self.honest, count).iter() {
+            let delay = outage + self.random.draw_duration(MAX_RESTART_STAGGER);
+            self.restart_host(validator.into(), delay);
+        }
+    }
+
+    pub fn end_partition(&mut self, host: HostIndex) {
+        self.hosts[host].health.partition_side = 0;
+        self.reconcile_links(host);
+    }
+}

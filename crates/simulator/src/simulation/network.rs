@@ -1,0 +1,326 @@
+//! Authenticated FIFO connections that lose messages only when they close.
+
+use std::time::Duration;
+
+use vatrena_consensus::Input;
+use vatrena_types::ValidatorIndex;
+
+use super::{
+    World,
+    event::{Event, LinkEvent, ProcessEvent},
+    host::HostIndex,
+    random::Random,
+    scenario::{DelayProfile, Scenario},
+};
+
+const MAX_SLOW_BULK_DELAY: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Plane {
+    Control,
+    Bulk,
+}
+
+/// One end's view of a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Connection {
+    pub peer_host: HostIndex,
+    generation: u32,
+}
+
+/// One direction of the connection between two hosts on one plane.
+#[derive(Clone, Default)]
+struct Channel {
+    /// Counts the connections so far.
+    generation: u32,
+    is_open: bool,
+    /// Messages of a closed connection still arrive until this time.
+    drain_until: Duration,
+    max_delay: Duration,
+    /// The last arrival for each priority. Only messages of one priority stay in order.
+    last_arrivals: [Duration; 3],
+}
+
+pub(super) struct Network {
+    host_count: usize,
+    channels: Vec<Channel>,
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario, host_count: usize, random: &mut Random) -> Self {
+        let delta = scenario.get_delta();
+        let mut channels = vec![Channel::default(); 2 * host_count * host_count];
+        let (control, bulk) = channels.split_at_mut(host_count * host_count);
+        for (control, bulk) in control.iter_mut().zip(bulk) {
+            control.max_delay = match scenario.delay_profile {
+                DelayProfile::Fast => delta / 10,
+                DelayProfile::Uniform => random.draw_duration(delta),
+                DelayProfile::Extreme | DelayProfile::Maximal => delta,
+            };
+            bulk.max_delay = random.draw_duration(scenario.max_bulk_delay);
+        }
+        Self {
+            host_count,
+            channels,
+        }
+    }
+
+    fn get_channel(&mut self, plane: Plane, from: HostIndex, to: HostIndex) -> &mut Channel {
+        &mut self.channels[(plane as usize * self.host_count + from) * self.host_count + to]
+    }
+
+    pub fn get_round_trip(
+        &mut self,
+        plane: Plane,
+        first: HostIndex,
+        second: HostIndex,
+    ) -> Duration {
+        self.get_channel(plane, first, second).max_delay
+            + self.get_channel(plane, second, first).max_delay
+    }
+}
+
+impl World {
+    pub fn get_connection(
+        &self,
+        host: HostIndex,
+        plane: Plane,
+        peer: ValidatorIndex,
+    ) -> Option<Connection> {
+        self.hosts[host].process.as_ref()?.connections[plane as usize][usize::from(peer)]
+    }
+
+    /// Returns whether `host` has seen the current connection to `peer_host` open.
+    pub fn is_connected(&mut self, host: HostIndex, plane: Plane, peer_host: HostIndex) -> bool {
+        let connection = self.get_connection(host, plane, self.hosts[peer_host].get_validator());
+        let channel = self.network.get_channel(plane, host, peer_host);
+        let generation = channel.generation;
+        channel.is_open
+            && connection
+                == Some(Connection {
+                    peer_host,
+                    generation,
+                })
+    }
+
+    fn can_connect(&self, hosts: [HostIndex; 2]) -> bool {
+        let [first, second] = hosts.map(|host| &self.hosts[host]);
+        let is_same_side = first.health.partition_side == second.health.partition_side;
+        let is_bridged = (first.is_liar && second.health.reaches_liars)
+            || (second.is_liar && first.health.reaches_liars);
+        first.process.is_some()
+            && second.process.is_some()
+            && first.get_validator() != second.get_validator()
+            && (is_same_side || is_bridged)
+            && (!(first.is_twin || second.is_twin) || first.twin_side == second.twin_side)
+    }
+
+    /// Closes the impossible connections of `host`, and dials the missing ones.
+    pub fn reconcile_links(&mut self, host: HostIndex) {
+        for peer_host in 0..self.hosts.len() {
+            for plane in [Plane::Control, Plane::Bulk] {
+                let hosts = [host, peer_host];
+                if !self.can_connect(hosts) {
+                    self.close_link(plane, hosts);
+                } else if !self.network.get_channel(plane, host, peer_host).is_open {
+                    self.dial_link(plane, hosts);
+                }
+            }
+        }
+    }
+
+    /// Opens a connection within Δ. Each end learns of it within another message delay.
+    pub fn dial_link(&mut self, plane: Plane, hosts: [HostIndex; 2]) {
+        let time = self.now + self.random.draw_duration(self.delta);
+        self.queue
+            .push_event(time, Event::OpenLink { plane, hosts });
+    }
+
+    pub fn open_link(&mut self, plane: Plane, hosts: [HostIndex; 2]) {
+        let [first, second] = hosts;
+        if !self.can_connect(hosts) || self.network.get_channel(plane, first, second).is_open {
+            return;
+        }
+        for (from, to) in [(first, second), (second, first)] {
+            let channel = self.network.get_channel(plane, from, to);
+            channel.generation += 1;
+            channel.is_open = true;
+            channel.last_arrivals = Default::default();
+            let arrival = self.transmit_event(plane, from, to, 0, LinkEvent::Opened);
+            self.network.get_channel(plane, from, to).last_arrivals = [arrival; 3];
+        }
+    }
+
+    /// Loses a suffix of the messages in flight. Each end notices at once or only much later.
+    pub fn close_link(&mut self, plane: Plane, [first, second]: [HostIndex; 2]) {
+        for (from, to) in [(first, second), (second, first)] {
+            let channel = self.network.get_channel(plane, from, to);
+            if !std::mem::take(&mut channel.is_open) {
+                continue;
+            }
+            channel.drain_until = self.now + self.random.draw_scaled_duration(self.delta, 4);
+            let connection = Connection {
+                peer_host: from,
+                generation: channel.generation,
+            };
+            if self.hosts[to].process.is_some() {
+                let time = self.now + self.random.draw_scaled_duration(8 * self.delta, 6);
+                let event = ProcessEvent::Link {
+                    plane,
+                    connection,
+                    event: LinkEvent::Closed,
+                };
+                self.schedule_process_event(to, time, event);
+            }
+        }
+    }
+
+    /// Sends `event` if `host` has an open connection to `peer`.
+    pub fn send_link_event(
+        &mut self,
+        host: HostIndex,
+        plane: Plane,
+        peer: ValidatorIndex,
+        priority: usize,
+        event: LinkEvent,
+    ) {
+        if let Some(connection) = self.get_connection(host, plane, peer)
+            && self.is_connected(host, plane, connection.peer_host)
+        {
+            self.transmit_event(plane, host, connection.peer_host, priority, event);
+        }
+    }
+
+    /// Returns the time of arrival.
+    fn transmit_event(
+        &mut self,
+        plane: Plane,
+        from: HostIndex,
+        to: HostIndex,
+        priority: usize,
+        event: LinkEvent,
+    ) -> Duration {
+        let delay = match plane {
+            Plane::Control => self.draw_control_delay(from, to),
+            Plane::Bulk => self.draw_bulk_delay(from, to),
+        };
+        let channel = self.network.get_channel(plane, from, to);
+        let arrival = channel.last_arrivals[priority].max(self.now + delay);
+        channel.last_arrivals[priority] = arrival;
+        let event = ProcessEvent::Link {
+            plane,
+            connection: Connection {
+                peer_host: from,
+                generation: channel.generation,
+            },
+            event,
+        };
+        self.schedule_process_event(to, arrival, event);
+        arrival
+    }
+
+    fn draw_control_delay(&mut self, from: HostIndex, to: HostIndex) -> Duration {
+        let max_delay = self.network.get_channel(Plane::Control, from, to).max_delay;
+        let delay = match self.scenario.delay_profile {
+            DelayProfile::Fast | DelayProfile::Uniform => self.random.draw_duration(max_delay),
+            DelayProfile::Extreme if self.random.draw_percent(60) => Duration::ZERO,
+            DelayProfile::Extreme | DelayProfile::Maximal => max_delay,
+        };
+        match self.find_slow_control(from, to) {
+            Some((until, max_extra_delay)) => {
+                delay + (self.random.draw_duration(max_extra_delay)).min(until - self.now)
+            }
+            None => delay,
+        }
+    }
+
+    /// Returns the end and the maximum extra delay of a breach of Δ on the channel.
+    pub fn find_slow_control(
+        &self,
+        from: HostIndex,
+        to: HostIndex,
+    ) -> Option<(Duration, Duration)> {
+        let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
+        let egress = (sender.health.slow_control.as_ref())
+            .filter(|slow| slow.receivers.contains(receiver.get_validator()));
+        let ingress = (receiver.health.slow_control.as_ref())
+            .filter(|slow| slow.senders.contains(sender.get_validator()));
+        (egress.into_iter().chain(ingress))
+            .find(|slow| self.now < slow.until)
+            .map(|slow| (slow.until, slow.max_extra_delay))
+    }
+
+    fn draw_bulk_delay(&mut self, from: HostIndex, to: HostIndex) -> Duration {
+        let is_slow = [from, to]
+            .iter()
+            .any(|&host| self.now < self.hosts[host].health.slow_bulk_until);
+        let max_delay = if is_slow {
+            MAX_SLOW_BULK_DELAY
+        } else {
+            self.network.get_channel(Plane::Bulk, from, to).max_delay
+        };
+        max_delay - self.random.draw_duration(max_delay / 4)
+    }
+
+    pub fn handle_link_event(
+        &mut self,
+        host: HostIndex,
+        plane: Plane,
+        connection: Connection,
+        event: LinkEvent,
+    ) {
+        let peer = self.hosts[connection.peer_host].get_validator();
+        let known_connection = self.get_connection(host, plane, peer);
+        let channel = self.network.get_channel(plane, connection.peer_host, host);
+        let is_current = channel.generation == connection.generation;
+        let is_open = is_current && channel.is_open;
+        let is_delivered = is_open || (is_current && self.now <= channel.drain_until);
+        match event {
+            LinkEvent::Opened if is_open => {
+                if known_connection.is_some() {
+                    self.set_connection(host, plane, peer, None);
+                }
+                self.set_connection(host, plane, peer, Some(connection));
+            }
+            _ if known_connection != Some(connection) => {}
+            LinkEvent::Closed => self.set_connection(host, plane, peer, None),
+            LinkEvent::Control(message) if is_delivered => {
+                self.receive_control_message(host, peer, message);
+            }
+            LinkEvent::Bulk(message) if is_delivered => {
+                self.apply_lanes_input(host, vatrena_lanes::Input::Message(peer.into(), message));
+            }
+            LinkEvent::Opened | LinkEvent::Control(_) | LinkEvent::Bulk(_) => {}
+        }
+    }
+
+    fn set_connection(
+        &mut self,
+        host: HostIndex,
+        plane: Plane,
+        peer: ValidatorIndex,
+        connection: Option<Connection>,
+    ) {
+        self.get_process(host).connections[plane as usize][usize::from(peer)] = connection;
+        match (plane, connection) {
+            (Plane::Control, Some(connection)) => {
+                self.record_reconnection(host, connection.peer_host);
+                self.apply_consensus_input(host, Input::Connected(peer));
+                self.measure_link(host, peer);
+            }
+            (Plane::Control, None) => {
+                self.get_process(host).round_trips[usize::from(peer)] = None;
+                self.apply_consensus_input(host, Input::Disconnected(peer));
+            }
+            (Plane::Bulk, Some(Connection { peer_host, .. })) => {
+                let round_trip = self.network.get_round_trip(plane, host, peer_host);
+                let peer = peer.into();
+                self.apply_lanes_input(host, vatrena_lanes::Input::Connected(peer));
+                self.apply_lanes_input(host, vatrena_lanes::Input::RoundTrip(peer, round_trip));
+            }
+            (Plane::Bulk, None) => {
+                self.apply_lanes_input(host, vatrena_lanes::Input::Disconnected(peer.into()));
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The liveness checks: honest leaders stay in office, and every honest lane advances once the
+//! faults have ended, although the liars continue.
+
+use std::time::Duration;
+
+use vatrena_consensus::BlameReason;
+
+use super::{Failure, Mark, World, event::Event, host::HostIndex};
+
+/// Covers bulk messages that were already slow, and the fixed timeouts of the lanes.
+const BASE_RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest timeout of C6 is this plus 14Δ.
+const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// With [`IDLE_BLOCK_INTERVAL`], bounds the term of a leader that fails some lane.
+const TERM_DELTAS: u32 = 30;
+
+pub(super) struct Progress {
+    /// When the last fault that has been injected ends.
+    fault_end: Duration,
+    /// The last time at which more than f validators were faulty, or a disk was slow.
+    excused_until: Duration,
+    /// Per validator, the lane height of a batch that it sealed after `fault_end`.
+    probe_heights: Vec<Option<u64>>,
+    /// Set when the run ends: from `fault_end` until all honest validators had every probe.
+    pub recovery_time: Option<Duration>,
+}
+
+impl Progress {
+    pub fn new(validator_count: usize, fault_period: Duration) -> Self {
+        Self {
+            fault_end: fault_period,
+            excused_until: Duration::ZERO,
+            probe_heights: vec![None; validator_count],
+            recovery_time: None,
+        }
+    }
+
+    pub fn postpone_fault_end(&mut self, time: Duration) {
+        self.fault_end = self.fault_end.max(time);
+    }
+
+    pub fn excuse_blames(&mut self, until: Duration) {
+        self.excused_until = self.excused_until.max(until);
+    }
+}
+
+impl World {
+    fn get_max_term(&self) -> Duration {
+        IDLE_BLOCK_INTERVAL + TERM_DELTAS * self.delta
+    }
+
+    pub fn review_progress(&mut self) {
+        self.queue.push_event(self.now + self.delta, Event::Review);
+        if self.count_faulty_validators() > self.committee.get_fault_limit() {
+            self.progress.excuse_blames(self.now);
+        }
+        if self.now <= self.progress.fault_end {
+            return;
+        }
+        for host in self.honest.iter().map(usize::from) {
+            if self.progress.probe_heights[host].is_none() {
+                self.progress.probe_heights[host] = self.seal_batch(host).map(|id| id.height);
+            }
+        }
+        let elapsed = self.now - self.progress.fault_end;
+        let timeout = BASE_RECOVERY_TIMEOUT + self.get_max_term() * self.liars.len() as u32;
+        match self.find_missing_probe() {
+            None => {
+                self.check_durability();
+                self.progress.recovery_time = Some(elapsed);
+            }
+            Some((validator, lane)) if elapsed > timeout => {
+                self.report_failure(Failure::NoProgress {
+                    validator,
+                    lane,
+                    timeout,
+                });
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Returns an honest validator and an honest lane whose probe it has not assembled.
+    fn find_missing_probe(&self) -> Option<(u16, u16)> {
+        self.honest.iter().find_map(|validator| {
+            let assembled = &self.hosts[usize::from(validator)].disk.assembled;
+            let tip = assembled.iter_entries().next_back();
+            let lane = self.honest.iter().map(usize::from).find(|&lane| {
+                let height = tip.map_or(0, |(header, _)| header.lanes[lane].height);
+                self.progress.probe_heights[lane].is_none_or(|probe_height| height < probe_height)
+            })?;
+            Some((validator, lane as u16))
+        })
+    }
+
+    /// P4 and C6: neither liars nor slow bulk data make a timely validator blame a timely leader.
+    pub fn check_blame(&mut self, host: HostIndex, view: u64, reason: BlameReason) {
+        self.coverage.add_blame(reason);
+        let leader = self.committee.get_leader(view);
+        let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
+        let is_timely =
+            |host: HostIndex| self.hosts[host].health.timely_since.is_some_and(is_settled);
+        if self.honest.contains(leader)
+            && is_timely(leader.into())
+            && is_timely(host)
+            && is_settled(self.progress.excused_until)
+        {
+            self.report_failure(Failure::HonestLeaderBlamed {
+                validator: self.hosts[host].get_validator(),
+                view,
+                reason,
+            });
+        } else if self.liars.contains(leader) {
+            self.coverage.add_mark(Mark::LiarBlamed);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The outcome of a run.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use vatrena_consensus::{BlameReason, MessageError, Violation};
+use vatrena_types::{BatchId, BlockRef, Digest, ValidatorIndex};
+
+use super::{FaultKind, LeaderStrategy, RoundStatement};
+
+/// A broken promise or invariant. Every validator that is named is honest.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("fork: {0:?} and {1:?} are both committed")]
+    Fork(BlockRef, BlockRef),
+    #[error("validator {0} finalized {1:?} without a valid commit certificate")]
+    UnprovenFinality(ValidatorIndex, BlockRef),
+    #[error("the height or the lane ranges of committed {0:?} do not continue its parent")]
+    BrokenChain(BlockRef),
+    #[error("committed {block:?} has timestamp {timestamp_ms}, expected {expected:?}")]
+    Timestamp {
+        block: BlockRef,
+        timestamp_ms: u64,
+        expected: RangeInclusive<u64>,
+    },
+    #[error("committed {block:?} orders {batch:?}, which is invalid or does not exist")]
+    InvalidBatch { block: BlockRef, batch: BatchId },
+    #[error("no honest disk has the header of committed {0:?}")]
+    LostHeader(BlockRef),
+    #[error("no honest disk has {batch:?} of committed {block:?}")]
+    LostBatch { block: BlockRef, batch: BatchId },
+    #[error("validator {0} assembled {1:?} out of order or from the wrong batches")]
+    WrongBody(ValidatorIndex, BlockRef),
+    #[error("validator {signer} sent a {kind:?} for each of {blocks:?}")]
+    Contradiction {
+        signer: ValidatorIndex,
+        kind: RoundStatement,
+        blocks: [BlockRef; 2],
+    },
+    #[error("validator {signer} sent a {kind:?} for {block:?} after its status of a later view")]
+    SignatureInEndedView {
+        signer: ValidatorIndex,
+        kind: RoundStatement,
+        block: BlockRef,
+    },
+    #[error("the equivocation evidence for {0:?} is invalid or names an honest leader")]
+    FalseEvidence(BlockRef),
+    #[error("validator {0} cannot encode its own message: {1}")]
+    OversizedMessage(ValidatorIndex, MessageError),
+    #[error("validator {validator} muted validator {peer}: {violation}")]
+    HonestPeerMuted {
+        validator: ValidatorIndex,
+        peer: ValidatorIndex,
+        violation: Violation,
+    },
+    #[error("timely validator {validator} blamed the timely leader of view {view}: {reason}")]
+    HonestLeaderBlamed {
+        validator: ValidatorIndex,
+        view: u64,
+        reason: BlameReason,
+    },
+    #[error(
+        "validator {validator} has no new batch of lane {lane} {timeout:?} after the last fault"
+    )]
+    NoProgress {
+        validator: ValidatorIndex,
+        lane: ValidatorIndex,
+        timeout: Duration,
+    },
+    #[error("the run exceeded {0} events")]
+    EventLimit(u64),
+}
+
+/// Something that happened in a run. Tests assert that the rare paths were taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    FaultInjected(FaultKind),
+    QuorumOutage,
+    LiarLed(LeaderStrategy),
+    RivalBlocksSigned,
+    ForgedBlockCommitted,
+    ViewChanged,
+    EquivocationDetected,
+    LiarBlamed,
+    CensorshipBlamed,
+    SlownessBlamed,
+    LiarMuted,
+    WalRewritten,
+    HeaderRecoveredFromWal,
+    LaneForked,
+    BatchRelayed,
+    BatchFetched,
+    BatchRejected,
+}
+
+/// How often each [`Mark`] occurred.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Coverage(pub BTreeMap<Mark, u64>);
+
+impl Coverage {
+    pub fn get_count(&self, mark: Mark) -> u64 {
+        self.0.get(&mark).copied().unwrap_or(0)
+    }
+
+    pub fn add_coverage(&mut self, other: &Self) {
+        for (&mark, count) in &other.0 {
+            *self.0.entry(mark).or_default() += count;
+        }
+    }
+
+    pub(super) fn add_mark(&mut self, mark: Mark) {
+        *self.0.entry(mark).or_default() += 1;
+    }
+
+    pub(super) fn add_blame(&mut self, reason: BlameReason) {
+        match reason {
+            BlameReason::Censorship(_) => self.add_mark(Mark::CensorshipBlamed),
+            BlameReason::SlowLeader(_) => self.add_mark(Mark::SlownessBlamed),
+            _ => {}
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    /// The first failure, or else the time from the end of the last fault until every honest
+    /// validator held a later batch of every honest lane, in a finalized block.
+    pub outcome: Result<Duration, Failure>,
+    pub simulated_time: Duration,
+    pub event_count: u64,
+    pub committed_height: u64,
+    /// The hash of the last committed block. Through its timestamps, it depends on the whole run.
+    pub committed_hash: Digest,
+    pub coverage: Coverage,
+}

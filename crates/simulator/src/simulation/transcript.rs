@@ -1,0 +1,132 @@
+//! Everything that has been created or signed so far. The checker and the adversary both read it.
+
+use std::collections::BTreeMap;
+
+use vatrena_consensus::Blame;
+use vatrena_types::{
+    Batch, BatchHeader, BatchId, BlockHeader, BlockRef, Certificate, CommitVote, Committee, Digest,
+    Signature, Signer, Statement, ValidatorIndex, Vote,
+};
+
+use super::bulk::has_invalid_transaction;
+
+/// The honest signatures on statements of one type.
+pub(super) struct SignatureLog<K> {
+    /// How many complete a certificate together with all liars.
+    honest_quorum: usize,
+    signatures: BTreeMap<K, Vec<(ValidatorIndex, Signature)>>,
+}
+
+impl<K: Ord + Copy> SignatureLog<K> {
+    fn new(honest_quorum: usize) -> Self {
+        Self {
+            honest_quorum,
+            signatures: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether this signature is the one that makes a certificate possible.
+    pub fn add_signature(&mut self, key: K, signer: ValidatorIndex, signature: Signature) -> bool {
+        let signatures = self.signatures.entry(key).or_default();
+        if signatures.len() == self.honest_quorum
+            || signatures.iter().any(|(known, _)| *known == signer)
+        {
+            return false;
+        }
+        signatures.push((signer, signature));
+        signatures.len() == self.honest_quorum
+    }
+
+    /// Iterates, in ascending order, over the keys for which a certificate is possible.
+    pub fn iter_certified_keys(&self) -> impl DoubleEndedIterator<Item = K> {
+        (self.signatures.iter())
+            .filter(|(_, signatures)| signatures.len() == self.honest_quorum)
+            .map(|(key, _)| *key)
+    }
+
+    fn build_certificate<T: Statement>(
+        &self,
+        key: K,
+        statement: T,
+        liars: &[Signer],
+    ) -> Option<Certificate<T>> {
+        let honest_signatures = self.signatures.get(&key)?;
+        let mut signatures = honest_signatures.get(..self.honest_quorum)?.to_vec();
+        signatures
+            .extend((liars.iter()).map(|liar| (liar.get_index(), liar.sign_statement(&statement))));
+        signatures.sort_unstable();
+        Some(Certificate {
+            statement,
+            signatures,
+        })
+    }
+}
+
+pub(super) struct BatchRecord {
+    pub header: BatchHeader,
+    pub is_valid: bool,
+}
+
+pub(super) struct Transcript {
+    pub liar_signers: Vec<Signer>,
+    pub genesis: BlockHeader,
+    pub headers: BTreeMap<Digest, BlockHeader>,
+    pub batches: BTreeMap<BatchId, BatchRecord>,
+    pub votes: SignatureLog<BlockRef>,
+    pub commit_votes: SignatureLog<BlockRef>,
+    /// By view.
+    pub blames: SignatureLog<u64>,
+}
+
+impl Transcript {
+    pub fn new(committee: &Committee, liar_signers: Vec<Signer>) -> Self {
+        let honest_quorum = committee.get_quorum() - liar_signers.len();
+        let genesis = BlockHeader::create_genesis(committee);
+        Self {
+            liar_signers,
+            headers: BTreeMap::from([(genesis.get_hash(), genesis.clone())]),
+            genesis,
+            batches: BTreeMap::new(),
+            votes: SignatureLog::new(honest_quorum),
+            commit_votes: SignatureLog::new(honest_quorum),
+            blames: SignatureLog::new(honest_quorum),
+        }
+    }
+
+    pub fn record_header(&mut self, header: &BlockHeader) {
+        self.headers.insert(header.get_hash(), header.clone());
+    }
+
+    pub fn record_batch(&mut self, batch: &Batch) {
+        let record = BatchRecord {
+            header: *batch.get_header(),
+            is_valid: !has_invalid_transaction(batch),
+        };
+        self.batches.insert(batch.get_id(), record);
+    }
+
+    /// Returns the batches that `header` orders, or the first of them that no one ever sealed.
+    pub fn list_ordered_batches(&self, header: &BlockHeader) -> Result<Vec<BatchId>, BatchId> {
+        let mut ids = Vec::new();
+        for (lane, entry) in header.iter_advanced_lanes() {
+            let mut id = entry.get_tip_id(lane);
+            for _ in 0..entry.batch_count {
+                ids.push(id);
+                id = self.batches.get(&id).ok_or(id)?.header.get_parent_id();
+            }
+        }
+        Ok(ids)
+    }
+
+    pub fn build_quorum_certificate(&self, block: BlockRef) -> Option<Certificate<Vote>> {
+        (self.votes).build_certificate(block, Vote(block), &self.liar_signers)
+    }
+
+    pub fn build_commit_certificate(&self, block: BlockRef) -> Option<Certificate<CommitVote>> {
+        (self.commit_votes).build_certificate(block, CommitVote(block), &self.liar_signers)
+    }
+
+    pub fn build_blame_certificate(&self, view: u64) -> Option<Certificate<Blame>> {
+        (self.blames).build_certificate(view, Blame { view }, &self.liar_signers)
+    }
+}
