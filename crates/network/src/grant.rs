@@ -16,8 +16,9 @@ const RESERVED_SHARE: f64 = 0.1;
 const DEMAND_HEADROOM: f64 = 1.5;
 /// The recent rate is the last measurement, or this share of the previous recent rate if higher.
 const RATE_DECAY: f64 = 0.8;
-/// Live frames may run this far ahead of the grant, so that a burst of batches does not wait.
-const LIVE_ADVANCE: Duration = Duration::from_millis(250);
+/// Live frames may run this far ahead of the grant, so that a burst of batches does not wait. It
+/// also bounds the queue that all peers together can cause by starting at once.
+const LIVE_ADVANCE: Duration = Duration::from_millis(50);
 /// A sender ignores lower grants, which bounds the time for which one chunk can block a connection.
 const MIN_GRANT_BYTES_PER_SECOND: u64 = 32 << 10;
 
@@ -139,11 +140,11 @@ mod tests {
     fn live_frames_run_ahead_of_the_grant_by_a_bounded_time() {
         let (now, mut grant) = (Instant::now(), ReceivedGrant::default());
         grant.set_rate(NonZeroU64::new(1_000_000), now);
-        grant.consume_bytes(200_000);
+        grant.consume_bytes(40_000);
         assert_eq!(grant.get_available_bytes(Priority::Repair, now), 0);
         assert!(grant.get_available_bytes(Priority::Live, now) > 0);
         assert_eq!(grant.get_resume_time(Priority::Live, now), None);
-        grant.consume_bytes(100_000);
+        grant.consume_bytes(20_000);
         assert!(grant.get_resume_time(Priority::Live, now) > Some(now));
     }
 
