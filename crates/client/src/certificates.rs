@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::BorshDeserialize;
-use parking_lot::RwLock;
-use tokio::sync::{Mutex, Notify};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 use vatrena_types::{
     Certificate, CommitVote, Committee, ProofError, ResultHeader, StateHeader, Statement, decode,
 };
@@ -40,7 +40,8 @@ impl HeightStatement for StateHeader {
 pub(crate) struct CertificateCache<T> {
     committee: Arc<Committee>,
     by_height: RwLock<BTreeMap<u64, Arc<Certificate<T>>>>,
-    /// Held while verifying, since every validator sends the same certificate at the same time.
+    /// Held while verifying, since every validator sends the same certificate at the same time. It
+    /// blocks: an async lock would pass through the scheduler once per waiter.
     verification_lock: Mutex<()>,
     inserted: Notify,
 }
@@ -76,14 +77,14 @@ impl<T: HeightStatement> CertificateCache<T> {
 
     /// Returns a valid certificate on the statement of `candidate`. Callers must keep the returned
     /// one: if the statement is already certified, the candidate's signatures are not checked.
-    pub async fn verify_certificate(
+    pub fn verify_certificate(
         &self,
         candidate: Arc<Certificate<T>>,
     ) -> Result<Arc<Certificate<T>>, NodeError> {
         if let Some(certificate) = self.get_certificate(&candidate.statement) {
             return Ok(certificate);
         }
-        let _guard = self.verification_lock.lock().await;
+        let _guard = self.verification_lock.lock();
         if let Some(certificate) = self.get_certificate(&candidate.statement) {
             return Ok(certificate);
         }
@@ -99,7 +100,7 @@ impl<T: HeightStatement> CertificateCache<T> {
     }
 
     /// Like [`Self::verify_certificate`], for an encoded candidate that must be on `statement`.
-    pub async fn verify_encoded(
+    pub fn verify_encoded(
         &self,
         statement: &T,
         encoded: &[u8],
@@ -108,6 +109,6 @@ impl<T: HeightStatement> CertificateCache<T> {
         if candidate.statement != *statement {
             return Err(ProofError::StatementMismatch.into());
         }
-        self.verify_certificate(Arc::new(candidate)).await
+        self.verify_certificate(Arc::new(candidate))
     }
 }

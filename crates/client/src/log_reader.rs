@@ -197,7 +197,7 @@ impl Source {
                     "expected the outcomes of block {height}"
                 )));
             };
-            block.outcomes = verify_outcomes(context, &block, outcomes).await?;
+            block.outcomes = verify_outcomes(context, &block, outcomes)?;
         }
         Ok(block)
     }
@@ -238,7 +238,6 @@ impl Source {
                 return context
                     .commit_certificates
                     .verify_certificate(certificate)
-                    .await
                     .map(drop);
             }
         }
@@ -287,7 +286,7 @@ impl Source {
     }
 }
 
-async fn verify_outcomes(
+fn verify_outcomes(
     context: &GroupContext,
     block: &VerifiedBlock,
     message: BlockOutcomes,
@@ -320,7 +319,6 @@ async fn verify_outcomes(
     };
     context
         .result_certificates
-        .verify_encoded(&statement, &message.certificate)
-        .await?;
+        .verify_encoded(&statement, &message.certificate)?;
     Ok(outcomes)
 }

@@ -112,8 +112,7 @@ impl Client {
             NodeError::check_height(height, minimum_height)?;
             context
                 .commit_certificates
-                .verify_certificate(certificate)
-                .await?;
+                .verify_certificate(certificate)?;
             self.raise_high_water_mark(height);
             Ok(Answer::Proven(height))
         };
@@ -179,8 +178,7 @@ impl Client {
             let proof = check_settlement(&settlement.proof, &transaction, payer, sequence)?;
             let certificate = context
                 .result_certificates
-                .verify_encoded(&proof.header, &settlement.certificate)
-                .await?;
+                .verify_encoded(&proof.header, &settlement.certificate)?;
             self.raise_high_water_mark(proof.header.height);
             let receipt = SettlementReceipt {
                 transaction,
@@ -232,8 +230,7 @@ impl Client {
             proof.check_account()?;
             proof.certificate = context
                 .state_certificates
-                .verify_certificate(proof.certificate)
-                .await?;
+                .verify_certificate(proof.certificate)?;
             self.raise_high_water_mark(height);
             Ok(Answer::Proven(proof))
         };

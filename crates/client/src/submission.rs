@@ -234,6 +234,9 @@ impl Submission {
             false => (live.hedge_count > winner_hedge_count).then_some(true),
         });
         self.copies[copy_index].is_scored = false;
+        if self.copies[0].hedge_count > winner_hedge_count {
+            self.get_context().hedge_policy.lock().record_win();
+        }
         self.client.raise_high_water_mark(committed.get_height());
         self.committed = Some(committed);
         self.retry_at = None;
@@ -276,6 +279,7 @@ impl Submission {
     ) -> Result<(), SubmitError> {
         match result {
             Ok(Answer::Proven(mut settled)) => {
+                self.get_context().hedge_policy.lock().record_win();
                 settled.is_other_transaction =
                     settled.get_transaction().get_id() != self.get_transaction().get_id();
                 self.accept_settlement(Box::new(settled));

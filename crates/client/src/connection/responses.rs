@@ -57,7 +57,7 @@ impl ResponseHandler<'_> {
                 );
                 return Ok(());
             }
-            (event, None) => return self.keep_certificate(event).await,
+            (event, None) => return self.keep_certificate(event),
             (submit_response::Event::Commit(commit), Some(inbox)) => Event::Committed(Box::new(
                 self.verify_commit(commit, &inbox.transaction).await?,
             )),
@@ -113,21 +113,19 @@ impl ResponseHandler<'_> {
     }
 
     /// An answer that nobody waits for may still carry the group's only copy of a certificate.
-    async fn keep_certificate(&self, event: submit_response::Event) -> Result<(), NodeError> {
+    fn keep_certificate(&self, event: submit_response::Event) -> Result<(), NodeError> {
         match event {
             submit_response::Event::Commit(commit) if !commit.certificate.is_empty() => {
                 self.context
                     .commit_certificates
-                    .verify_certificate(decode(&commit.certificate)?)
-                    .await?;
+                    .verify_certificate(decode(&commit.certificate)?)?;
             }
             submit_response::Event::Settlement(settlement)
                 if !settlement.certificate.is_empty() =>
             {
                 self.context
                     .result_certificates
-                    .verify_certificate(decode(&settlement.certificate)?)
-                    .await?;
+                    .verify_certificate(decode(&settlement.certificate)?)?;
             }
             _ => {}
         }
@@ -207,7 +205,7 @@ impl ResponseHandler<'_> {
             return Ok(certificate);
         }
         if !attached.is_empty() {
-            return cache.verify_encoded(statement, attached).await;
+            return cache.verify_encoded(statement, attached);
         }
         let fetch = async {
             sleep(CERTIFICATE_FETCH_DELAY).await;
@@ -225,9 +223,7 @@ impl ResponseHandler<'_> {
                 Box::pin(rpc_client.get_certificate(request)),
             );
             let response = call.await.map_err(|_| NodeError::NoAnswer)??;
-            cache
-                .verify_encoded(statement, &response.get_ref().certificate)
-                .await
+            cache.verify_encoded(statement, &response.get_ref().certificate)
         };
         tokio::select! {
             biased;

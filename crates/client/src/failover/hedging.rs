@@ -19,9 +19,12 @@ const GRACE_MARGIN: Duration = Duration::from_millis(15);
 /// Rate and burst of the hedges that need no evidence.
 const SPECULATIVE_HEDGES_PER_SECOND: f64 = 20.0;
 const MAX_SPECULATIVE_HEDGES: f64 = 32.0;
-/// Each completed request pays for this many hedges of overtaken ones, which bounds the extra load.
-const HEDGES_PER_COMPLETION: f64 = 0.5;
-const MAX_EARNED_HEDGES: f64 = 100_000.0;
+/// Each completed request pays for this many hedges of overtaken ones. A hedge that wins is refunded
+/// twice, so the budget limits only those that add load for nothing, as they do under overload.
+const HEDGES_PER_COMPLETION: f64 = 0.05;
+const HEDGES_PER_WIN: f64 = 2.0;
+/// Unused hedges decay by this factor per sample interval, leaving a reserve of 0.5 s of traffic.
+const EARNED_HEDGE_DECAY: f64 = 0.99;
 /// The number of validators that each successive round adds.
 const FAN_OUT_BY_ROUND: [usize; 4] = [1, 2, 4, 8];
 
@@ -106,7 +109,7 @@ impl HedgePolicy {
 
     /// Records that a validator completed `stage` of a request that it was given at `started_at`.
     pub fn record_completion(&mut self, stage: Stage, started_at: Instant, now: Instant) {
-        self.earned_hedges = (self.earned_hedges + HEDGES_PER_COMPLETION).min(MAX_EARNED_HEDGES);
+        self.earned_hedges += HEDGES_PER_COMPLETION;
         let progress = &mut self.progress[stage as usize];
         progress.latest_completed_start = progress.latest_completed_start.max(Some(started_at));
         progress.latency_sum += now.saturating_duration_since(started_at);
@@ -124,6 +127,12 @@ impl HedgePolicy {
         progress.has_measurement = true;
         progress.interval_end = now + SAMPLE_INTERVAL;
         (progress.latency_sum, progress.sample_count) = (Duration::ZERO, 0);
+        self.earned_hedges *= EARNED_HEDGE_DECAY;
+    }
+
+    /// Records that a hedge answered before the request that it duplicated.
+    pub fn record_win(&mut self) {
+        self.earned_hedges += HEDGES_PER_WIN;
     }
 
     /// Decides whether to hedge at the timer's deadline, and sets its next deadline.
@@ -244,7 +253,7 @@ mod tests {
     }
 
     #[test]
-    fn hedges_every_overtaken_request() {
+    fn hedges_every_overtaken_request_while_hedges_win() {
         let (mut policy, now) = create_trained_policy();
         let timers = vec![policy.start_timer(Stage::Commit, now); 2000];
         let later = now + Duration::from_millis(1);
@@ -258,6 +267,7 @@ mod tests {
                     is_overtaken: true
                 }]
             );
+            policy.record_win();
         }
     }
 
