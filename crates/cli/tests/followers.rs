@@ -1,0 +1,158 @@
+//! Followers: non-voting nodes that verify the log, serve reads and feed other followers.
+
+mod harness;
+
+use std::time::{Duration, Instant};
+
+use harness::cluster::Cluster;
+use harness::{PORTS_PER_NODE, Signal, find_free_ports, wait_until};
+
+/// Creates a follower, and admits it at each of its stopped `upstreams`.
+fn add_follower(cluster: &Cluster, name: &str, base_port: u16, upstreams: &[&str]) {
+    let mut command =
+        format!("follower init --dir {name} --genesis genesis.toml --base-port {base_port}");
+    for upstream in upstreams {
+        let address = match upstream.strip_prefix("validator-") {
+            Some(index) => format!("member-{index}"),
+            None => format!(
+                "{}@{}",
+                cluster.read_key(upstream),
+                cluster.read_config(upstream).bulk_listen
+            ),
+        };
+        command += &format!(" --upstream {address}");
+    }
+    cluster
+        .run_command(&command)
+        .assert_exit(0)
+        .assert_contains(&cluster.read_key(name).to_string());
+    for upstream in upstreams {
+        cluster.edit_config(upstream, |config| {
+            config.followers.push(cluster.read_key(name))
+        });
+    }
+}
+
+#[test]
+fn followers_feed_each_other_and_survive_the_loss_of_an_upstream() {
+    let mut cluster = Cluster::create_stopped(3);
+    let base_port = find_free_ports(3 * PORTS_PER_NODE);
+    add_follower(
+        &cluster,
+        "parent",
+        base_port,
+        &["validator-0", "validator-1"],
+    );
+    add_follower(&cluster, "child", base_port + PORTS_PER_NODE, &["parent"]);
+    add_follower(
+        &cluster,
+        "stranger",
+        base_port + 2 * PORTS_PER_NODE,
+        &["parent"],
+    );
+    cluster.edit_config("parent", |config| _ = config.followers.pop());
+    cluster.start_validators();
+    cluster.start_node("parent");
+    cluster.start_node("stranger");
+    cluster.send_payments(100);
+
+    cluster.start_node("child");
+    cluster.assert_serves_payments("child");
+    cluster
+        .run_command("pay --config child.toml --from alice --to bob --amount 1")
+        .assert_exit(1)
+        .assert_contains("accept no transactions");
+
+    cluster.stop_node("validator-0", Signal::KILL);
+    cluster.stop_node("parent", Signal::KILL);
+    cluster.send_payments(100);
+    cluster.start_node("parent");
+    cluster.assert_serves_payments("child");
+    cluster.assert_passes_audit("child");
+    assert_eq!(cluster.read_status("stranger").unwrap().finalized.height, 0);
+}
+
+#[test]
+fn unknown_upstream_is_a_usage_error() {
+    let cluster = Cluster::create_stopped(1);
+    for upstream in ["member-9", "ab@127.0.0.1:1", "ab@localhost"] {
+        let command =
+            format!("follower init --dir follower --genesis genesis.toml --upstream {upstream}");
+        cluster
+            .run_command(&command)
+            .assert_exit(2)
+            .assert_contains("invalid upstream");
+    }
+    assert!(!cluster.get_path("follower").exists());
+}
+
+/// Each of four validators feeds one follower, and each follower up to eight more.
+#[test]
+#[ignore = "runs 204 processes; docs/followers.md has the command and the figures"]
+fn validator_traffic_does_not_grow_with_200_followers() {
+    const FAN_OUT: usize = 8;
+    const ROOT_COUNT: usize = 4;
+    const FOLLOWER_COUNT: usize = 200;
+    let mut cluster = Cluster::create_stopped(ROOT_COUNT as u16);
+    let base_port = find_free_ports(FOLLOWER_COUNT as u16 * PORTS_PER_NODE);
+    let (validators, followers) = (
+        cluster.list_validators(),
+        (0..FOLLOWER_COUNT)
+            .map(|index| format!("follower-{index}"))
+            .collect::<Vec<_>>(),
+    );
+    for (index, name) in followers.iter().enumerate() {
+        let upstream = validators
+            .get(index)
+            .unwrap_or_else(|| &followers[(index - ROOT_COUNT) / FAN_OUT]);
+        add_follower(
+            &cluster,
+            name,
+            base_port + index as u16 * PORTS_PER_NODE,
+            &[upstream],
+        );
+    }
+    cluster.start_validators();
+
+    let mut sent_bytes = Vec::new();
+    for follower_count in [0, ROOT_COUNT, FOLLOWER_COUNT] {
+        for name in &followers[cluster.processes.len() - ROOT_COUNT..follower_count] {
+            cluster.start_node(name);
+        }
+        let wait_for_followers = |cluster: &Cluster| {
+            let get_height = |name: &String| {
+                cluster
+                    .read_status(name)
+                    .map_or(0, |status| status.executed.height)
+            };
+            wait_until("a block is executed", || get_height(&validators[0]) > 0);
+            let (height, start) = (
+                validators.iter().map(get_height).max().unwrap(),
+                Instant::now(),
+            );
+            for name in followers[..follower_count].iter().rev() {
+                wait_until("the follower catches up", || get_height(name) >= height);
+            }
+            start.elapsed()
+        };
+        let count_sent_bytes = |cluster: &Cluster| -> u64 {
+            // The counters are refreshed every 100 ms.
+            std::thread::sleep(Duration::from_millis(300));
+            validators
+                .iter()
+                .map(|name| cluster.read_status(name).unwrap().bulk_bytes_sent)
+                .sum()
+        };
+        let join_time = wait_for_followers(&cluster);
+        let bytes_before = count_sent_bytes(&cluster);
+        (0..10).for_each(|_| cluster.send_payments(25));
+        let lag = wait_for_followers(&cluster);
+        let bytes = count_sent_bytes(&cluster) - bytes_before;
+        println!(
+            "{follower_count} followers: joined in {join_time:.1?}, validators sent {bytes} bytes, all checked current after {lag:.1?}"
+        );
+        sent_bytes.push(bytes);
+    }
+    cluster.assert_serves_payments(&followers[FOLLOWER_COUNT - 1]);
+    assert!(sent_bytes[2] <= sent_bytes[1] * 11 / 10, "{sent_bytes:?}");
+}
