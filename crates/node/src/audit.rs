@@ -5,6 +5,8 @@
 
 mod replay;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::{num::NonZeroUsize, thread};
 

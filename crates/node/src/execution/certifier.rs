@@ -42,6 +42,8 @@ const CATCH_UP_DISTANCE_BLOCKS: u64 = 32;
 const COALESCING_INTERVAL: Duration = Duration::from_millis(2);
 /// Bounds one pass, so that a flood of messages cannot delay the node's own results.
 const MAX_INPUTS_PER_PASS: usize = 1024;
+/// Limits the broadcast to 73 KB a second per peer.
+const SIGNATURE_INTERVAL: Duration = Duration::from_millis(1);
 const FOLLOWER_RETRY_DELAY: Duration = Duration::from_millis(20);
 const VALIDATOR_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -93,6 +95,7 @@ struct Certifier {
     /// The blocks that follow `certified_blocks`.
     executed_blocks: VecDeque<PendingBlock<BlockResults>>,
     unsent_signatures: Vec<HeaderSignature>,
+    next_broadcast_at: Instant,
 }
 
 pub fn start_thread(
@@ -119,6 +122,7 @@ pub fn start_thread(
         certified_blocks: VecDeque::new(),
         executed_blocks: VecDeque::new(),
         unsent_signatures: Vec::new(),
+        next_broadcast_at: Instant::now(),
     };
     context.spawn_thread("certifier", move |context| {
         let (queue, mut timeout) = (&context.queues.execution, Duration::ZERO);
@@ -138,7 +142,9 @@ pub fn start_thread(
             certifier.publish_certified_blocks();
             certifier.complete_blocks()?;
             let is_waiting = certifier.request_certificates();
-            timeout = if is_waiting {
+            timeout = if !certifier.unsent_signatures.is_empty() {
+                Duration::ZERO
+            } else if is_waiting {
                 FOLLOWER_RETRY_DELAY
             } else {
                 STOP_CHECK_INTERVAL
@@ -330,18 +336,31 @@ impl Certifier {
             .collect()
     }
 
+    /// Sends the oldest unsent signatures, at a pace that keeps catch-up from loading the control plane.
     fn broadcast_signatures(&mut self) {
-        for signatures in self.unsent_signatures.chunks(MAX_BROADCAST_SIGNATURES) {
-            let payload = encode_message(signatures);
-            let heap_bytes = payload.len();
-            // A peer that misses the broadcast fetches the signature or the certificate.
-            _ = self
-                .context
-                .queues
-                .control
-                .try_push(ControlInput::BroadcastExecution(payload), heap_bytes);
+        if self.unsent_signatures.len() > MAX_BROADCAST_SIGNATURES {
+            // Whoever still needs one of these can fetch the certificate.
+            self.unsent_signatures
+                .retain(|signature| signature.height > self.complete_height);
         }
-        self.unsent_signatures.clear();
+        let (count, now) = (
+            self.unsent_signatures.len().min(MAX_BROADCAST_SIGNATURES),
+            Instant::now(),
+        );
+        if count == 0 || now < self.next_broadcast_at {
+            return;
+        }
+        let block_interval =
+            Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
+        self.next_broadcast_at = now + (block_interval / 8).min(SIGNATURE_INTERVAL) * count as u32;
+        let payload = encode_message(self.unsent_signatures.drain(..count).as_slice());
+        let heap_bytes = payload.len();
+        // A peer that misses the broadcast fetches the signature or the certificate.
+        _ = self
+            .context
+            .queues
+            .control
+            .try_push(ControlInput::BroadcastExecution(payload), heap_bytes);
     }
 
     fn publish_certified_blocks(&mut self) {

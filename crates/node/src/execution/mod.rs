@@ -28,6 +28,8 @@ mod server;
 mod settlements;
 mod snapshot;
 mod state;
+#[cfg(test)]
+pub(crate) mod tests;
 
 use std::{path::PathBuf, sync::Arc};
 

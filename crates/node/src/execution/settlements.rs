@@ -26,7 +26,7 @@ pub enum LookupError {
 #[derive(Clone)]
 pub struct Settlements {
     context: Arc<Context>,
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
 }
 
 impl Settlements {
