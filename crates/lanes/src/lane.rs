@@ -216,6 +216,15 @@ impl<L: Copy> Lane<L> {
         None
     }
 
+    /// Iterates, lowest first, over the absent and unfinalized parents of stored batches.
+    pub fn iter_absent_parents(&self) -> impl Iterator<Item = BatchId> {
+        let first_height = self.progress.finalized_height.saturating_add(2);
+        (self.entries.range((first_height, Digest::ZERO)..))
+            .filter(|(_, entry)| entry.get_location().is_some() && !entry.is_held())
+            .map(|(_, entry)| entry.signed_header.header.get_parent_id())
+            .filter(|parent| self.get_entry(parent).is_none())
+    }
+
     /// Returns the absent `tip` with the ancestors at whose heights the lane has no batch at all.
     pub fn get_gap(&self, tip: BatchId, first_height: u64) -> BatchRange {
         let below = self.entries.range(..(tip.height, Digest::ZERO)).next_back();

@@ -52,6 +52,7 @@ pub struct Lanes<L> {
     traffic: Vec<LaneTraffic>,
     live_rate: RateMeter,
     next_delivery_report: Duration,
+    next_gap_scan: Duration,
     peers: Peers,
     /// Until when a peer's unrequested batches of a lane are ignored, after an invalid one.
     bans: BTreeMap<(PeerIndex, ValidatorIndex), Duration>,
@@ -82,6 +83,7 @@ impl<L: Copy> Lanes<L> {
                 .collect(),
             traffic: vec![LaneTraffic::default(); committee.get_size()],
             live_rate: RateMeter::default(),
+            next_gap_scan: Duration::ZERO,
             next_delivery_report: Duration::ZERO,
             peers: Peers::new(&config.sources),
             bans: BTreeMap::new(),
@@ -159,6 +161,7 @@ impl<L: Copy> Lanes<L> {
         self.assemble_blocks();
         self.advance_resumption(now);
         self.resend_stuck_lane(now);
+        self.request_absent_parents(now);
         self.report_deliveries(now);
         let get_gap = |id: vatrena_types::BatchId, first_height| {
             self.lanes[usize::from(id.lane)].get_gap(id, first_height)

@@ -19,6 +19,8 @@ const BAN_DURATION: Duration = Duration::from_secs(10);
 const RELAY_LINK_SHARE: f64 = 0.5;
 /// An owner that signs batches with unobtainable parents causes at most this many requests.
 const MAX_ANCESTOR_REQUESTS: usize = 32;
+/// How often the lanes are scanned for gaps that no request covers.
+const GAP_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// Added to the median round trip to give the time for which an absent batch may still be in flight.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(10);
 /// How much sooner the batches of a late lane are fetched. On a node whose own links take seconds,
@@ -214,6 +216,22 @@ impl<L: Copy> Lanes<L> {
         let parent = signed_header.header.get_parent_id();
         if parent.height > lane.progress.finalized_height && lane.get_entry(&parent).is_none() {
             self.request_ancestors(parent, now + self.get_arrival_time(id.lane));
+        }
+    }
+
+    /// Requests the gaps that storing their children did not: those found on disk at start-up, and
+    /// those beyond [`MAX_ANCESTOR_REQUESTS`]. A gap that stayed open would stop its lane for good.
+    pub(super) fn request_absent_parents(&mut self, now: Duration) {
+        if now < self.next_gap_scan {
+            return;
+        }
+        self.next_gap_scan = now + GAP_SCAN_INTERVAL;
+        let parents: Vec<_> = (self.lanes.iter())
+            .flat_map(|lane| lane.iter_absent_parents().take(MAX_ANCESTOR_REQUESTS))
+            .filter(|parent| self.fetcher.get_need(parent).is_none())
+            .collect();
+        for parent in parents {
+            self.request_ancestors(parent, now);
         }
     }
 
