@@ -189,10 +189,13 @@ impl Consensus {
         Ok(poll.compute_digest())
     }
 
-    /// A3: attests to the held candidates of a poll that is dated within the clock skew.
+    /// A3: attests to the held candidates of a poll that is dated within the clock skew, plus the
+    /// Δ that it may have been in transit.
     pub(super) fn answer_poll(&mut self, sender: ValidatorIndex, poll: &Poll, digest: Digest) {
+        let (wall_ms, skew_ms) = (self.clock.wall_ms, self.settings.max_clock_skew_ms);
+        let max_age_ms = skew_ms + self.settings.delta.as_millis() as u64;
         if self.startup.is_none()
-            && poll.timestamp_ms.abs_diff(self.clock.wall_ms) <= self.settings.max_clock_skew_ms
+            && (wall_ms.saturating_sub(max_age_ms)..=wall_ms + skew_ms).contains(&poll.timestamp_ms)
         {
             let held = poll
                 .candidates
