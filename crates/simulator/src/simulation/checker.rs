@@ -82,15 +82,7 @@ impl World {
                     self.record_commit_vote(signer, certificate.statement.0, signature);
                 }
             }
-            Message::Blame { view, signature } => {
-                if self
-                    .transcript
-                    .blames
-                    .add_signature(view, sender, signature)
-                {
-                    self.react_to_blame_quorum(view);
-                }
-            }
+            Message::Blame { view, signature } => self.record_blame(sender, view, signature),
             Message::Status { view, .. } => {
                 let status_view = &mut self.checker.status_views[usize::from(sender)];
                 *status_view = view.max(*status_view);
@@ -120,6 +112,16 @@ impl World {
                 });
             }
             _ => {}
+        }
+    }
+
+    fn record_blame(&mut self, signer: ValidatorIndex, view: u64, signature: Signature) {
+        if self
+            .transcript
+            .blames
+            .add_signature(view, signer, signature)
+        {
+            self.react_to_blame_quorum(view);
         }
     }
 

@@ -44,9 +44,9 @@ pub(super) enum ProcessEvent {
         connection: Connection,
         event: LinkEvent,
     },
-    /// A liar sends this outside the order and the delay of its link.
+    /// The adversary sends this outside the order and the delay of the sender's link.
     Injection {
-        liar: ValidatorIndex,
+        sender: ValidatorIndex,
         message: vatrena_consensus::Message,
     },
     ConsensusInput(vatrena_consensus::Input),

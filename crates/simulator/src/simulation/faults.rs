@@ -1,11 +1,16 @@
 //! Injects faults into honest validators, as many at a time as the fault model allows.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use vatrena_consensus::Phase;
-use vatrena_types::ValidatorSet;
+use vatrena_consensus::{Blame, Message, Phase};
+use vatrena_types::{Certificate, ValidatorIndex, ValidatorSet};
 
-use super::{FaultKind, FaultModel, Mark, World, event::Event, host::HostIndex, network::Plane};
+use super::{
+    FaultKind, FaultModel, Mark, World,
+    event::{Event, ProcessEvent},
+    host::HostIndex,
+    network::Plane,
+};
 
 /// A validator is faulty until this many Δ after its last reconnection: one for the state exchange,
 /// two by the fault model, and one because the next victim loses what it sent in its last Δ.
@@ -146,7 +151,8 @@ impl World {
                 FaultKind::TotalPowerLoss
                 | FaultKind::BulkReset
                 | FaultKind::SlowBulk
-                | FaultKind::SlowDisk,
+                | FaultKind::SlowDisk
+                | FaultKind::ForcedViewChange,
                 _,
             ) => true,
             // Wall clocks never affect agreement, but a quorum of wrong ones can stop the ordering.
@@ -192,8 +198,12 @@ impl World {
         }
         let kind = self.random.choose_item(&self.scenario.fault_kinds);
         let host = self.choose_victim();
-        // Frequent total power losses would leave no time to commit anything.
-        let is_skipped = kind == FaultKind::TotalPowerLoss && self.random.draw_percent(75);
+        // These kinds, if frequent, would leave no time to commit anything.
+        let is_skipped = match kind {
+            FaultKind::TotalPowerLoss => self.random.draw_percent(75),
+            FaultKind::ForcedViewChange => self.random.draw_percent(40),
+            _ => false,
+        };
         if !is_skipped && self.permits_fault(kind, host) {
             self.trace_item(host, &kind);
             self.coverage.add_mark(Mark::FaultInjected(kind));
@@ -258,6 +268,7 @@ impl World {
                 self.queue.push_event(until, Event::EndClockJump(host));
                 self.mark_faulty(host, until);
             }
+            FaultKind::ForcedViewChange => self.force_view_change(host),
             FaultKind::BulkReset => self.reset_link(Plane::Bulk, host),
             FaultKind::SlowBulk => {
                 self.hosts[host].health.slow_bulk_until = until;
@@ -268,6 +279,33 @@ impl World {
                 self.progress.excuse_blames(until + 20 * self.delta);
                 self.progress.postpone_fault_end(until);
             }
+        }
+    }
+
+    /// Ends the highest view, often together with all later ones up to a liar's.
+    fn force_view_change(&mut self, host: HostIndex) {
+        let mut view = self.checker.highest_view;
+        if !self.liars.is_empty() && self.random.draw_percent(70) {
+            while !self.liars.contains(self.committee.get_leader(view + 1)) {
+                view += 1;
+            }
+        }
+        let statement = Blame { view };
+        let signatures = (self.hosts[..self.committee.get_quorum()].iter())
+            .map(|signer| {
+                (
+                    signer.get_validator(),
+                    signer.signer.sign_statement(&statement),
+                )
+            })
+            .collect();
+        let message = Message::BlameCertificate(Arc::new(Certificate {
+            statement,
+            signatures,
+        }));
+        if self.hosts[host].process.is_some() {
+            let sender = ((host + 1) % self.scenario.validator_count) as ValidatorIndex;
+            self.post_process_event(host, ProcessEvent::Injection { sender, message });
         }
     }
 

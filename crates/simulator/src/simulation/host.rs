@@ -258,9 +258,9 @@ impl World {
                 connection,
                 event,
             } => self.handle_link_event(host, plane, connection, event),
-            ProcessEvent::Injection { liar, message } => {
-                if self.get_connection(host, Plane::Control, liar).is_some() {
-                    self.receive_control_message(host, liar, message);
+            ProcessEvent::Injection { sender, message } => {
+                if self.get_connection(host, Plane::Control, sender).is_some() {
+                    self.receive_control_message(host, sender, message);
                 }
             }
             ProcessEvent::ConsensusInput(input) => self.apply_consensus_input(host, input),

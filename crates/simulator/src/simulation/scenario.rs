@@ -65,6 +65,9 @@ pub enum FaultKind {
     SlowBulk,
     /// A sync takes up to 20Δ.
     SlowDisk,
+    /// One validator receives a blame certificate without cause. Safety must not depend on why a
+    /// view ends, and otherwise the first honest leader would keep the liars out of office.
+    ForcedViewChange,
 }
 
 /// A behavior of all liars, which collude.
@@ -140,7 +143,7 @@ pub struct Scenario {
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Crash,
         Self::PowerLoss,
         Self::TotalPowerLoss,
@@ -154,6 +157,7 @@ impl FaultKind {
         Self::BulkReset,
         Self::SlowBulk,
         Self::SlowDisk,
+        Self::ForcedViewChange,
     ];
 }
 
@@ -212,6 +216,11 @@ impl Scenario {
         if leader_strategies.is_empty() || random.draw_percent(50) {
             leader_strategies.extend([LeaderStrategy::Forking; 2]);
         }
+        let mut fault_kinds = random.choose_items(&FaultKind::ALL, fault_percent);
+        if random.draw_percent(50) {
+            let count = fault_kinds.len().div_ceil(3).max(1);
+            fault_kinds.extend(vec![FaultKind::ForcedViewChange; count]);
+        }
         let max_fault_period = if validator_count == 64 { 40 } else { 160 } * delta;
         Self {
             seed,
@@ -233,7 +242,7 @@ impl Scenario {
             batch_interval: delta * random.choose_item(&[1, 2, 4, 4, 16]),
             has_final_load: random.draw_percent(50),
             fault_model,
-            fault_kinds: random.choose_items(&FaultKind::ALL, fault_percent),
+            fault_kinds,
             fault_interval: delta * random.choose_item(&[2, 6, 16]),
             fault_period: 10 * delta + random.draw_duration(max_fault_period),
             quorum_outage: has_outage.then_some(QUORUM_OUTAGE),

@@ -50,7 +50,7 @@ impl World {
                 view,
                 branches: vec![Branch::default()],
                 remaining_round_count: 1 + self.random.draw_below(max_round_count),
-                fork_percent: self.random.choose_item(&[0, 0, 15, 70]),
+                fork_percent: self.random.choose_item(&[0, 15, 50, 100]),
             });
             let delay = self.delta * self.random.choose_item(&[0, 0, 2, 4]);
             self.schedule_forging(view, delay);

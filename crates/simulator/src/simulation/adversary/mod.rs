@@ -49,6 +49,8 @@ pub(super) struct Adversary {
     recorded_messages: Vec<Message>,
     /// The honest validators that are censored, and whose messages are dropped most.
     victims: ValidatorSet,
+    /// The probability that an injected message is aimed at a timer edge, and not sent at once.
+    edge_percent: u64,
     /// The only honest validators that receive withheld bodies.
     body_holders: ValidatorSet,
 }
@@ -63,6 +65,7 @@ impl Adversary {
             polls: Vec::new(),
             recorded_messages: Vec::new(),
             victims: random.choose_members(honest, victim_count),
+            edge_percent: random.choose_item(&[5, 30, 100]),
             body_holders: random.choose_members(honest, honest_quorum),
         }
     }
@@ -134,6 +137,9 @@ impl World {
 
     /// Returns zero, or a delay close to a multiple of Δ, where the timers of honest validators end.
     fn draw_edge_delay(&mut self) -> Duration {
+        if !self.random.draw_percent(self.adversary.edge_percent) {
+            return Duration::ZERO;
+        }
         let edge = self.delta * self.random.choose_item(&[0, 0, 1, 1, 2]);
         let offset = self.random.draw_scaled_duration(self.delta, 10);
         match self.random.draw_below(3) {
@@ -154,7 +160,7 @@ impl World {
         for host in targets.iter().map(usize::from) {
             if self.hosts[host].process.is_some() {
                 let event = ProcessEvent::Injection {
-                    liar,
+                    sender: liar,
                     message: message.clone(),
                 };
                 self.schedule_process_event(host, self.now + delay, event);
