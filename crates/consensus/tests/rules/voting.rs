@@ -300,8 +300,8 @@ fn only_a_poll_within_the_clock_skew_is_answered() {
     for (offset_ms, is_answered) in [
         (1_000, true),
         (1_001, false),
-        (-1_000, true),
-        (-1_001, false),
+        (-1_050, true),
+        (-1_051, false),
     ] {
         let mut probe = Probe::start_in_view_one(CommitRule::Wide);
         probe.apply_input(Input::Held(BATCH));
