@@ -57,3 +57,18 @@ With checkpoints running, the real store has p99 2.2 ms at 77 MB/s, the same as 
 A table of archived segments would add a format, a reader path and a crash window. A symbolic link needs none of them, and
 `rename` installs it atomically under a running node. The only cost is that cached descriptors must expire, or the space is
 never freed.
+
+## Repairing a lost segment
+
+The first repair path fetched a batch when a read found it corrupt, at the next 100 ms maintenance step. A reader blocks on the
+first bad batch, so a lost segment came back nearly one batch per step. Three validators, a deleted segment of 600 small batches,
+and `vatrena statement` through the damaged node:
+
+| Repair | Time of the statement |
+|---|---|
+| On each failed read (2 runs) | 29.8 s, 29.8 s |
+| A thread scans ahead of the first failed read, 512 batches at a time (3 runs) | 0.29 s, 0.29 s, 0.29 s |
+
+The same experiment showed that repairs in the last second before a shutdown were not checkpointed, because only a new block
+triggered a checkpoint; `audit` then still failed. A repair now triggers one too. The search through old headers also moved off
+the bulk thread.

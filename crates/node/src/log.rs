@@ -136,6 +136,10 @@ impl Log {
         std::mem::take(&mut self.corrupt_batches.lock())
     }
 
+    pub(crate) fn get_batch_reader(&self) -> &BatchReader {
+        &self.batches
+    }
+
     /// Returns the encoding of a stored batch that may not be ordered.
     pub(crate) fn read_unordered_bytes(
         &self,

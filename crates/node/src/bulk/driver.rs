@@ -15,10 +15,7 @@ use vatrena_network::{
 use vatrena_storage::{BatchWriter, Location};
 use vatrena_types::{SignedBatchHeader, ValidatorIndex};
 
-use super::{
-    BulkInput, Channel, pipeline::Pipeline, repair::find_repair_range, verifier::VerificationJob,
-    writer::WriteJob,
-};
+use super::{BulkInput, Channel, pipeline::Pipeline, verifier::VerificationJob, writer::WriteJob};
 use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEvent, PeerIndex};
 
 /// While this many received bytes await verification or a sync, TCP pushes back on the peers.
@@ -29,7 +26,7 @@ const MAX_FORWARDED_BYTES: usize = 32 << 20;
 const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
 /// How often a congested send queue is checked.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// How often round trips and gauges are refreshed, and repairs started.
+/// How often round trips and gauges are refreshed.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Binds the bulk port, and starts the bulk thread and its workers.
@@ -145,7 +142,7 @@ impl Driver {
             }
             if now >= self.next_maintenance {
                 self.next_maintenance = now + MAINTENANCE_INTERVAL;
-                self.run_maintenance(now)?;
+                self.run_maintenance(now);
             }
             self.release_congested_peers(now);
             let has_more_blocks = self.add_stored_blocks(now)?;
@@ -242,6 +239,7 @@ impl Driver {
             }
             // Every iteration of the loop looks for new blocks.
             BulkInput::BlocksStored => {}
+            BulkInput::Repair(range) => self.lanes.handle_input(now, Input::Repair(range)),
             BulkInput::Acknowledged { peer, height } => self
                 .lanes
                 .handle_input(now, Input::Acknowledged(peer, height)),
@@ -401,7 +399,7 @@ impl Driver {
         fork_count.add(1);
     }
 
-    fn run_maintenance(&mut self, now: Duration) -> Result<()> {
+    fn run_maintenance(&mut self, now: Duration) {
         let status = &self.context.status;
         for peer in 0..self.mesh.get_peer_count() {
             let round_trip = self.mesh.get_round_trip(peer);
@@ -426,12 +424,5 @@ impl Driver {
             .median_bulk_round_trip_us
             .set(self.lanes.get_median_round_trip().as_micros() as u64);
         status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
-
-        for position in self.context.log.take_corrupt_batches() {
-            if let Some(range) = find_repair_range(&self.context.log, position)? {
-                self.lanes.handle_input(now, Input::Repair(range));
-            }
-        }
-        Ok(())
     }
 }

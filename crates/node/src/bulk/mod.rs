@@ -13,6 +13,7 @@ mod writer;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use vatrena_lanes::BatchRange;
 use vatrena_network::BulkShares;
 use vatrena_types::{Batch, BlockHeader, ValidatorIndex};
 
@@ -36,6 +37,8 @@ pub enum BulkInput {
     Finalized(BlockHeader),
     /// The block store's contiguous height has risen.
     BlocksStored,
+    /// The stored copies of these ordered batches are corrupt.
+    Repair(BatchRange),
     /// The validator holds the own lane up to `height`.
     Acknowledged {
         peer: ValidatorIndex,

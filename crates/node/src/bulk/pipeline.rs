@@ -66,6 +66,10 @@ impl Pipeline {
         context.spawn_thread("batch-reader", move |context| {
             run_reader(context, &for_reader)
         })?;
+        context.spawn_thread("batch-repair", |context| {
+            super::repair::run_repairer(context);
+            Ok(())
+        })?;
         Ok(pipeline)
     }
 }

@@ -1,33 +1,148 @@
-//! Finds the digest from which a corrupt ordered batch can be fetched again.
+//! The thread that has corrupt ordered batches fetched again.
+//!
+//! Damage rarely ends at one record. From each batch that a reader reports, the thread examines
+//! the following blocks, so that a lost segment is fetched in parallel and not one read at a time.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use vatrena_lanes::BatchRange;
-use vatrena_storage::StorageError;
+use vatrena_types::{LaneEntry, ValidatorIndex};
 
-use crate::log::{LanePosition, Log};
+use super::BulkInput;
+use crate::{
+    context::{Context, STOP_CHECK_INTERVAL},
+    log::{LanePosition, Log},
+};
 
-/// Returns the range from the tip of the block that orders the batch down to the batch, or `None`
-/// if the batch is not assembled or a header that the search needs is itself being repaired.
-pub(super) fn find_repair_range(
-    log: &Log,
-    (lane, lane_height): LanePosition,
-) -> Result<Option<BatchRange>, StorageError> {
+/// The scan pauses while this many batches are being fetched.
+const MAX_REQUESTED_BATCHES: usize = 512;
+/// The scan ends after this many consecutive intact batches.
+const INTACT_RUN_LENGTH: usize = 256;
+/// Bounds the headers read between two checks of the stop signal.
+const MAX_BLOCKS_PER_STEP: usize = 4_096;
+/// After this long, a batch that is still corrupt may be requested again.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct Scan {
+    next_height: u64,
+    intact_count: usize,
+}
+
+struct Repairer<'a> {
+    context: &'a Context,
+    requested: BTreeMap<LanePosition, Instant>,
+    scan: Option<Scan>,
+}
+
+pub(super) fn run_repairer(context: &Context) {
+    let mut repairer = Repairer {
+        context,
+        requested: BTreeMap::new(),
+        scan: None,
+    };
+    while !context.is_stopping() {
+        std::thread::sleep(STOP_CHECK_INTERVAL);
+        repairer.requested.retain(|&position, requested_at| {
+            requested_at.elapsed() < REPAIR_TIMEOUT && is_corrupt(&context.log, position)
+        });
+        repairer.request_reported();
+        repairer.advance_scan();
+    }
+}
+
+impl Repairer<'_> {
+    fn request_reported(&mut self) {
+        let log = &self.context.log;
+        for (lane, lane_height) in log.take_corrupt_batches() {
+            if !self.requested.contains_key(&(lane, lane_height))
+                && let Some((next_height, entry)) = find_ordering_block(log, (lane, lane_height))
+                && self.request_corrupt(lane, &entry)
+            {
+                self.scan.get_or_insert(Scan {
+                    next_height,
+                    intact_count: 0,
+                });
+            }
+        }
+    }
+
+    fn advance_scan(&mut self) {
+        let log = &self.context.log;
+        for _ in 0..MAX_BLOCKS_PER_STEP {
+            let has_room = self.requested.len() < MAX_REQUESTED_BATCHES;
+            let Some(mut scan) = self.scan.take_if(|_| has_room) else {
+                return;
+            };
+            if scan.intact_count >= INTACT_RUN_LENGTH
+                || scan.next_height > log.get_assembled_height()
+            {
+                return;
+            }
+            // The reader of a later batch starts a new scan once this header is repaired.
+            let Ok(Some(block)) = log.get_block(scan.next_height) else {
+                return;
+            };
+            for (lane, entry) in block.header.iter_advanced_lanes() {
+                scan.intact_count += entry.batch_count as usize;
+                if self.request_corrupt(lane, entry) {
+                    scan.intact_count = 0;
+                }
+            }
+            scan.next_height += 1;
+            self.scan = Some(scan);
+        }
+    }
+
+    /// Requests the batches of `entry` from its tip, whose digest is known, down to the lowest
+    /// corrupt one. Returns whether there is a corrupt one.
+    fn request_corrupt(&mut self, lane: ValidatorIndex, entry: &LaneEntry) -> bool {
+        let log = &self.context.log;
+        let Some(first_height) = entry
+            .get_heights()
+            .find(|&height| is_corrupt(log, (lane, height)))
+        else {
+            return false;
+        };
+        if !self.requested.contains_key(&(lane, first_height)) {
+            let now = Instant::now();
+            self.requested
+                .extend((first_height..=entry.height).map(|height| ((lane, height), now)));
+            let range = BatchRange {
+                tip: entry.get_tip_id(lane),
+                first_height,
+            };
+            _ = self
+                .context
+                .queues
+                .bulk
+                .try_push(BulkInput::Repair(range), 0);
+        }
+        true
+    }
+}
+
+fn is_corrupt(log: &Log, (lane, height): LanePosition) -> bool {
+    let result = log.get_batch_reader().read_ordered(lane, height);
+    result.is_err_and(|error| error.is_corruption())
+}
+
+/// Returns the height and the lane entry of the block that orders the batch, or `None` if the batch
+/// is not assembled or a header that the search needs is itself unreadable.
+fn find_ordering_block(log: &Log, (lane, lane_height): LanePosition) -> Option<(u64, LaneEntry)> {
     let (mut low, mut high) = (1, log.get_assembled_height());
     while low <= high {
         let middle = low.midpoint(high);
-        let Some(block) = log.get_block(middle)? else {
-            break;
-        };
-        let entry = block.header.lanes[usize::from(lane)];
+        let entry = log.get_block(middle).ok()??.header.lanes[usize::from(lane)];
         if entry.get_heights().contains(&lane_height) {
-            return Ok(Some(BatchRange {
-                tip: entry.get_tip_id(lane),
-                first_height: lane_height,
-            }));
+            return Some((middle, entry));
         } else if entry.height < lane_height {
             low = middle + 1;
         } else {
             high = middle - 1;
         }
     }
-    Ok(None)
+    None
 }

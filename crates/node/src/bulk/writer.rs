@@ -36,6 +36,7 @@ pub(super) fn run_writer(
     mut writer: BatchWriter,
 ) -> Result<()> {
     let mut last_block: Option<BlockHeader> = None;
+    let mut has_new_entries = false;
     let mut last_checkpoint = Instant::now();
     let mut unsynced = Vec::new();
     loop {
@@ -57,7 +58,7 @@ pub(super) fn run_writer(
                 }
                 WriteJob::Assembled(header, batches) => {
                     publish_block(context, &mut writer, &header, &batches);
-                    last_block = Some(header);
+                    (last_block, has_new_entries) = (Some(header), true);
                 }
                 WriteJob::Repaired(id, location) => {
                     tracing::info!(
@@ -66,6 +67,7 @@ pub(super) fn run_writer(
                         "stored a corrupt batch again"
                     );
                     writer.mark_ordered(id.lane, id.height, location);
+                    has_new_entries = true;
                 }
                 WriteJob::Fork(headers) => store_fork(context, &headers)?,
             }
@@ -80,11 +82,12 @@ pub(super) fn run_writer(
 
         let is_stopping = context.is_stopping();
         if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL)
-            && let Some(header) = last_block.take()
+            && has_new_entries
+            && let Some(header) = &last_block
         {
             let lane_heights: Vec<_> = header.lanes.iter().map(|entry| entry.height).collect();
             writer.checkpoint(header.height, &lane_heights)?;
-            last_checkpoint = now;
+            (last_checkpoint, has_new_entries) = (now, false);
         }
         if is_stopping {
             return Ok(());
