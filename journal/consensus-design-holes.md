@@ -74,6 +74,11 @@ and stays narrow for 5 s after a slow wide round.
 **An owner's complaint can name a batch that nobody can attest.** Under false acknowledgements the latest announced
 tip is not held yet, and after a fork the oldest is on a dead branch. The owner alternates between them.
 
+**A leader that proposed blocks which nobody could accept lasted 1.7 s.** Found by `workloads/byzantine-leaders.toml`:
+its `withhold_body` leader made payments wait 2.1 s. Every proposal satisfied the proposal timer, which left only the
+progress timeout, and that allows for an idle second. A validator that has an unfinalized proposal knows that the leader
+is not idle, and now waits 10Δ.
+
 **The leader need not wait for n `NewView` messages.** One from every live peer is as good, since the others are
 faulty. That takes the cost of a crashed leader from the estimated 450 ms to 150 ms at a delay of 3 ms.
 

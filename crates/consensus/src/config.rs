@@ -155,6 +155,11 @@ impl Settings {
         self.block_interval + 5 * self.delta
     }
 
+    /// Returns how long a validator that has an unfinalized proposal waits for any commit certificate.
+    pub fn get_commit_timeout(&self, slack: Duration, sync_latency: Duration) -> Duration {
+        9 * self.delta + slack + 4 * sync_latency
+    }
+
     pub fn get_progress_timeout(&self) -> Duration {
         IDLE_BLOCK_INTERVAL + 14 * self.delta
     }

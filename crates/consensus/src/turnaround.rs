@@ -77,11 +77,16 @@ impl TurnaroundMonitor {
             }
             (LeaderStage::CommitCertificate, _) => 2 * sync_latency,
         };
+        protocol_wait + 2 * round_trip + self.get_slack(delta, now)
+    }
+
+    /// Returns Δ, doubled for every few recent view changes.
+    pub fn get_slack(&self, delta: Duration, now: Duration) -> Duration {
         let recent_view_changes =
             self.back_off_until.saturating_sub(now).as_secs() / BACK_OFF_DECAY_INTERVAL.as_secs();
         let doubling_count =
             (recent_view_changes as u32 / VIEW_CHANGES_PER_DOUBLING).min(MAX_DOUBLING_COUNT);
-        protocol_wait + 2 * round_trip + delta * (1 << doubling_count)
+        delta * (1 << doubling_count)
     }
 
     /// Adds a sample, and returns whether the stage has been slow for `min_duration`.

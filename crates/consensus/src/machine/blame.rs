@@ -131,6 +131,9 @@ impl Consensus {
         if self.is_proposal_overdue(activated_at) {
             return Some(BlameReason::NoProposal);
         }
+        if self.is_commit_overdue(activated_at) {
+            return Some(BlameReason::NoProgress);
+        }
         self.find_overdue_complaint(activated_at)
             .map(BlameReason::Censorship)
     }
@@ -153,6 +156,30 @@ impl Consensus {
                         self.settings.get_proposal_timeout(),
                     )
                 })
+    }
+
+    /// Returns whether a proposal has arrived, and no commit certificate has followed it in time.
+    fn is_commit_overdue(&mut self, activated_at: Duration) -> bool {
+        let Some(oldest) = self
+            .view
+            .rounds
+            .values()
+            .find_map(|state| state.received.as_ref())
+        else {
+            return false;
+        };
+        let start = oldest
+            .received_at
+            .max(self.finality.progressed_at)
+            .max(activated_at);
+        let slack = self
+            .turnaround
+            .get_slack(self.settings.delta, self.clock.now);
+        self.has_timed_out(
+            start,
+            self.settings
+                .get_commit_timeout(slack, self.wal.sync_latency),
+        )
     }
 
     /// Returns the number of live validators that do not abstain, this one included.

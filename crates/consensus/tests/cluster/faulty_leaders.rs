@@ -76,6 +76,14 @@ fn a_leader_that_withholds_commit_certificates_does_not_stop_finalization() {
 }
 
 #[test]
+fn a_leader_that_proposes_but_certifies_nothing_is_replaced_after_ten_delta() {
+    let reasons = replace_leader(milliseconds(560), |message| {
+        (!matches!(message, Message::QuorumCertificate(_))).then_some(Duration::ZERO)
+    });
+    assert!(reasons.contains(&BlameReason::NoProgress), "{reasons:?}");
+}
+
+#[test]
 fn a_leader_that_delays_all_messages_is_replaced() {
     let reasons = replace_leader(milliseconds(2_000), |_| Some(milliseconds(110)));
     assert!(
