@@ -6,6 +6,7 @@
 
 mod amount;
 mod csv_reader;
+mod first_outcomes;
 mod pacs002;
 mod pacs008;
 mod plan;

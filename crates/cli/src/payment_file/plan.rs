@@ -7,19 +7,19 @@ use futures_util::{StreamExt, stream};
 use vatrena_client::ReadError;
 use vatrena_types::{
     Account, AccountId, AccountProof, CurrencyCode, MAX_TRANSACTION_BYTES, Operation, Outcome,
-    Role, SecretKey, SequenceSet, SettlementReceipt, Transaction,
+    Role, SecretKey, SequenceSet, Transaction,
 };
 
 use super::PaymentFile;
+use super::first_outcomes::find_first_outcomes;
 use super::problems::{Problems, quote_cell};
 use super::row::Row;
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
 use super::sequences::{assign_sequences, derive_batch_start};
-use crate::describe::describe_transaction;
 use crate::output::create_progress_bar;
 use crate::session::{Instruction, Session};
 
-const MAX_READS_IN_FLIGHT: usize = 128;
+pub(super) const MAX_READS_IN_FLIGHT: usize = 128;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Status {
@@ -32,17 +32,6 @@ pub enum Status {
         /// Whether an earlier run obtained the outcome.
         is_repeated: bool,
     },
-}
-
-impl Status {
-    pub fn from_receipt(receipt: &SettlementReceipt, is_repeated: bool) -> Self {
-        let (outcome, height) = (receipt.proof.outcome, receipt.proof.header.height);
-        Self::Final {
-            outcome,
-            height,
-            is_repeated,
-        }
-    }
 }
 
 /// A row that is ready to be signed.
@@ -99,7 +88,7 @@ pub struct Plan {
 pub(super) struct Payer {
     pub(super) key: SecretKey,
     account: Account,
-    used_sequences: SequenceSet,
+    pub(super) used_sequences: SequenceSet,
 }
 
 /// Turns the rows of `file` into payments, with the outcomes of those that an earlier run sent.
@@ -299,57 +288,4 @@ fn check_batch_length(plan: &Plan, first_sequence: u64) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// Fills in the status of each payment whose sequence is used, and returns those that differ from
-/// the transaction that used it.
-async fn find_first_outcomes(session: &Session, plan: &mut Plan) -> Result<Problems> {
-    let is_used = |payment: &&mut Payment| {
-        plan.payers[&payment.payer]
-            .used_sequences
-            .contains_sequence(payment.sequence)
-    };
-    let used: Vec<_> = plan.payments.iter_mut().filter(is_used).collect();
-    let (client, progress_bar) = (
-        session.get_reader(),
-        create_progress_bar(used.len() as u64, "earlier payments"),
-    );
-    let start_lookup = |payment: &Payment| {
-        let (client, payer, sequence) = (client.clone(), payment.payer, payment.sequence);
-        tokio::spawn(async move { client.get_settlement(payer, sequence).await })
-    };
-    let mut lookups = stream::iter(used)
-        .map(|payment| async { (start_lookup(payment).await, payment) })
-        .buffer_unordered(MAX_READS_IN_FLIGHT);
-    let mut problems = Problems::default();
-    while let Some((result, payment)) = lookups.next().await {
-        let Payment {
-            line,
-            payer,
-            sequence,
-            ..
-        } = *payment;
-        match result??.map(|settled| settled.receipt) {
-            Some(receipt)
-                if payment
-                    .get_instruction()
-                    .matches_transaction(&receipt.transaction) =>
-            {
-                payment.status = Status::from_receipt(&receipt, true);
-            }
-            Some(receipt) => {
-                let other = describe_transaction(&session.genesis, &receipt.transaction);
-                problems.add(
-                    line,
-                    format_args!("sequence {sequence} is used by a different transaction: {other}"),
-                );
-            }
-            None => problems.add(
-                line,
-                format_args!("sequence {sequence} of {payer} is retired"),
-            ),
-        }
-        progress_bar.inc(1);
-    }
-    Ok(problems)
 }

@@ -93,18 +93,19 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
 
 /// Returns the final status of a payment, or why it has none.
 fn convert_resolution(resolution: Resolution) -> Result<Status, String> {
-    match resolution {
-        Resolution::Executed(receipt) => Ok(Status::from_receipt(&receipt, false)),
-        Resolution::Repeated(receipt) => Ok(Status::from_receipt(&receipt, true)),
-        Resolution::SequenceUsed(receipt) => Ok(Status::Final {
-            outcome: Outcome::SequenceUsed,
-            height: receipt.proof.header.height,
-            is_repeated: false,
-        }),
+    let (outcome, is_repeated, receipt) = match resolution {
+        Resolution::Executed(receipt) => (receipt.proof.outcome, false, receipt),
+        Resolution::Repeated(receipt) => (receipt.proof.outcome, true, receipt),
+        Resolution::SequenceUsed(receipt) => (Outcome::SequenceUsed, false, receipt),
         // The sequence is still unused, so a rerun may settle the row: that is not a rejection.
         Resolution::Expired(reason) => {
-            Err(format!("the payment expired without effect ({reason})"))
+            return Err(format!("the payment expired without effect ({reason})"));
         }
-        Resolution::Unknown(cause) => Err(cause),
-    }
+        Resolution::Unknown(cause) => return Err(cause),
+    };
+    Ok(Status::Final {
+        outcome,
+        height: receipt.proof.header.height,
+        is_repeated,
+    })
 }
