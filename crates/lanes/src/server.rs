@@ -1,21 +1,35 @@
 //! Scheduling of the batches that peers ask for: round-robin, within a share of the uplink.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use vatrena_types::{BatchId, ValidatorIndex};
 
 use crate::{BatchRange, PeerIndex, Priority, rate::RateMeter};
 
 /// The share of the uplink for answers, whoever asks and however often.
 const LINK_SHARE: f64 = 0.5;
-/// Per peer: 230 kB. An honest peer's window stays below it.
+/// Per peer: 500 kB. An honest peer's window stays below it.
 const MAX_QUEUED_RANGES: usize = 4_096;
 /// At most 32 MiB of batches are being read.
 const MAX_CONCURRENT_READS: usize = 32;
 /// A read counts as at least this many bytes, so that requests for absent batches are bounded too.
 const MIN_READ_BYTES: usize = 4_096;
 
+/// The lane and the first height of a range. Neither changes while the range is served.
+type RangeKey = (ValidatorIndex, u64);
+
+fn get_key(range: &BatchRange) -> RangeKey {
+    (range.tip.lane, range.first_height)
+}
+
 #[derive(Debug, Default)]
 struct Client {
-    ranges: VecDeque<(BatchRange, Priority)>,
+    /// The ranges that are queued or being read. They do not overlap.
+    ranges: BTreeMap<RangeKey, (BatchRange, Priority)>,
+    queue: VecDeque<RangeKey>,
     is_congested: bool,
     is_scheduled: bool,
 }
@@ -40,10 +54,17 @@ impl Server {
         }
     }
 
-    /// Queues a range, or drops it if the peer's queue is full.
-    pub fn add_range(&mut self, peer: PeerIndex, range: BatchRange, priority: Priority) {
-        if self.clients[peer].ranges.len() < MAX_QUEUED_RANGES {
-            self.clients[peer].ranges.push_back((range, priority));
+    /// Queues a range, unless the peer's queue is full or overlaps it. A peer repeats a request that
+    /// times out; serving the repeats too would lengthen the queue until every request timed out.
+    pub fn add_range(&mut self, peer: PeerIndex, mut range: BatchRange, priority: Priority) {
+        range.first_height = range.first_height.min(range.tip.height);
+        let client = &mut self.clients[peer];
+        let lower_keys = (range.tip.lane, 0)..=(range.tip.lane, range.tip.height);
+        let is_overlapping = (client.ranges.range(lower_keys).next_back())
+            .is_some_and(|(_, (queued, _))| queued.tip.height >= range.first_height);
+        if !is_overlapping && client.ranges.len() < MAX_QUEUED_RANGES {
+            client.ranges.insert(get_key(&range), (range, priority));
+            client.queue.push_back(get_key(&range));
             self.schedule_client(peer);
         }
     }
@@ -55,6 +76,7 @@ impl Server {
 
     pub fn clear_client(&mut self, peer: PeerIndex) {
         self.clients[peer].ranges.clear();
+        self.clients[peer].queue.clear();
     }
 
     /// Returns whether ranges are waiting for the rate limit or for reads to finish.
@@ -72,35 +94,44 @@ impl Server {
             let client = &mut self.clients[peer];
             client.is_scheduled = false;
             if !client.is_congested
-                && let Some((range, priority)) = client.ranges.pop_front()
+                && let Some(key) = client.queue.pop_front()
             {
+                let queued = client.ranges.get(&key).copied();
                 self.schedule_client(peer);
-                self.read_count += 1;
-                return Some((peer, range, priority));
+                if let Some((range, priority)) = queued {
+                    self.read_count += 1;
+                    return Some((peer, range, priority));
+                }
             }
         }
         None
     }
 
-    /// Accounts for a finished read, and puts the rest of its range first in the peer's queue.
+    /// Accounts for a finished read of `range.tip`. If the range continues with `next_tip`, that is
+    /// first in the peer's queue.
     pub fn finish_read(
         &mut self,
         now: Duration,
         peer: PeerIndex,
+        range: BatchRange,
         size_bytes: usize,
-        remainder: Option<(BatchRange, Priority)>,
+        next_tip: Option<BatchId>,
     ) {
         self.read_count -= 1;
         self.rate.add_bytes(now, size_bytes.max(MIN_READ_BYTES));
-        if let Some(remainder) = remainder {
-            self.clients[peer].ranges.push_front(remainder);
+        let (client, key) = (&mut self.clients[peer], get_key(&range));
+        if let (Some((_, priority)), Some(tip)) = (client.ranges.remove(&key), next_tip) {
+            client
+                .ranges
+                .insert(key, (BatchRange { tip, ..range }, priority));
+            client.queue.push_front(key);
             self.schedule_client(peer);
         }
     }
 
     fn schedule_client(&mut self, peer: PeerIndex) {
         let client = &mut self.clients[peer];
-        if !client.is_scheduled && !client.is_congested && !client.ranges.is_empty() {
+        if !client.is_scheduled && !client.is_congested && !client.queue.is_empty() {
             client.is_scheduled = true;
             self.schedule.push_back(peer);
         }

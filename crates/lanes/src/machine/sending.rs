@@ -182,20 +182,17 @@ impl<L: Copy> Lanes<L> {
             .filter(|header| header.compute_id() == range.tip)
             .zip(bytes)
         else {
-            self.server.finish_read(now, peer, 0, None);
+            self.server.finish_read(now, peer, range, 0, None);
             return self.actions.push_back(Action::Send(
                 peer,
                 Priority::Repair,
                 Message::Missing(range.tip),
             ));
         };
-        let remainder = BatchRange {
-            tip: header.get_parent_id(),
-            ..range
-        };
-        let remainder =
-            (remainder.tip.height >= range.first_height.max(1)).then_some((remainder, priority));
-        self.server.finish_read(now, peer, bytes.len(), remainder);
+        let next_tip = Some(header.get_parent_id())
+            .filter(|parent| parent.height >= range.first_height.max(1));
+        self.server
+            .finish_read(now, peer, range, bytes.len(), next_tip);
         self.actions
             .push_back(Action::Send(peer, priority, Message::Fetched { bytes }));
     }
