@@ -55,7 +55,7 @@ impl World {
             &self.hosts[host].signer,
             parent.height + 1,
             parent.digest,
-            vec![TRANSACTIONS[index].clone()],
+            vec![TRANSACTIONS[index].clone(); self.scenario.transactions_per_batch],
         );
         let (id, process) = (batch.get_id(), self.get_process(host));
         let finalized_height = process.lanes.get_lane_progress(id.lane).finalized_height;

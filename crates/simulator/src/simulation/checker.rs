@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatrena_consensus::{Equivocation, Event, Message, WalRecord};
-use vatrena_types::{BlockHeader, BlockRef, FinalizedBlock, Signature, ValidatorIndex};
+use vatrena_types::{
+    BlockHeader, BlockRef, CommitCertificate, FinalizedBlock, Signature, ValidatorIndex,
+};
 
 use super::{
     Failure, Mark, World,
@@ -78,9 +80,7 @@ impl World {
                 }
             }
             Message::CommitCertificate(ref certificate) => {
-                for &(signer, signature) in &certificate.signatures {
-                    self.record_commit_vote(signer, certificate.statement.0, signature);
-                }
+                self.record_commit_certificate(certificate)
             }
             Message::Blame { view, signature } => self.record_blame(sender, view, signature),
             Message::Status { view, .. } => {
@@ -115,6 +115,15 @@ impl World {
         }
     }
 
+    /// A status that has not reached the timely validators is lost together with its sender's disk.
+    pub fn excuse_unheard_status(&mut self, host: HostIndex) {
+        let timely_views = (self.hosts.iter())
+            .filter(|peer| peer.health.timely_since.is_some())
+            .filter_map(|peer| Some(peer.process.as_ref()?.consensus.get_status().view));
+        let status_view = &mut self.checker.status_views[host];
+        *status_view = timely_views.min().unwrap_or(0).min(*status_view);
+    }
+
     fn record_blame(&mut self, signer: ValidatorIndex, view: u64, signature: Signature) {
         if self
             .transcript
@@ -147,6 +156,12 @@ impl World {
         {
             self.commit_block(block);
             self.react_to_commit_quorum(block);
+        }
+    }
+
+    fn record_commit_certificate(&mut self, certificate: &CommitCertificate) {
+        for &(signer, signature) in &certificate.signatures {
+            self.record_commit_vote(signer, certificate.statement.0, signature);
         }
     }
 
@@ -199,21 +214,28 @@ impl World {
         }
     }
 
-    /// P2: an honest validator finalizes only committed blocks, with valid certificates.
-    pub fn check_finalized_block(&mut self, host: HostIndex, block: &FinalizedBlock) {
-        let (validator, reference) = (self.hosts[host].get_validator(), block.header.get_ref());
-        if let Some(certificate) = &block.certificate
-            && (certificate.statement.0 != reference
-                || certificate.verify_quorum(&self.committee).is_err())
-        {
-            return self.report_failure(Failure::UnprovenFinality(validator, reference));
-        }
-        match self.checker.chain.get(reference.height as usize) {
-            None => self.report_failure(Failure::UnprovenFinality(validator, reference)),
-            Some(committed) if *committed != block.header => {
-                self.report_failure(Failure::Fork(committed.get_ref(), reference));
+    /// P2: an honest validator finalizes only committed blocks. `blocks` are all that one input
+    /// finalized, because only the last of a run has the certificate.
+    pub fn check_finalized_blocks(&mut self, host: HostIndex, blocks: &[FinalizedBlock]) {
+        let validator = self.hosts[host].get_validator();
+        for block in blocks.iter().rev() {
+            let reference = block.header.get_ref();
+            if let Some(certificate) = &block.certificate {
+                if certificate.statement.0 != reference
+                    || certificate.verify_quorum(&self.committee).is_err()
+                {
+                    return self.report_failure(Failure::UnprovenFinality(validator, reference));
+                }
+                // A leader that is cut off assembles certificates that it cannot send.
+                self.record_commit_certificate(certificate);
             }
-            Some(_) => {}
+            match self.checker.chain.get(reference.height as usize) {
+                None => self.report_failure(Failure::UnprovenFinality(validator, reference)),
+                Some(committed) if *committed != block.header => {
+                    self.report_failure(Failure::Fork(committed.get_ref(), reference));
+                }
+                Some(_) => {}
+            }
         }
     }
 

@@ -28,9 +28,16 @@ impl World {
     pub fn apply_consensus_input(&mut self, host: HostIndex, input: Input) {
         let now = self.hosts[host].clock.read_time(self.now);
         self.get_process(host).consensus.handle_input(now, input);
+        let mut finalized_blocks = Vec::new();
         while let Some(action) = self.get_process(host).consensus.poll_action() {
             self.trace_item(host, &action);
+            if let Action::Finalized(block) = &action {
+                finalized_blocks.push(block.clone());
+            }
             self.perform_consensus_action(host, action);
+        }
+        if !self.hosts[host].is_liar {
+            self.check_finalized_blocks(host, &finalized_blocks);
         }
         let process = self.get_process(host);
         let deadline = process.consensus.get_next_deadline();
@@ -102,12 +109,7 @@ impl World {
                 process.wal_busy_until = time;
                 self.schedule_process_event(host, time, ProcessEvent::WalSynced { token, length });
             }
-            Action::Finalized(block) => {
-                if is_honest {
-                    self.check_finalized_block(host, &block);
-                }
-                self.store_finalized_header(host, block.header);
-            }
+            Action::Finalized(block) => self.store_finalized_header(host, block.header),
             Action::HeaderRecovered(header) => self.store_recovered_header(host, header),
             Action::Acknowledged { peer, batch } => {
                 let input = vatrena_lanes::Input::Acknowledged(peer, batch.height);

@@ -46,6 +46,7 @@ pub(super) struct Health {
     disk_recovery: Option<DiskRecovery>,
     /// From a start until the validator first votes again (C7).
     is_rejoining: bool,
+    has_clock_jumped: bool,
     /// 0 is the majority's side.
     pub partition_side: u8,
     pub reaches_liars: bool,
@@ -118,6 +119,8 @@ impl World {
         };
         let health = &mut state.health;
         if health.is_rejoining && process.consensus.get_status().phase != Phase::Voting {
+            // Peers learn of the end of the abstention within Δ.
+            health.disturbed_until = health.disturbed_until.max(now.saturating_sub(self.delta));
             return false;
         }
         health.is_rejoining = false;
@@ -155,9 +158,19 @@ impl World {
                 | FaultKind::ForcedViewChange,
                 _,
             ) => true,
-            // Wall clocks never affect agreement, but a quorum of wrong ones can stop the ordering.
+            // Wall clocks never affect agreement. But q validators whose clocks are wrong one after
+            // another can certify a wrong timestamp, so at most f are ever wrong in a run.
             (FaultKind::ClockJump, _) => {
-                self.hosts[host].clock.wall_jump_ms == 0 && self.is_within_fault_limit(host)
+                let has_jumped =
+                    |index: HostIndex| index == host || self.hosts[index].health.has_clock_jumped;
+                let wrong_count = self
+                    .honest
+                    .iter()
+                    .filter(|&index| has_jumped(index.into()))
+                    .count();
+                wrong_count + self.liars.len() <= self.committee.get_fault_limit()
+                    && self.hosts[host].clock.wall_jump_ms == 0
+                    && self.is_within_fault_limit(host)
             }
             (_, FaultModel::Hybrid) => self.is_within_fault_limit(host),
             (FaultKind::OldDisk | FaultKind::EmptyDisk, FaultModel::Asynchronous) => {
@@ -208,6 +221,7 @@ impl World {
             self.trace_item(host, &kind);
             self.coverage.add_mark(Mark::FaultInjected(kind));
             self.apply_fault(kind, host);
+            self.review_fault_count();
             self.check_durability();
         }
     }
@@ -265,6 +279,7 @@ impl World {
                     .draw_scaled_duration(Duration::from_secs(3_600), 14);
                 let sign = self.random.choose_item(&[-1, 1]);
                 self.hosts[host].clock.wall_jump_ms = sign * size.as_millis() as i64;
+                self.hosts[host].health.has_clock_jumped = true;
                 self.queue.push_event(until, Event::EndClockJump(host));
                 self.mark_faulty(host, until);
             }
@@ -321,6 +336,7 @@ impl World {
         let expiry = self.now + Duration::from_millis(validity_ms);
         self.hosts[host].health.disk_recovery = Some(DiskRecovery::AwaitingExpiry(expiry));
         self.hosts[host].disk.restore_backup(backup_time);
+        self.excuse_unheard_status(host);
         self.restart_host(host, downtime);
     }
 

@@ -14,6 +14,9 @@ const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// With [`IDLE_BLOCK_INTERVAL`], bounds the term of a leader that fails some lane.
 const TERM_DELTAS: u32 = 30;
 
+/// A batch counts as 4 KiB, and half of the link is available for serving.
+const SERVED_BYTES_PER_BATCH: usize = 2 * 4_096;
+
 pub(super) struct Progress {
     /// When the last fault that has been injected ends.
     fault_end: Duration,
@@ -49,11 +52,23 @@ impl World {
         IDLE_BLOCK_INTERVAL + TERM_DELTAS * self.delta
     }
 
-    pub fn review_progress(&mut self) {
-        self.queue.push_event(self.now + self.delta, Event::Review);
+    /// Returns how long one validator takes to serve every batch to every peer once.
+    fn get_transfer_time(&self) -> Duration {
+        let copy_count = self.transcript.batches.len() * self.scenario.validator_count;
+        let size_bytes = (copy_count * SERVED_BYTES_PER_BATCH) as f64;
+        Duration::from_secs_f64(size_bytes / self.scenario.link_bytes_per_second)
+    }
+
+    /// With more than f faulty validators, any leader may be blamed.
+    pub fn review_fault_count(&mut self) {
         if self.count_faulty_validators() > self.committee.get_fault_limit() {
             self.progress.excuse_blames(self.now);
         }
+    }
+
+    pub fn review_progress(&mut self) {
+        self.queue.push_event(self.now + self.delta, Event::Review);
+        self.review_fault_count();
         if self.now <= self.progress.fault_end {
             return;
         }
@@ -63,7 +78,9 @@ impl World {
             }
         }
         let elapsed = self.now - self.progress.fault_end;
-        let timeout = BASE_RECOVERY_TIMEOUT + self.get_max_term() * self.liars.len() as u32;
+        let timeout = BASE_RECOVERY_TIMEOUT
+            + self.get_max_term() * self.liars.len() as u32
+            + self.get_transfer_time();
         match self.find_missing_probe() {
             None => {
                 self.check_durability();

@@ -119,7 +119,9 @@ pub struct Scenario {
     pub parameters: Parameters,
     pub checkpoint_record_count: usize,
     pub dissemination: Dissemination,
+    /// What the lanes assume. Links have no capacity in the simulation.
     pub link_bytes_per_second: f64,
+    pub transactions_per_batch: usize,
     pub removed_rule: Option<RemovedRule>,
 
     pub delay_profile: DelayProfile,
@@ -221,6 +223,8 @@ impl Scenario {
             let count = fault_kinds.len().div_ceil(3).max(1);
             fault_kinds.extend(vec![FaultKind::ForcedViewChange; count]);
         }
+        // Narrow links make owners use relays, and servers queue requests.
+        let has_narrow_links = random.draw_percent(12) && validator_count < 64 && !has_outage;
         let max_fault_period = if validator_count == 64 { 40 } else { 160 } * delta;
         Self {
             seed,
@@ -229,8 +233,8 @@ impl Scenario {
             parameters,
             checkpoint_record_count: random.choose_item(&[4, 32, 2_048]),
             dissemination: random.choose_item(&[Dissemination::Direct, Dissemination::Relay]),
-            // Batches are small here, so only a very slow link makes owners use relays.
-            link_bytes_per_second: random.choose_item(&[1e8, 1e8, 1e8, 2e5]),
+            link_bytes_per_second: if has_narrow_links { 2e5 } else { 1e8 },
+            transactions_per_batch: if has_narrow_links { 16 } else { 1 },
             removed_rule: None,
             delay_profile: random.choose_item(&[
                 DelayProfile::Fast,
@@ -240,7 +244,7 @@ impl Scenario {
             ]),
             max_bulk_delay: random.draw_scaled_duration(8 * delta, 5),
             batch_interval: delta * random.choose_item(&[1, 2, 4, 4, 16]),
-            has_final_load: random.draw_percent(50),
+            has_final_load: random.draw_percent(50) && !has_narrow_links,
             fault_model,
             fault_kinds,
             fault_interval: delta * random.choose_item(&[2, 6, 16]),
