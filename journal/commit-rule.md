@@ -24,3 +24,18 @@ The paper design broadcasts votes and commit votes: 3n² messages per block, and
 that it assembled itself. Sending them to the leader adds two message delays, and leaves n² echoes. The proofs use only
 echoes and locks, so they are unchanged, but the leader now controls who learns what. That opened one hole
 (`consensus-design-holes.md`) and needed rule C8.
+
+## Cost of the state machine
+
+Time inside `handle_input`, release build, real signatures, 64 validators with a batch every 20 ms in every lane and 40
+blocks a second, on one AMD EPYC core of a busy machine. One run; sockets and decoding are not included.
+
+| Work | Follower | Leader |
+|---|---|---|
+| Quorum and commit certificates (0.33 ms per batch of 33) | 28 ms/s | 39 ms/s |
+| Attestations | 1 ms/s | 23 ms/s |
+| 8,900 acknowledgements, echoes and held batches a second | 6 ms/s | 8 ms/s |
+| Total | 37 ms/s | 75 ms/s |
+
+Every rule runs after every input, so that no order of messages can lose a wake-up. That looked wasteful, but a whole
+input costs 0.4 to 0.8 µs at the median, far below the system call that delivers it, so nothing is cached or skipped.
