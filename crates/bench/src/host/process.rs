@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::system::bind_child_to_parent;
+use crate::system::isolate_child;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -37,7 +37,7 @@ impl ChildProcess {
     }
 
     fn spawn_command(mut command: Command) -> Result<Self> {
-        bind_child_to_parent(&mut command);
+        isolate_child(&mut command);
         let mut child = (command.stdin(Stdio::piped()).spawn())
             .with_context(|| format!("cannot start {}", command.get_program().display()))?;
         let output = child.stdout.take().map(BufReader::new);

@@ -257,6 +257,7 @@ fn build_validator_report(result: &ValidatorResult, plan: &Plan) -> ValidatorRep
         host: plan.get_validator_host(result.index).into(),
         cpu_seconds: (usage.cpu_seconds * 100.0).round() / 100.0,
         cpu_cores: convert_to_cores(usage.cpu_seconds, plan),
+        run_queue_cores: convert_to_cores(usage.run_queue_seconds, plan),
         thread_cpu_cores: list_thread_cores(usage, plan),
         peak_rss_bytes: usage.peak_rss_bytes,
         bytes_sent: observations.bulk_bytes_sent + observations.control_bytes_sent,
@@ -273,6 +274,7 @@ fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
     LoadReport {
         process_count: plan.load_process_count,
         cpu_cores: convert_to_cores(load.usage.cpu_seconds, plan),
+        run_queue_cores: convert_to_cores(load.usage.run_queue_seconds, plan),
         thread_cpu_cores: list_thread_cores(&load.usage, plan),
         scheduling_lag_ms: statistics.scheduling_lag.get_percentiles(),
         payment_lookup_ms: statistics.payment_lookup.get_percentiles(),

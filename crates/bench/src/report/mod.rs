@@ -78,6 +78,7 @@ pub struct ValidatorReport {
     pub host: String,
     pub cpu_seconds: f64,
     pub cpu_cores: f64,
+    pub run_queue_cores: f64,
     pub thread_cpu_cores: BTreeMap<String, f64>,
     pub peak_rss_bytes: u64,
     pub bytes_sent: u64,
@@ -93,6 +94,7 @@ pub struct LoadReport {
     pub process_count: usize,
     /// Summed over all load processes.
     pub cpu_cores: f64,
+    pub run_queue_cores: f64,
     pub thread_cpu_cores: BTreeMap<String, f64>,
     pub scheduling_lag_ms: Percentiles,
     pub payment_lookup_ms: Percentiles,

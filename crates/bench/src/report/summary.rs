@@ -92,8 +92,8 @@ impl Display for Report {
         write_row(
             "load",
             format!(
-                "{} processes, {:.2} cores, lag {}",
-                load.process_count, load.cpu_cores, load.scheduling_lag_ms
+                "{} processes, {:.2} cores, {:.2} waiting for a core, lag {}",
+                load.process_count, load.cpu_cores, load.run_queue_cores, load.scheduling_lag_ms
             ),
         )?;
         write_row("clients", load.counters.to_string())?;
@@ -150,15 +150,20 @@ impl Report {
     fn format_resources(&self) -> String {
         let validators = self.validators.iter();
         let cores = validators.clone().map(|validator| validator.cpu_cores);
+        let run_queue_cores: f64 = validators
+            .clone()
+            .map(|validator| validator.run_queue_cores)
+            .sum();
         let max_rss_bytes = validators
             .clone()
             .map(|validator| validator.peak_rss_bytes)
             .max();
         let max_bytes_sent = validators.map(|validator| validator.bytes_sent).max();
         format!(
-            "cores mean {:.2}, max {:.2}; max RSS {} MiB; max sent {:.2} x ledger",
+            "cores mean {:.2}, max {:.2}, mean {:.2} waiting for a core; max RSS {} MiB; max sent {:.2} x ledger",
             cores.clone().sum::<f64>() / self.validators.len() as f64,
             cores.fold(0.0, f64::max),
+            run_queue_cores / self.validators.len() as f64,
             max_rss_bytes.unwrap_or(0) >> 20,
             max_bytes_sent.unwrap_or(0) as f64 / self.ledger_bytes as f64,
         )

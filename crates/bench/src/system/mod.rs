@@ -7,7 +7,9 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
+use rustix::process::{
+    Resource, Signal, getrlimit, set_parent_process_death_signal, setrlimit, setsid,
+};
 
 pub use hardware::Hardware;
 pub use usage::{ResourceUsage, UsageMeter};
@@ -19,11 +21,17 @@ pub fn raise_open_file_limit() -> Result<()> {
     setrlimit(Resource::Nofile, limit).context("cannot raise the limit of open files")
 }
 
-/// Makes the kernel kill the child of `command` when the spawning thread exits, so that an
-/// interrupted run leaves no process behind.
-pub fn bind_child_to_parent(command: &mut Command) {
-    // SAFETY: the closure makes one system call, which is async-signal-safe, and does not allocate.
+/// Gives the child of `command` a session of its own, and makes the kernel kill it when the spawning
+/// thread exits, so that an interrupted run leaves no process behind.
+///
+/// Linux's autogroup scheduling divides CPU time between sessions first. In one session, a whole
+/// network and its load would together get the share of any single other job on the machine.
+pub fn isolate_child(command: &mut Command) {
+    // SAFETY: the closure makes two async-signal-safe system calls, and does not allocate.
     unsafe {
-        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+        command.pre_exec(|| {
+            setsid()?;
+            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+        });
     }
 }

@@ -11,12 +11,15 @@ pub struct ResourceUsage {
     pub cpu_seconds: f64,
     /// Keyed by thread name without a numeric suffix.
     pub thread_cpu_seconds: BTreeMap<String, f64>,
+    /// The time for which threads were runnable but had no core. It shows an overloaded host.
+    pub run_queue_seconds: f64,
     pub peak_rss_bytes: u64,
 }
 
 impl ResourceUsage {
     pub fn merge_from(&mut self, other: &Self) {
         self.cpu_seconds += other.cpu_seconds;
+        self.run_queue_seconds += other.run_queue_seconds;
         for (name, cpu_seconds) in &other.thread_cpu_seconds {
             *self.thread_cpu_seconds.entry(name.clone()).or_default() += cpu_seconds;
         }
@@ -29,6 +32,7 @@ pub struct UsageMeter {
     pub usage: ResourceUsage,
     process_ticks: HashMap<i32, u64>,
     thread_ticks: HashMap<i32, u64>,
+    thread_run_queue_ns: HashMap<i32, u64>,
 }
 
 impl UsageMeter {
@@ -39,22 +43,30 @@ impl UsageMeter {
     }
 
     fn read_process(&mut self, process_id: i32, counts_cpu: bool) -> ProcResult<()> {
-        let take_seconds = |previous_ticks: &mut HashMap<i32, u64>, stat: &Stat| {
-            let ticks = stat.utime + stat.stime;
-            let elapsed = ticks.saturating_sub(previous_ticks.insert(stat.pid, ticks).unwrap_or(0));
-            f64::from(counts_cpu) * elapsed as f64 / procfs::ticks_per_second() as f64
+        let take_increase = |previous: &mut HashMap<i32, u64>, id, value: u64| {
+            let increase = value.saturating_sub(previous.insert(id, value).unwrap_or(0));
+            f64::from(counts_cpu) * increase as f64
         };
-        let process = Process::new(process_id)?;
-        self.usage.cpu_seconds += take_seconds(&mut self.process_ticks, &process.stat()?);
-        let peak_rss_bytes = process.status()?.vmhwm.unwrap_or(0) * 1024;
-        self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(peak_rss_bytes);
-        for stat in process.tasks()?.flatten().flat_map(|task| task.stat()) {
-            let name = (stat.comm).trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
-            *self
-                .usage
-                .thread_cpu_seconds
-                .entry(name.into())
-                .or_default() += take_seconds(&mut self.thread_ticks, &stat);
+        let take_cpu_seconds = |previous: &mut HashMap<i32, u64>, stat: &Stat| {
+            take_increase(previous, stat.pid, stat.utime + stat.stime)
+                / procfs::ticks_per_second() as f64
+        };
+        let (process, usage) = (Process::new(process_id)?, &mut self.usage);
+        usage.cpu_seconds += take_cpu_seconds(&mut self.process_ticks, &process.stat()?);
+        usage.peak_rss_bytes = usage
+            .peak_rss_bytes
+            .max(process.status()?.vmhwm.unwrap_or(0) * 1024);
+        for task in process.tasks()?.flatten() {
+            if let Ok(stat) = task.stat() {
+                let name = (stat.comm).trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
+                *usage.thread_cpu_seconds.entry(name.into()).or_default() +=
+                    take_cpu_seconds(&mut self.thread_ticks, &stat);
+            }
+            if let Ok(schedstat) = task.schedstat() {
+                usage.run_queue_seconds +=
+                    take_increase(&mut self.thread_run_queue_ns, task.tid, schedstat.run_delay)
+                        / 1e9;
+            }
         }
         Ok(())
     }
