@@ -31,6 +31,7 @@ pub(crate) struct Fetch {
     likely_holder: Option<ValidatorIndex>,
     due_at: Duration,
     attempt_count: u32,
+    asks_everyone: bool,
 }
 
 #[derive(Debug, Default)]
@@ -58,11 +59,19 @@ impl Fetcher {
             likely_holder,
             due_at,
             attempt_count: 0,
+            asks_everyone: false,
         });
         fetch.is_certified |= purpose == Purpose::Certified;
         fetch.is_recovery |= purpose == Purpose::Recovery;
         if fetch.attempt_count == 0 {
             fetch.due_at = fetch.due_at.min(due_at);
+        }
+    }
+
+    /// Makes every further attempt of a fetch ask all peers.
+    pub fn ask_everyone(&mut self, hash: &Digest) {
+        if let Some(fetch) = self.fetches.get_mut(hash) {
+            fetch.asks_everyone = true;
         }
     }
 
@@ -86,6 +95,7 @@ impl Fetcher {
                 return false;
             }
             let recipients = match fetch.likely_holder.take() {
+                _ if fetch.asks_everyone => connected,
                 Some(holder) if connected.contains(holder) => ValidatorSet::from_iter([holder]),
                 _ => {
                     let count = FAN_OUT_FACTOR.pow(fetch.attempt_count);

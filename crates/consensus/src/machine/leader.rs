@@ -149,6 +149,8 @@ impl Consensus {
             .filter(|_| leadership.get_highest_rank() >= get_rank(&committed));
         let parent = lock.as_ref().map_or(committed, |lock| lock.statement.0);
         let Some(parent) = self.require_header(parent.hash, None) else {
+            // Few honest validators may have it, and the timeout for round 0 allows one round trip.
+            self.fetcher.ask_everyone(&parent.hash);
             return;
         };
         match lock {
