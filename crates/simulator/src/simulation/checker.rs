@@ -322,7 +322,9 @@ impl World {
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
                 self.checker.highest_view = view;
-                self.coverage.add_mark(Mark::ViewChanged);
+                if self.checker.get_committed_height() > 0 {
+                    self.coverage.add_mark(Mark::ViewChanged);
+                }
             }
             Event::Blamed { view, reason } => self.check_blame(host, view, reason),
             Event::PeerMuted { peer, violation } if self.honest.contains(peer) => {

@@ -78,6 +78,7 @@ pub enum Mark {
     LiarLed(LeaderStrategy),
     RivalBlocksSigned,
     ForgedBlockCommitted,
+    /// After the first commit. Start-up itself takes at least one view change.
     ViewChanged,
     EquivocationDetected,
     LiarBlamed,

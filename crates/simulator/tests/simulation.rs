@@ -1,0 +1,293 @@
+//! A fixed set of seeds, and scenarios that each aim at one promise or one known failure.
+
+use std::{ops::Range, time::Duration};
+
+use vatrena_consensus::RemovedRule;
+use vatrena_simulator::simulation::{
+    Coverage, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Lie, Mark, Report,
+    Scenario, run_scenario,
+};
+use vatrena_types::{CommitRule, Parameters};
+
+/// Seed 499 would have 64 validators.
+const SMALL_COMMITTEE_SEEDS: Range<u64> = 0..499;
+
+/// Returns a scenario without faults or lies. The seed still selects delays and parameters.
+fn build_scenario(seed: u64, validator_count: usize, liar_count: usize) -> Scenario {
+    let scenario = Scenario::generate(seed);
+    Scenario {
+        validator_count,
+        liar_count,
+        link_bytes_per_second: 1e8,
+        transactions_per_batch: 1,
+        fault_model: FaultModel::Hybrid,
+        fault_kinds: Vec::new(),
+        fault_interval: 4 * scenario.get_delta(),
+        fault_period: 100 * scenario.get_delta(),
+        quorum_outage: None,
+        lies: Vec::new(),
+        leader_strategies: vec![LeaderStrategy::Genuine],
+        ..scenario
+    }
+}
+
+/// Returns a scenario in which f liars lead most views, and time their certificates.
+fn build_forking_scenario(seed: u64, validator_count: usize) -> Scenario {
+    let scenario = build_scenario(seed, validator_count, (validator_count - 1) / 2);
+    Scenario {
+        fault_kinds: vec![FaultKind::ForcedViewChange],
+        fault_interval: 8 * scenario.get_delta(),
+        lies: vec![Lie::TimeCertificates],
+        leader_strategies: vec![LeaderStrategy::Forking],
+        ..scenario
+    }
+}
+
+fn run_passing_scenario(scenario: &Scenario) -> Report {
+    let report = run_scenario(scenario);
+    if let Err(failure) = &report.outcome {
+        panic!("at {:?}: {failure}\n{scenario:?}", report.simulated_time);
+    }
+    report
+}
+
+/// Runs the scenario of each seed, and asserts that all pass and that each of `marks` occurs.
+fn assert_seeds_pass(seeds: Range<u64>, marks: &[Mark], build: impl Fn(u64) -> Scenario) {
+    let mut coverage = Coverage::default();
+    for seed in seeds {
+        coverage.add_coverage(&run_passing_scenario(&build(seed)).coverage);
+    }
+    for &mark in marks {
+        assert_ne!(coverage.get_count(mark), 0, "{mark:?} never occurred");
+    }
+}
+
+fn finds_fork(build: impl Fn(u64) -> Scenario) -> bool {
+    SMALL_COMMITTEE_SEEDS
+        .map(|seed| run_scenario(&build(seed)).outcome)
+        .any(|outcome| matches!(outcome, Err(Failure::Fork(..))))
+}
+
+#[test]
+fn generated_scenarios_pass_and_take_the_rare_paths() {
+    let mut marks = FaultKind::ALL.map(Mark::FaultInjected).to_vec();
+    marks.extend([
+        Mark::RivalBlocksSigned,
+        Mark::ForgedBlockCommitted,
+        Mark::EquivocationDetected,
+        Mark::CensorshipBlamed,
+        Mark::LiarMuted,
+        Mark::WalRewritten,
+        Mark::HeaderRecoveredFromWal,
+        Mark::LaneForked,
+        Mark::BatchFetched,
+        Mark::BatchRejected,
+    ]);
+    assert_seeds_pass(0..300, &marks, Scenario::generate);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let scenario = Scenario::generate(seed);
+        assert_eq!(run_scenario(&scenario), run_scenario(&scenario));
+    }
+}
+
+#[test]
+fn removing_a_safety_rule_forks_under_every_commit_rule() {
+    use {CommitRule::*, RemovedRule::*};
+    for removed_rule in [CommitWait, ViewChangeWait, Lock] {
+        for commit_rule in [Adaptive, Wide, Narrow, AlterBft] {
+            let has_fork = finds_fork(|seed| {
+                let scenario = build_forking_scenario(seed, 5);
+                Scenario {
+                    removed_rule: Some(removed_rule),
+                    delay_profile: DelayProfile::Maximal,
+                    parameters: Parameters {
+                        commit_rule,
+                        ..scenario.parameters
+                    },
+                    ..scenario
+                }
+            });
+            assert!(
+                has_fork,
+                "no fork without {removed_rule:?} under {commit_rule:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn certificates_at_timer_edges_cause_no_fork() {
+    let marks = [Mark::RivalBlocksSigned, Mark::ForgedBlockCommitted];
+    assert_seeds_pass(0..100, &marks, |seed| {
+        build_forking_scenario(seed, 3 + seed as usize % 3 * 2)
+    });
+}
+
+#[test]
+fn thirty_one_liars_of_64_cause_no_fork() {
+    assert_seeds_pass(0..1, &[Mark::LiarLed(LeaderStrategy::Forking)], |seed| {
+        let scenario = build_forking_scenario(seed, 64);
+        Scenario {
+            fault_period: 40 * scenario.get_delta(),
+            has_final_load: false,
+            lies: vec![
+                Lie::TimeCertificates,
+                Lie::FalseAcknowledgements,
+                Lie::WithholdBodies,
+            ],
+            ..scenario
+        }
+    });
+}
+
+/// P7. One liar in an odd committee is outside the promise, and shows that the delays suffice.
+#[test]
+fn unbounded_delays_fork_only_with_too_many_liars() {
+    let build = |seed, validator_count, liar_count| {
+        let scenario = build_forking_scenario(seed, validator_count);
+        Scenario {
+            liar_count,
+            fault_model: FaultModel::Asynchronous,
+            fault_kinds: vec![
+                FaultKind::SlowControl,
+                FaultKind::Partition,
+                FaultKind::Pause,
+                FaultKind::PowerLoss,
+                FaultKind::ForcedViewChange,
+            ],
+            ..scenario
+        }
+    };
+    for (validator_count, liar_count) in [(3, 0), (5, 0), (4, 1)] {
+        assert_seeds_pass(0..40, &[], |seed| build(seed, validator_count, liar_count));
+    }
+    assert!(finds_fork(|seed| build(seed, 3, 1)));
+}
+
+/// P4.
+#[test]
+fn slow_bulk_data_changes_no_leader() {
+    for seed in 0..20 {
+        let scenario = build_scenario(seed, 5, 0);
+        let report = run_passing_scenario(&Scenario {
+            max_bulk_delay: Duration::from_secs(seed % 2 * 2),
+            fault_kinds: vec![FaultKind::SlowBulk, FaultKind::BulkReset],
+            ..scenario
+        });
+        assert_eq!(
+            report.coverage.get_count(Mark::ViewChanged),
+            0,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn power_loss_of_all_loses_no_committed_block() {
+    let marks = [Mark::FaultInjected(FaultKind::TotalPowerLoss)];
+    assert_seeds_pass(0..40, &marks, |seed| Scenario {
+        fault_kinds: vec![FaultKind::TotalPowerLoss, FaultKind::PowerLoss],
+        lies: vec![Lie::UnderstateHistory, Lie::WithholdBodies],
+        ..build_scenario(seed, 5, seed as usize % 3)
+    });
+}
+
+#[test]
+fn a_validator_on_an_old_or_empty_disk_never_contradicts_itself() {
+    let marks = [FaultKind::OldDisk, FaultKind::EmptyDisk].map(Mark::FaultInjected);
+    assert_seeds_pass(0..40, &marks, |seed| Scenario {
+        fault_kinds: vec![
+            FaultKind::OldDisk,
+            FaultKind::EmptyDisk,
+            FaultKind::ForcedViewChange,
+        ],
+        lies: vec![Lie::UnderstateHistory, Lie::Twins],
+        leader_strategies: vec![LeaderStrategy::Forking],
+        ..build_scenario(seed, 7, 2)
+    });
+}
+
+/// Every ordered batch of a liar has exactly one honest holder at first.
+#[test]
+fn everyone_obtains_withheld_and_varied_bodies() {
+    let marks = [Mark::BatchFetched, Mark::BatchRejected, Mark::LaneForked];
+    assert_seeds_pass(0..30, &marks, |seed| Scenario {
+        lies: vec![
+            Lie::WithholdBodies,
+            Lie::VaryBodies,
+            Lie::FalseAcknowledgements,
+            Lie::Twins,
+        ],
+        leader_strategies: vec![LeaderStrategy::Genuine, LeaderStrategy::Forking],
+        ..build_scenario(seed, 5, 2)
+    });
+}
+
+#[test]
+fn censoring_and_slow_leaders_are_blamed_and_every_lane_advances() {
+    for (strategy, mark) in [
+        (LeaderStrategy::Censoring, Mark::CensorshipBlamed),
+        (LeaderStrategy::Slow, Mark::SlownessBlamed),
+    ] {
+        assert_seeds_pass(0..30, &[mark], |seed| Scenario {
+            leader_strategies: vec![strategy],
+            ..build_scenario(seed, 5, 2)
+        });
+    }
+}
+
+#[test]
+fn timestamps_stay_monotonic_and_bounded_when_clocks_jump() {
+    let marks = [FaultKind::ClockJump, FaultKind::Pause].map(Mark::FaultInjected);
+    assert_seeds_pass(0..40, &marks, |seed| Scenario {
+        fault_kinds: vec![
+            FaultKind::ClockJump,
+            FaultKind::Pause,
+            FaultKind::ForcedViewChange,
+        ],
+        leader_strategies: vec![LeaderStrategy::Forking],
+        ..build_scenario(seed, 5, 1)
+    });
+}
+
+#[test]
+fn commits_resume_within_seconds_after_ten_minutes_without_a_quorum() {
+    for seed in 0..3 {
+        let report = run_passing_scenario(&Scenario {
+            fault_model: FaultModel::Asynchronous,
+            quorum_outage: Some(Duration::from_secs(600)),
+            has_final_load: false,
+            ..build_scenario(seed, 5, 0)
+        });
+        assert!(report.simulated_time > Duration::from_secs(600));
+        assert!(
+            report.outcome.unwrap() < Duration::from_secs(3),
+            "seed {seed}"
+        );
+    }
+}
+
+/// A gap that a restart found on disk was never fetched, and retries filled a server's queue.
+#[test]
+fn lanes_recover_from_gaps_and_backlogs_on_narrow_links() {
+    assert_seeds_pass(0..40, &[Mark::BatchRelayed], |seed| {
+        let scenario = build_scenario(seed, 4, 0);
+        Scenario {
+            link_bytes_per_second: 2e5,
+            transactions_per_batch: 16,
+            batch_interval: scenario.get_delta(),
+            has_final_load: false,
+            fault_model: FaultModel::Asynchronous,
+            fault_kinds: vec![
+                FaultKind::Partition,
+                FaultKind::SlowBulk,
+                FaultKind::PowerLoss,
+            ],
+            ..scenario
+        }
+    });
+}
