@@ -19,6 +19,7 @@ mod random;
 pub mod report;
 pub mod result;
 mod schedule;
+pub mod stages;
 pub mod system;
 pub mod validator;
 pub mod workload;

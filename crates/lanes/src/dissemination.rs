@@ -75,9 +75,16 @@ impl Disseminator {
         }
     }
 
-    pub fn record_acknowledgement(&mut self, peer: PeerIndex, height: u64) {
+    /// Returns whether the acknowledgement completes a quorum for `height`.
+    pub fn record_acknowledgement(&mut self, peer: PeerIndex, height: u64) -> bool {
         let receiver = &mut self.receivers[peer];
         receiver.acknowledged_height = receiver.acknowledged_height.max(height);
+        self.receivers
+            .iter()
+            .filter(|receiver| receiver.acknowledged_height >= height)
+            .count()
+            + 1
+            == self.quorum
     }
 
     pub fn record_deliveries(&mut self, peer: PeerIndex, heights: &[u64]) {

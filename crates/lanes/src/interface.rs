@@ -108,6 +108,8 @@ pub enum Action<L> {
     Read(ReadRequest<L>),
     /// The owner must continue its lane from this batch, unless its lane is already as long.
     OwnTip(BatchId),
+    /// A quorum, the owner included, has acknowledged the own lane up to this height.
+    Disseminated(u64),
     /// The owner signed two batches for one height.
     Fork(Box<[SignedBatchHeader; 2]>),
 }

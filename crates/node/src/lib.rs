@@ -12,11 +12,13 @@ pub mod control;
 pub mod execution;
 mod hooks;
 pub mod key_file;
+pub mod latency;
 pub mod log;
 mod node;
 pub mod operator;
 pub mod queue;
 pub mod setup;
+pub mod stages;
 pub mod status;
 
 pub use hooks::Hooks;

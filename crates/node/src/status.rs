@@ -79,6 +79,9 @@ pub struct Status {
     /// The median over the connected validators; 0 until measured.
     pub median_bulk_round_trip_us: Gauge,
 
+    // Every thread but control, which keeps its own statistics.
+    pub stages: crate::stages::StageLatencies,
+
     // API threads.
     pub api: ApiStatus,
 

@@ -7,6 +7,7 @@ use vatrena_node::operator::StatusReport;
 
 use crate::clock::RunClock;
 use crate::schedule::FaultSchedule;
+use crate::stages::StageHistograms;
 use crate::workload::FaultKind;
 
 /// A validator has caught up once its log is at most this far behind the wall clock.
@@ -43,6 +44,7 @@ pub struct Observations {
     pub control_bytes_sent: u64,
     /// By second of the run: the messages received while both ends of their link were non-faulty.
     pub control_delays: BTreeMap<usize, ControlDelays>,
+    pub stages: StageHistograms,
     /// The view at the start; `None` if the validator was not running then.
     pub initial_view: Option<u64>,
     /// When each later view was first seen.
@@ -58,6 +60,7 @@ pub struct Monitor {
     validator: usize,
     /// The bulk and the control bytes that the current process had sent at its last report.
     previous_bytes_sent: [u64; 2],
+    previous_stages: StageHistograms,
     /// By second and peer. A later report of the same second replaces an entry.
     link_delays: BTreeMap<(usize, usize), ControlDelays>,
     catch_up: RecoveryTimer,
@@ -76,12 +79,14 @@ impl Monitor {
     /// The counters of a new process start from zero.
     pub fn handle_restart(&mut self) {
         self.previous_bytes_sent = [0; 2];
+        self.previous_stages = StageHistograms::default();
     }
 
     /// Handles a report from before the start of the first phase.
     pub fn handle_early_status(&mut self, status: &StatusReport) {
         self.observations.initial_view = Some(status.view);
         self.previous_bytes_sent = list_bytes_sent(status);
+        self.previous_stages = StageHistograms::read_status(status);
     }
 
     /// Counts the traffic, control delays and views of a report from the measured interval.
@@ -91,6 +96,13 @@ impl Monitor {
         observations.bulk_bytes_sent += bulk_bytes - self.previous_bytes_sent[0];
         observations.control_bytes_sent += control_bytes - self.previous_bytes_sent[1];
         self.previous_bytes_sent = [bulk_bytes, control_bytes];
+        let previous_stages = std::mem::replace(
+            &mut self.previous_stages,
+            StageHistograms::read_status(status),
+        );
+        observations
+            .stages
+            .add_difference(&self.previous_stages, &previous_stages);
         if Some(status.view) > observations.initial_view {
             observations
                 .view_times_s

@@ -12,6 +12,7 @@ use crate::load::{LoadResult, LoadStatistics};
 use crate::plan::Plan;
 use crate::result::{HostResult, ValidatorResult};
 use crate::schedule::FaultSchedule;
+use crate::stages::StageHistograms;
 use crate::system::ResourceUsage;
 
 pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
@@ -68,6 +69,11 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         steady_commit_ms: steady.commit.get_percentiles(),
         steady_settle_ms: steady.settle.get_percentiles(),
         block_to_receipt_ms: load.statistics.block_to_receipt.get_percentiles(),
+        stages_ms: StageHistograms::compute_percentiles(
+            honest
+                .iter()
+                .map(|validator| &validator.observations.stages),
+        ),
         block_bytes: BlockBytes {
             p50: sizes.block_bytes_p50,
             max: sizes.block_bytes_max,
@@ -259,6 +265,7 @@ fn build_validator_report(result: &ValidatorResult, plan: &Plan) -> ValidatorRep
         cpu_cores: convert_to_cores(usage.cpu_seconds, plan),
         run_queue_cores: convert_to_cores(usage.run_queue_seconds, plan),
         thread_cpu_cores: list_thread_cores(usage, plan),
+        stages_ms: StageHistograms::compute_percentiles([&observations.stages]),
         peak_rss_bytes: usage.peak_rss_bytes,
         bytes_sent: observations.bulk_bytes_sent + observations.control_bytes_sent,
         control_bytes_sent: observations.control_bytes_sent,

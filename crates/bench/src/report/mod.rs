@@ -15,6 +15,7 @@ use crate::counters::Counters;
 use crate::histogram::Percentiles;
 use crate::history::CheckCoverage;
 use crate::schedule::FaultSchedule;
+use crate::stages::StagePercentiles;
 use crate::system::Hardware;
 use crate::workload::Workload;
 
@@ -31,6 +32,8 @@ pub struct Report {
     pub steady_commit_ms: Percentiles,
     pub steady_settle_ms: Percentiles,
     pub block_to_receipt_ms: Percentiles,
+    /// Over the honest validators, by their own measurement.
+    pub stages_ms: BTreeMap<String, StagePercentiles>,
     pub block_bytes: BlockBytes,
     pub ledger_bytes: u64,
     pub view_changes: u64,
@@ -80,6 +83,7 @@ pub struct ValidatorReport {
     pub cpu_cores: f64,
     pub run_queue_cores: f64,
     pub thread_cpu_cores: BTreeMap<String, f64>,
+    pub stages_ms: BTreeMap<String, StagePercentiles>,
     pub peak_rss_bytes: u64,
     pub bytes_sent: u64,
     pub control_bytes_sent: u64,

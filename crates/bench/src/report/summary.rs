@@ -87,6 +87,11 @@ impl Display for Report {
                 self.delta_breaches
             ),
         )?;
+        let stages = self
+            .stages_ms
+            .iter()
+            .map(|(name, stage)| format!("{name} {}/{}", stage.p50, stage.p99));
+        write_row("p50/p99 ms", stages.collect::<Vec<_>>().join(", "))?;
         write_row("validators", self.format_resources())?;
         write_row("mean cores", self.format_threads())?;
         write_row(

@@ -144,9 +144,14 @@ impl<L: Copy> Lanes<L> {
             Input::OwnBatch(signed_header, bytes) => {
                 self.send_own_batch(now, signed_header, &bytes)
             }
-            Input::Acknowledged(peer, height) => self
-                .disseminator
-                .record_acknowledgement(peer.into(), height),
+            Input::Acknowledged(peer, height) => {
+                if self
+                    .disseminator
+                    .record_acknowledgement(peer.into(), height)
+                {
+                    self.actions.push_back(Action::Disseminated(height));
+                }
+            }
             Input::Finalized(header) => self.handle_finality(now, &header),
             Input::NextBlock(header) => self.add_block(now, header),
             Input::Stored(id, location) => self.handle_stored(now, id, location),

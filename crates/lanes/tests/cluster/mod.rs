@@ -266,6 +266,7 @@ impl Cluster {
                 self.deliver_input(index, Input::Read(request, bytes));
             }
             Action::OwnTip(tip) => node.own_tip = Some(tip),
+            Action::Disseminated(_) => {}
             Action::Fork(_) => node.fork_count += 1,
         }
     }

@@ -15,7 +15,10 @@ use super::{
     admission::{NodeLoad, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently},
     session::{Deliveries, Ticket},
 };
-use crate::bulk::{AppendError, TARGET_BATCH_BYTES};
+use crate::{
+    bulk::{AppendError, TARGET_BATCH_BYTES},
+    stages::Stage,
+};
 
 /// The thread is woken before the sealing time once this many transactions wait, so that little
 /// verification remains to be done then. Larger groups are cheaper per signature, but more often
@@ -39,6 +42,7 @@ pub(super) struct IngressQueue {
 struct QueueState {
     entries: Vec<(Transaction, Ticket)>,
     size_bytes: usize,
+    first_admitted_at: Option<Instant>,
     /// The sealing time has passed, so the next transaction is sealed at once.
     is_idle: bool,
 }
@@ -71,6 +75,7 @@ impl IngressQueue {
             self.is_congested.store(true, Relaxed);
         }
         state.size_bytes += transaction.get_bytes().len();
+        state.first_admitted_at.get_or_insert_with(Instant::now);
         state.entries.push((transaction, ticket));
         let should_wake = std::mem::take(&mut state.is_idle) || state.has_full_group();
         drop(state);
@@ -81,13 +86,14 @@ impl IngressQueue {
     }
 
     /// Waits for a full group or for `seal_at`. If that has passed with nothing to seal, waits for
-    /// the first transaction. Then swaps the queue's entries with the empty `entries`.
+    /// the first transaction. Then swaps the queue's entries with the empty `entries`, and
+    /// returns when the first was admitted.
     fn take_entries(
         &self,
         entries: &mut Vec<(Transaction, Ticket)>,
         seal_at: Instant,
         has_open_batch: bool,
-    ) {
+    ) -> Option<Instant> {
         let mut state = self.state.lock();
         self.wake_condition
             .wait_while_until(&mut state, |state| !state.has_full_group(), seal_at);
@@ -99,6 +105,7 @@ impl IngressQueue {
         std::mem::swap(&mut state.entries, entries);
         state.size_bytes = 0;
         self.is_congested.store(false, Relaxed);
+        state.first_admitted_at.take()
     }
 }
 
@@ -110,6 +117,7 @@ struct Sealer<'a> {
     tickets: Vec<Ticket>,
     size_bytes: usize,
     seal_at: Instant,
+    first_admitted_at: Option<Instant>,
 }
 
 pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
@@ -120,17 +128,19 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
         tickets: Vec::new(),
         size_bytes: 0,
         seal_at: Instant::now(),
+        first_admitted_at: None,
     };
     let mut entries = Vec::new();
     while !api.context.is_stopping() {
         api.admission.set_verdict(
             NodeLoad::measure_load(api).compute_verdict(&api.context.genesis.parameters),
         );
-        api.ingress_queue.take_entries(
+        let admitted_at = api.ingress_queue.take_entries(
             &mut entries,
             sealer.seal_at,
             !sealer.transactions.is_empty(),
         );
+        sealer.first_admitted_at = sealer.first_admitted_at.or(admitted_at);
         let is_due = Instant::now() >= sealer.seal_at;
         let group_size = entries
             .len()
@@ -183,6 +193,12 @@ impl Sealer<'_> {
     fn seal_batch(&mut self) {
         let context = &self.api.context;
         self.seal_at = Instant::now() + Duration::from_millis(context.config.batch_interval_ms);
+        if let Some(admitted_at) = self.first_admitted_at.take() {
+            context
+                .status
+                .stages
+                .record_latency(Stage::Sealing, admitted_at.elapsed());
+        }
         self.size_bytes = 0;
         let count = self.tickets.len();
         let transactions = std::mem::replace(&mut self.transactions, Vec::with_capacity(count));

@@ -231,9 +231,10 @@ impl Driver {
             }
             BulkInput::Finalized(header) => {
                 if let Some(own_lane) = self.own_lane {
-                    self.context
-                        .own_lane
-                        .release_finalized(header.lanes[usize::from(own_lane)].height);
+                    self.context.own_lane.release_finalized(
+                        &self.context,
+                        header.lanes[usize::from(own_lane)].height,
+                    );
                 }
                 self.lanes.handle_input(now, Input::Finalized(header));
             }
@@ -298,6 +299,7 @@ impl Driver {
                         id,
                         bytes,
                         checks_transactions,
+                        received_at: self.started_at + now,
                     },
                     size_bytes,
                 );
@@ -319,6 +321,10 @@ impl Driver {
             }
             Action::Read(request) => self.pipeline.reads.push(request),
             Action::OwnTip(tip) => self.context.own_lane.raise_tip(tip),
+            Action::Disseminated(height) => self
+                .context
+                .own_lane
+                .mark_disseminated(&self.context, height),
             Action::Fork(headers) => self.report_fork(*headers),
         }
     }

@@ -11,7 +11,7 @@ use vatrena_lanes::{OWN_LANE_QUOTA_BYTES, get_quota_charge};
 use vatrena_types::{Batch, BatchId, Transaction};
 
 use super::BulkInput;
-use crate::context::Context;
+use crate::{context::Context, stages::Stage};
 
 /// The size at which a batch should be sealed before its interval ends. A batch is sent or relayed
 /// as a whole, so larger ones cause bursts on the uplink.
@@ -36,6 +36,7 @@ struct UnfinalizedBatch {
     height: u64,
     charged_bytes: usize,
     sealed_at: Instant,
+    disseminated_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -86,6 +87,7 @@ impl OwnLane {
             height: parent.height + 1,
             charged_bytes,
             sealed_at: Instant::now(),
+            disseminated_at: None,
         });
         *tip = Some(batch.get_id());
         Ok(batch)
@@ -115,13 +117,35 @@ impl OwnLane {
         }
     }
 
-    pub(super) fn release_finalized(&self, finalized_height: u64) {
+    /// Notes that a quorum has acknowledged the batches up to `height`.
+    pub(super) fn mark_disseminated(&self, context: &Context, height: u64) {
+        let (mut backlog, now) = (self.backlog.lock(), Instant::now());
+        let batches = backlog
+            .batches
+            .iter_mut()
+            .take_while(|batch| batch.height <= height);
+        for batch in batches.filter(|batch| batch.disseminated_at.is_none()) {
+            batch.disseminated_at = Some(now);
+            context
+                .status
+                .stages
+                .record_latency(Stage::Dissemination, now - batch.sealed_at);
+        }
+    }
+
+    pub(super) fn release_finalized(&self, context: &Context, finalized_height: u64) {
         let mut backlog = self.backlog.lock();
         while let Some(batch) = backlog
             .batches
             .pop_front_if(|batch| batch.height <= finalized_height)
         {
             backlog.charged_bytes -= batch.charged_bytes;
+            if let Some(disseminated_at) = batch.disseminated_at {
+                context
+                    .status
+                    .stages
+                    .record_latency(Stage::Ordering, disseminated_at.elapsed());
+            }
         }
     }
 }

@@ -3,7 +3,10 @@
 //! A signature costs half as much in a batch of 512 as in a batch of 33, so the signatures of all
 //! lanes are pooled for a short time and verified together.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,6 +19,7 @@ use super::{pipeline::Pipeline, writer::WriteJob};
 use crate::{
     context::{Context, STOP_CHECK_INTERVAL},
     queue::Queue,
+    stages::Stage,
 };
 
 /// A pool this large is verified without waiting for more: about 800 payments, or 4 ms of work.
@@ -25,6 +29,7 @@ pub(super) struct VerificationJob {
     pub id: BatchId,
     pub bytes: Bytes,
     pub checks_transactions: bool,
+    pub received_at: Instant,
 }
 
 /// One thread at a time, the holder of `pool_lock`, collects a pool; the others verify theirs.
@@ -41,6 +46,10 @@ pub(super) fn run_verifier(
             collect_pool(jobs, pool_time)
         };
         for (job, batch) in pool.iter().zip(verify_pool(&context.committee, &pool)) {
+            context
+                .status
+                .stages
+                .record_latency(Stage::Verification, job.received_at.elapsed());
             match batch {
                 Some(batch) => pipeline.writes.push(WriteJob::Append {
                     batch: Arc::new(batch),
@@ -151,6 +160,7 @@ mod tests {
             id: batch.get_id(),
             bytes: bytes.into(),
             checks_transactions: true,
+            received_at: Instant::now(),
         }
     }
 

@@ -12,6 +12,7 @@ use vatrena_types::{Batch, BatchId, BlockHeader, SignedBatchHeader};
 
 use super::pipeline::Pipeline;
 use crate::context::{Context, STOP_CHECK_INTERVAL};
+use crate::stages::Stage;
 
 /// Bounds what a restart scans.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,6 +77,12 @@ pub(super) fn run_writer(
             }
         }
         writer.sync()?;
+        if !unsynced.is_empty() {
+            context
+                .status
+                .stages
+                .record_latency(Stage::BatchSync, now.elapsed());
+        }
         unsynced
             .drain(..)
             .for_each(|completion| pipeline.completions.push(completion));
@@ -118,6 +125,9 @@ fn publish_block(
     status.assembled_height.set(header.height);
     status.assembled_timestamp_ms.set(header.timestamp_ms);
     context.log.publish_height(header.height);
+    status
+        .stages
+        .record_block_age(Stage::Assembly, header.timestamp_ms);
 }
 
 /// Writes the evidence of a lane fork, replacing any earlier one of that lane.

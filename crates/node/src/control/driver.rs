@@ -17,7 +17,7 @@ use vatrena_network::{BulkBackoff, BulkShares, Event as MeshEvent, Mesh};
 use vatrena_types::{FinalizedBlock, Signer, ValidatorIndex, ValidatorSet};
 
 use super::{
-    ControlReport, LatencyStatistics, Phase,
+    ControlReport, Phase,
     links::Links,
     wal_thread::{WalCommand, WalHandle},
     wire::{ControlChannel, ControlFrame},
@@ -27,6 +27,7 @@ use crate::{
     context::{
         ChainInput, Context, ControlInput, ExecutionInput, STOP_CHECK_INTERVAL, get_unix_time_ms,
     },
+    latency::LatencyStatistics,
 };
 
 /// Read budgets that each peer gets before a timer acts. An honest backlog is far smaller.

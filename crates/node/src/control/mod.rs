@@ -5,7 +5,6 @@
 
 mod driver;
 pub mod evidence;
-mod latency;
 mod links;
 mod report;
 mod wal_thread;
@@ -17,11 +16,8 @@ use anyhow::{Context as _, Result};
 use vatrena_consensus::get_message_limit;
 use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig};
 
+pub use self::report::{ControlLinkReport, ControlReport, Phase};
 use self::{driver::Driver, wire::ENVELOPE_BYTES};
-pub use self::{
-    latency::{BUCKET_BOUNDS_MS, HISTORY_SECONDS, LatencySecond, LatencyStatistics},
-    report::{ControlLinkReport, ControlReport, Phase},
-};
 use crate::context::Context;
 
 /// The nice value of the control and write-ahead log threads.

@@ -27,6 +27,7 @@ use super::{
     server::{Request, RequestSender},
     state::StateInput,
 };
+use crate::stages::Stage;
 use crate::{
     bulk::Channel,
     context::{Context, ControlInput, ExecutionInput, PeerEvent, PeerIndex, STOP_CHECK_INTERVAL},
@@ -377,6 +378,10 @@ impl Certifier {
                 .results
                 .publish_block(block.clone(), self.complete_height);
             self.context.status.certified_height.set(height);
+            self.context
+                .status
+                .stages
+                .record_block_age(Stage::Certification, certificate.statement.timestamp_ms);
             self.certified_blocks.push_back(PendingBlock {
                 results: block,
                 is_checkpoint,

@@ -18,6 +18,7 @@ use super::{
     state::StateInput,
 };
 use crate::context::Context;
+use crate::stages::Stage;
 
 /// Executed blocks that may wait for their certificates.
 pub const MAX_BACKLOG_BLOCKS: usize = 1024;
@@ -128,6 +129,9 @@ impl Executor {
         let status = &self.context.status;
         status.executed_height.set(block.height);
         status.executed_timestamp_ms.set(block.timestamp_ms);
+        status
+            .stages
+            .record_block_age(Stage::Execution, block.timestamp_ms);
         status.executed_transaction_count.add(transaction_count);
 
         let results = BlockResults::new(std::mem::take(&mut self.batches));

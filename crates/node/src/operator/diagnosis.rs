@@ -1,7 +1,8 @@
 //! Explains from one [`StatusReport`] why the node or the network is slow or stalled.
 
 use super::report::{Finding, LogPosition, MemberReport, Severity, StatusReport};
-use crate::control::{ControlLinkReport, ControlReport, LatencySecond, LatencyStatistics, Phase};
+use crate::control::{ControlLinkReport, ControlReport, Phase};
+use crate::latency::{LatencySecond, LatencyStatistics};
 
 /// How far back a breach of Δ or a slow sync is still reported.
 pub const RECENT_SECONDS: u64 = 10;

@@ -13,9 +13,8 @@ use super::{
     diagnosis::{measure_lag, summarize_recent},
     report::{MemberReport, StatusReport},
 };
-use crate::control::{
-    BUCKET_BOUNDS_MS, ControlLinkReport, ControlReport, LatencyStatistics, Phase,
-};
+use crate::control::{ControlLinkReport, ControlReport, Phase};
+use crate::latency::{BUCKET_BOUNDS_MS, LatencyStatistics};
 
 pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -163,6 +162,13 @@ impl Collector for StatusReport {
         let control_metrics = self.control.iter().flat_map(list_control_metrics);
         for (name, help, value) in list_node_metrics(self).into_iter().chain(control_metrics) {
             value.encode_value(encoder.encode_descriptor(name, help, None, value.get_type())?)?;
+        }
+        let help = "Latency of one stage of a payment's path";
+        let mut family =
+            encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        for (stage, statistics) in &self.stages {
+            Value::Histogram(statistics)
+                .encode_value(family.encode_family(&[("stage", stage.to_string())])?)?;
         }
         let member_rows = self.members.iter().enumerate().map(|(index, member)| {
             let has_equivocated = self

@@ -1,9 +1,15 @@
 //! The document served at `/status`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use vatrena_types::{Digest, ValidatorIndex};
 
-use crate::control::{ControlLinkReport, ControlReport};
+use crate::{
+    control::{ControlLinkReport, ControlReport},
+    latency::LatencyStatistics,
+    stages::Stage,
+};
 
 /// Raised when a field is removed or changes its meaning.
 pub const STATUS_VERSION: u32 = 1;
@@ -40,6 +46,8 @@ pub struct StatusReport {
     pub bulk_bytes_received: u64,
     pub disk_available_bytes: u64,
     pub disk_total_bytes: u64,
+    /// Counted since the process started. A stage without samples has no entry.
+    pub stages: BTreeMap<Stage, LatencyStatistics>,
     /// `None` on a follower.
     pub control: Option<ControlReport>,
     /// By validator index.

@@ -111,6 +111,7 @@ impl World {
 
     fn perform_lanes_action(&mut self, host: HostIndex, action: Action<Location>) {
         match action {
+            Action::Disseminated(_) => {}
             Action::Send(peer, priority, message) => {
                 self.send_bulk_message(host, peer as ValidatorIndex, priority, message);
             }

@@ -5,7 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 use serde::{Deserialize, Serialize};
 
 /// The inclusive upper bounds of the histogram buckets. One more bucket holds the rest.
-pub const BUCKET_BOUNDS_MS: [u64; 13] = [1, 2, 5, 10, 20, 35, 50, 75, 100, 200, 500, 1_000, 5_000];
+pub const BUCKET_BOUNDS_MS: [u64; 20] = [
+    1, 2, 3, 5, 7, 10, 15, 20, 25, 35, 50, 65, 80, 100, 125, 150, 200, 500, 1_000, 5_000,
+];
 
 /// The number of seconds with samples that [`LatencyStatistics::history`] keeps.
 pub const HISTORY_SECONDS: usize = 12;
@@ -109,7 +111,9 @@ mod tests {
         assert_eq!(first_breaches, [false, true, false, true, false]);
         assert_eq!(
             statistics.bucket_counts,
-            [1, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 0, 1]
+            [
+                1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 1
+            ]
         );
         assert_eq!((statistics.breach_count, statistics.max_us), (3, 9_000_000));
         let expected = LatencySecond {
