@@ -134,7 +134,11 @@ impl Consensus {
         if self.is_commit_overdue(activated_at) {
             return Some(BlameReason::NoProgress);
         }
-        self.find_overdue_complaint(activated_at)
+        // Until round 0, which has its own timeout, the leader cannot order a complaint.
+        let first_proposal_due_at = activated_at + self.settings.get_first_proposal_timeout();
+        let ordering_since = (self.view.first_proposed_at.unwrap_or(first_proposal_due_at))
+            .clamp(activated_at, first_proposal_due_at);
+        self.find_overdue_complaint(ordering_since)
             .map(BlameReason::Censorship)
     }
 

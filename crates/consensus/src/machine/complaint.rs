@@ -179,7 +179,7 @@ impl Consensus {
     /// expire proves nothing and is dropped, so that its owner can make another.
     pub(super) fn find_overdue_complaint(
         &mut self,
-        activated_at: Duration,
+        ordering_since: Duration,
     ) -> Option<ValidatorIndex> {
         let (&lane, oldest) = self
             .complaints
@@ -187,7 +187,7 @@ impl Consensus {
             .iter()
             .min_by_key(|(_, entry)| entry.forwarded_at)?;
         if !self.has_timed_out(
-            oldest.forwarded_at.max(activated_at),
+            oldest.forwarded_at.max(ordering_since),
             self.settings.get_complaint_timeout(),
         ) {
             return None;

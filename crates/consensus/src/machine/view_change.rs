@@ -52,6 +52,8 @@ pub(super) struct View {
 
     /// The highest round whose header the leader has sent.
     pub last_proposed_round: Option<u64>,
+    /// When the first such header arrived.
+    pub first_proposed_at: Option<Duration>,
     /// The arrival times of the polls that await their proposals, by round.
     pub poll_times: BTreeMap<u64, Duration>,
     pub own_lane: LaneProgress,
@@ -93,6 +95,7 @@ impl View {
             last_commit_voted: None,
             pending_commit_votes: VecDeque::new(),
             last_proposed_round: None,
+            first_proposed_at: None,
             poll_times: BTreeMap::new(),
             own_lane: LaneProgress::default(),
             leadership: None,

@@ -124,6 +124,7 @@ impl Consensus {
         self.handle_header(header);
         if is_recorded && self.view.last_proposed_round < Some(header.round) {
             self.view.last_proposed_round = Some(header.round);
+            self.view.first_proposed_at.get_or_insert(self.clock.now);
             self.observe_proposal(header);
         }
         Ok(())
