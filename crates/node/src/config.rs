@@ -111,7 +111,7 @@ impl Default for NodeConfig {
             max_api_connections: 50_000,
             verification_pool_us: 2_000,
             snapshot_interval_blocks: 4_096,
-            dissemination: Dissemination::Direct,
+            dissemination: Dissemination::Relay,
             followers: Vec::new(),
             upstreams: Vec::new(),
         }

@@ -80,7 +80,7 @@ impl Parameters {
             startup_timeout_ms: delta_ms.saturating_mul(20).max(5_000),
             availability_ttl_ms: delta_ms.saturating_mul(60).max(10_000),
             max_clock_skew_ms: 1_000,
-            commit_rule: CommitRule::AlterBft,
+            commit_rule: CommitRule::Adaptive,
         }
     }
 }
