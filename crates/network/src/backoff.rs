@@ -59,7 +59,7 @@ impl ShareController {
     fn update_share(&mut self, mut delays: Vec<Duration>, threshold: Duration) -> u64 {
         delays.sort_unstable();
         let lower_median = delays
-            .get(delays.len().saturating_sub(1) / 2)
+            .get(delays.len().saturating_sub(1) / 4)
             .copied()
             .unwrap_or_default();
         self.updates_since_reduction = self.updates_since_reduction.saturating_add(1);
@@ -86,10 +86,10 @@ impl BulkBackoff {
     /// The period at which [`BulkBackoff::update_shares`] expects to be called.
     pub const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
-    /// Backs off when the queueing delay exceeds a quarter of `delta`.
+    /// Backs off when the queueing delay exceeds half of `delta`.
     pub fn new(delta: Duration) -> Self {
         Self {
-            threshold: delta / 4,
+            threshold: delta / 2,
             egress: ShareController::new(),
             ingress: ShareController::new(),
         }
