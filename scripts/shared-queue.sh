@@ -7,7 +7,7 @@
 # Usage: scripts/shared-queue.sh SCENARIO [PROTECTION...]
 #   equal           every link has the configured rate
 #   slow-member     member 0 has, and is configured with, a quarter of the others' rate
-#   overconfigured  every link has half of the configured rate
+#   overconfigured  every downlink has half of the configured rate
 set -euo pipefail
 
 scenario=${1:?expected a scenario: equal, slow-member or overconfigured}
@@ -42,20 +42,20 @@ limit_device() { # namespace, device, Mbit/s
 add_namespace "$prefix-switch"
 ip -n "$prefix-switch" link add switch up type bridge
 for ((index = 0; index < member_count; index++)); do
-  actual_mbit_s=$link_mbit_s configured_mbit_s=$link_mbit_s
+  downlink_mbit_s=$link_mbit_s configured_mbit_s=$link_mbit_s
   case $scenario in
     equal) ;;
-    slow-member) ((index > 0)) || actual_mbit_s=$((link_mbit_s / 4)) configured_mbit_s=$((link_mbit_s / 4)) ;;
+    slow-member) ((index > 0)) || downlink_mbit_s=$((link_mbit_s / 4)) configured_mbit_s=$((link_mbit_s / 4)) ;;
     overconfigured) configured_mbit_s=$((2 * link_mbit_s)) ;;
     *) echo "unknown scenario $scenario" >&2 && exit 2 ;;
   esac
-  address=10.77.0.$((index + 1))
+  address=192.0.2.$((index + 1))
   add_namespace "$prefix-$index"
   ip -n "$prefix-switch" link add "port$index" master switch type veth peer uplink netns "$prefix-$index"
   ip -n "$prefix-$index" address add "$address/24" dev uplink
-  limit_device "$prefix-$index" uplink "$actual_mbit_s"
-  ip -n "$prefix-$index" route replace 10.77.0.0/24 dev uplink congctl "$congestion_control"
-  limit_device "$prefix-switch" "port$index" "$actual_mbit_s"
+  limit_device "$prefix-$index" uplink "$configured_mbit_s"
+  ip -n "$prefix-$index" route replace 192.0.2.0/24 dev uplink congctl "$congestion_control"
+  limit_device "$prefix-switch" "port$index" "$downlink_mbit_s"
   "$vatrena" member init --dir "$directory/$index" --name "member-$index" --host "$address" >/dev/null
   sed -i "s/^bulk_mbit_s = .*/bulk_mbit_s = $configured_mbit_s/" "$directory/$index/node.toml"
 done

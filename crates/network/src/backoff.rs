@@ -95,9 +95,9 @@ impl BulkBackoff {
         }
     }
 
-    pub fn update_shares(&mut self, control_mesh: &Mesh) -> BulkShares {
+    pub fn update_shares(&mut self, control_mesh: &mut Mesh) -> BulkShares {
         let (outbound, inbound) = (0..control_mesh.get_peer_count())
-            .filter_map(|peer| control_mesh.get_queueing_delay(peer))
+            .filter_map(|peer| control_mesh.take_queueing_delay(peer))
             .map(|delay| (delay.outbound, delay.inbound))
             .unzip();
         BulkShares {

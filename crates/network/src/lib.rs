@@ -41,5 +41,5 @@ pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
 pub use mesh::{Event, Mesh, Waker};
 pub use peer::PeerStatistics;
-pub use probe::QueueingDelay;
+
 pub use socket::Socket;

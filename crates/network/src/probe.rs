@@ -63,9 +63,10 @@ impl Probe {
     }
 }
 
-/// The latest delay of each direction of a connection above that direction's minimum.
+/// The lowest recent delay of each direction of a connection, above that direction's minimum. A
+/// standing queue delays every probe, whereas scheduling noise spares some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct QueueingDelay {
+pub(crate) struct QueueingDelay {
     pub outbound: Duration,
     pub inbound: Duration,
 }
@@ -76,11 +77,15 @@ pub struct QueueingDelay {
 struct Transit {
     latest_us: i128,
     minimum_us: i128,
+    /// The minimum since the last [`Transit::take_excess`].
+    recent_minimum_us: Option<i128>,
 }
 
 impl Transit {
-    fn get_excess(self) -> Duration {
-        convert_to_duration(self.latest_us - self.minimum_us)
+    fn take_excess(&mut self) -> Duration {
+        convert_to_duration(
+            self.recent_minimum_us.take().unwrap_or(self.latest_us) - self.minimum_us,
+        )
     }
 }
 
@@ -142,9 +147,13 @@ impl Prober {
                     let age_us = i128::from(now_us) - i128::from(estimate.updated_at_us);
                     select(estimate).minimum_us + age_us * MAX_DRIFT_PPM / 1_000_000
                 });
+                let recent_minimum_us = self
+                    .estimate
+                    .and_then(|estimate| select(estimate).recent_minimum_us);
                 Transit {
                     latest_us,
                     minimum_us: aged_minimum_us.min(latest_us),
+                    recent_minimum_us: Some(recent_minimum_us.unwrap_or(latest_us).min(latest_us)),
                 }
             };
         self.estimate = Some(Estimate {
@@ -183,13 +192,13 @@ impl Prober {
         Some(((outbound.minimum_us - inbound.minimum_us) / 2) as i64)
     }
 
-    pub(crate) fn get_queueing_delay(&self) -> Option<QueueingDelay> {
+    pub(crate) fn take_queueing_delay(&mut self) -> Option<QueueingDelay> {
         let Estimate {
             outbound, inbound, ..
-        } = self.estimate?;
+        } = self.estimate.as_mut()?;
         Some(QueueingDelay {
-            outbound: outbound.get_excess(),
-            inbound: inbound.get_excess(),
+            outbound: outbound.take_excess(),
+            inbound: inbound.take_excess(),
         })
     }
 }
@@ -208,6 +217,7 @@ mod tests {
         let mut now = origin + Duration::from_secs(10);
         let (own_clock, peer_clock) = (Clock(origin), Clock(origin + Duration::from_secs(7)));
         let (mut own, mut peer) = (Prober::default(), Prober::default());
+        let mut queueing_delay = None;
         for (outbound_ms, inbound_ms) in [(2, 40), (30, 2), (9, 5)] {
             let probe = Probe::decode(own.create_probe(now, own_clock, None).encode());
             now += Duration::from_millis(outbound_ms);
@@ -216,10 +226,11 @@ mod tests {
             let reply = peer.create_probe(now, peer_clock, None);
             now += Duration::from_millis(inbound_ms);
             own.handle_probe(reply, now, own_clock);
+            queueing_delay = own.take_queueing_delay();
         }
         assert!(own.get_offset_us().unwrap().abs_diff(-7_000_000) < 100);
         assert_eq!(own.get_round_trip(), Some(Duration::from_millis(14)));
-        let QueueingDelay { outbound, inbound } = own.get_queueing_delay().unwrap();
+        let QueueingDelay { outbound, inbound } = queueing_delay.unwrap();
         assert_eq!(
             [outbound, inbound].map(|delay| delay.as_micros().div_ceil(1000)),
             [7, 3]
@@ -239,7 +250,7 @@ mod tests {
             };
             prober.handle_probe(probe, now, Clock(now));
             assert_eq!(prober.get_round_trip(), Some(Duration::ZERO));
-            assert!(prober.get_offset_us().is_some() && prober.get_queueing_delay().is_some());
+            assert!(prober.get_offset_us().is_some() && prober.take_queueing_delay().is_some());
         }
     }
 }

@@ -19,6 +19,10 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
 const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;
 
+/// `TC_PRIO_INTERACTIVE`, the highest priority that needs no privilege. It selects the first band of
+/// the host's own queueing discipline, which the DSCP alone does not.
+const CONTROL_SOCKET_PRIORITY: u32 = 6;
+
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
@@ -49,7 +53,10 @@ impl Socket {
             false => options.set_tclass_v6(traffic_class)?,
         }
         match config.plane {
-            Plane::Control => options.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?,
+            Plane::Control => {
+                options.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
+                options.set_priority(CONTROL_SOCKET_PRIORITY)?;
+            }
             Plane::Bulk => options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?,
         }
         Ok(Self {

@@ -13,7 +13,7 @@ use vatrena_network::{
 };
 use vatrena_types::{Digest, SecretKey};
 
-const NODE_COUNT: usize = 3;
+const PEER_COUNT: usize = 3;
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Node {
@@ -50,7 +50,7 @@ fn create_config(index: usize, earlier_nodes: &[Node]) -> MeshConfig {
             .get(peer)
             .map(|node: &Node| node.mesh.get_local_address().unwrap().to_string()),
     };
-    let peers = (0..NODE_COUNT).map(create_peer).collect();
+    let peers = (0..PEER_COUNT).map(create_peer).collect();
     MeshConfig::new_bulk(
         Digest([7; 32]),
         &create_key(index),

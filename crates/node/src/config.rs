@@ -77,6 +77,10 @@ pub struct NodeConfig {
     pub bulk_mbit_s: u64,
     /// The maximum time for which a transaction waits for its batch to be sealed.
     pub batch_interval_ms: u64,
+    /// How long an acknowledgement or a heartbeat waits for another control message to the same
+    /// peer, capped at Δ/2. A longer wait saves packets and delays commits; see
+    /// `journal/control-plane.md`.
+    pub acknowledgement_delay_ms: u64,
     /// The memory for recent batches. Execution that lags further behind reads them from disk.
     pub batch_cache_mib: usize,
     /// The size at which a batch segment is sealed, and can then be archived.
@@ -105,6 +109,7 @@ impl Default for NodeConfig {
             operator_listen: ([127, 0, 0, 1], 7403).into(),
             bulk_mbit_s: 2_000,
             batch_interval_ms: 20,
+            acknowledgement_delay_ms: 5,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             api_threads: 3,

@@ -57,6 +57,17 @@ impl<T> Queue<T> {
 
     /// Appends `item`, which keeps `heap_bytes` allocated beyond its own size.
     pub fn try_push(&self, item: T, heap_bytes: usize) -> Result<(), QueueFull<T>> {
+        self.try_push_without_waking(item, heap_bytes)?;
+        if let Some(waker) = self.waker.get()
+            && !self.is_wake_pending.swap(true, Ordering::SeqCst)
+        {
+            waker();
+        }
+        Ok(())
+    }
+
+    /// Appends `item` without calling the waker. The consumer finds it when it next looks.
+    pub fn try_push_without_waking(&self, item: T, heap_bytes: usize) -> Result<(), QueueFull<T>> {
         let bytes = size_of::<T>() + heap_bytes;
         if self.queued_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > self.capacity_bytes {
             self.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
@@ -66,11 +77,6 @@ impl<T> Queue<T> {
             self.sender.send((item, bytes)).is_ok(),
             "the queue owns a receiver"
         );
-        if let Some(waker) = self.waker.get()
-            && !self.is_wake_pending.swap(true, Ordering::SeqCst)
-        {
-            waker();
-        }
         Ok(())
     }
 

@@ -218,7 +218,7 @@ impl Session<'_> {
                 && now >= shares_updated_at + BulkBackoff::UPDATE_INTERVAL
             {
                 shares_updated_at = now;
-                self.load.set_shares(backoff.update_shares(&self.mesh));
+                self.load.set_shares(backoff.update_shares(&mut self.mesh));
             }
             self.poll_until(now + MESSAGE_INTERVAL)?;
         }

@@ -156,8 +156,13 @@ impl Mesh {
         !self.read_queue.is_empty()
     }
 
-    pub fn get_queueing_delay(&self, peer: usize) -> Option<QueueingDelay> {
-        self.get_connection(peer)?.prober.get_queueing_delay()
+    /// Returns the queueing delay since the previous call.
+    pub(crate) fn take_queueing_delay(&mut self, peer: usize) -> Option<QueueingDelay> {
+        self.peers[peer]
+            .connection
+            .as_mut()?
+            .prober
+            .take_queueing_delay()
     }
 
     /// Returns `time` on the clock of this mesh, for [`Mesh::get_one_way_delay`] at a peer.

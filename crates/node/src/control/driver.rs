@@ -87,7 +87,7 @@ impl Driver {
                 rand::random(),
                 now,
             ),
-            links: Links::new(mesh, parameters),
+            links: Links::new(mesh, parameters, context.config.acknowledgement_delay_ms),
             context,
             wal,
             delta,
@@ -272,7 +272,19 @@ impl Driver {
         }
         if is_report_due {
             self.reported_at = now;
-            let shares = self.backoff.update_shares(&self.links.mesh);
+            let shares = self.backoff.update_shares(&mut self.links.mesh);
+            let BulkShares {
+                egress_percent,
+                ingress_percent,
+            } = shares;
+            if egress_percent < self.bulk_shares.egress_percent
+                || ingress_percent < self.bulk_shares.ingress_percent
+            {
+                info!(
+                    egress_percent,
+                    ingress_percent, "control messages are queueing; reducing the bulk rate"
+                );
+            }
             if shares != self.bulk_shares
                 && self
                     .context
@@ -342,7 +354,8 @@ impl Driver {
                     .try_push(ChainInput::Header(header), heap_bytes);
             }
             Action::Acknowledged { peer, batch } => {
-                _ = queues.bulk.try_push(
+                // The bulk thread reads its queue before it acts on acknowledgements.
+                _ = queues.bulk.try_push_without_waking(
                     BulkInput::Acknowledged {
                         peer,
                         height: batch.height,

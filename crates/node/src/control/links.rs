@@ -13,8 +13,6 @@ use super::{
     wire::{ControlChannel, ControlFrame},
 };
 
-/// A lazy consensus message waits at most Δ divided by this; see journal/control-plane.md.
-const LAZY_DELAY_DIVISOR: u32 = 10;
 /// Execution signatures wait at most this long for another message to the same peer.
 const EXECUTION_DELAY: Duration = Duration::from_millis(30);
 /// The allowance of a peer, in messages of maximum size per block interval. An honest leader needs
@@ -31,18 +29,21 @@ pub(super) struct Links {
     parameters: Parameters,
     delta: Duration,
     leader: ValidatorIndex,
+    lazy_delay: Duration,
     /// Shared by all lazy messages until it passes, so that one wake-up sends them all.
     lazy_deadline: Instant,
     reports: Vec<ControlLinkReport>,
 }
 
 impl Links {
-    pub fn new(mesh: Mesh, parameters: Parameters) -> Self {
+    pub fn new(mesh: Mesh, parameters: Parameters, lazy_delay_ms: u64) -> Self {
+        let delta = Duration::from_millis(parameters.delta_ms);
         let peer_count = mesh.get_peer_count();
         let mut links = Self {
             mesh,
             parameters,
-            delta: Duration::from_millis(parameters.delta_ms),
+            delta,
+            lazy_delay: Duration::from_millis(lazy_delay_ms).min(delta / 2),
             leader: 0,
             lazy_deadline: Instant::now(),
             reports: vec![ControlLinkReport::default(); peer_count],
@@ -95,7 +96,7 @@ impl Links {
         }
         .encode();
         if urgency == Urgency::Lazy && self.lazy_deadline <= decided_at {
-            self.lazy_deadline = decided_at + self.delta / LAZY_DELAY_DIVISOR;
+            self.lazy_deadline = decided_at + self.lazy_delay;
         }
         let deadline = (urgency == Urgency::Lazy).then_some(self.lazy_deadline);
         recipients.for_each(|peer| self.send_frame(peer.into(), frame.clone(), deadline));
