@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use vatrena_types::{
-    AccountId, CurrencyCode, Genesis, Outcome, Role, TransactionBody, ValidatorIndex,
+    AccountId, CurrencyCode, Genesis, Operation, Outcome, Role, Transaction, TransactionBody, ValidatorIndex,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::{AccountIndex, AccountState, operations};
+
+/// The accounts of this many transactions fit the L1 cache.
+const PREFETCH_TRANSACTIONS: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LedgerError {
@@ -119,20 +123,29 @@ impl Ledger {
         }
     }
 
+    /// Executes the transactions of one batch in order; see [`Self::execute_transaction`].
+    pub fn execute_batch(&mut self, transactions: &[Transaction], timestamp_ms: u64) -> Vec<Execution> {
+        let mut executions = Vec::with_capacity(transactions.len());
+        for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
+            self.prefetch_accounts(group);
+            executions.extend(group.iter().map(|transaction| self.execute_transaction(transaction.get_body(), timestamp_ms)));
+        }
+        executions
+    }
+
     /// Returns the accounts that changed since the last call, in ascending order of index.
     pub fn take_changes(&mut self) -> Vec<(AccountIndex, AccountState)> {
-        let change_count = self
-            .changed_bitmap
-            .iter()
-            .map(|word| word.count_ones() as usize)
-            .sum();
-        let mut changes = Vec::with_capacity(change_count);
-        for (word_index, word) in self.changed_bitmap.iter_mut().enumerate() {
+        let mut indexes = Vec::new();
+        for (word, first_index) in self.changed_bitmap.iter_mut().zip((0..).step_by(64)) {
             while *word != 0 {
-                let index = 64 * word_index + word.trailing_zeros() as usize;
-                changes.push((index as AccountIndex, self.accounts[index].clone()));
+                indexes.push(first_index + word.trailing_zeros());
                 *word &= *word - 1;
             }
+        }
+        let mut changes = Vec::with_capacity(indexes.len());
+        for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
+            self.prefetch_indexes(group);
+            changes.extend(group.iter().map(|&index| (index, self.get_account(index).clone())));
         }
         changes
     }
@@ -176,6 +189,28 @@ impl Ledger {
             Err(Outcome::Expired)
         } else {
             Ok(index)
+        }
+    }
+
+    /// Loads the accounts of `group` into the cache. Finding an account takes three dependent cache
+    /// misses; in these short loops the misses of different accounts overlap. It changes no result.
+    fn prefetch_accounts(&self, group: &[Transaction]) {
+        let mut hashes = [0; 2 * PREFETCH_TRANSACTIONS];
+        for (pair, transaction) in hashes.chunks_mut(2).zip(group) {
+            let TransactionBody { payer, operation, .. } = transaction.get_body();
+            let payee = if let Operation::Pay { payee, .. } = operation { payee } else { payer };
+            pair.copy_from_slice(&[self.hasher.hash_one(payer), self.hasher.hash_one(payee)]);
+        }
+        let mut indexes = [0; 2 * PREFETCH_TRANSACTIONS];
+        for (index, &hash) in indexes.iter_mut().zip(&hashes[..2 * group.len()]) {
+            *index = self.indexes.find(hash, |_| true).copied().unwrap_or(0);
+        }
+        self.prefetch_indexes(&indexes[..2 * group.len()]);
+    }
+
+    fn prefetch_indexes(&self, indexes: &[AccountIndex]) {
+        for account in indexes.iter().filter_map(|&index| self.accounts.get(index as usize)) {
+            black_box((account.id.as_bytes().len(), account.key.0[0], account.balance, account.is_frozen, account.sequences.is_empty()));
         }
     }
 

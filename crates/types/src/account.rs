@@ -49,6 +49,7 @@ impl AccountId {
         })
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes[..usize::from(self.length)]
     }

@@ -73,6 +73,11 @@ pub struct SequenceSet {
 }
 
 impl SequenceSet {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.highest.is_none()
+    }
+
     /// Returns whether `sequence` was consumed or retired.
     pub fn contains_sequence(&self, sequence: u64) -> bool {
         match self.highest {

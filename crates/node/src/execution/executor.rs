@@ -90,26 +90,16 @@ pub fn start_thread(
 
 impl Executor {
     fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
-        let mut outcomes = Vec::with_capacity(batch.get_transactions().len());
-        let mut ledger = self.shared.ledger.lock();
-        for transaction in batch.get_transactions() {
-            let body = transaction.get_body();
-            let execution = ledger.execute_transaction(body, block.timestamp_ms);
-            outcomes.push(execution.outcome);
-            self.index_entries
-                .extend(execution.consumer.map(|account| Entry {
-                    key: Key {
-                        account,
-                        sequence: body.sequence,
-                    },
-                    position: Position {
-                        height: block.height,
-                        ordinal: self.transaction_count,
-                    },
-                }));
+        let transactions = batch.get_transactions();
+        let executions = self.shared.ledger.lock().execute_batch(transactions, block.timestamp_ms);
+        for (transaction, execution) in transactions.iter().zip(&executions) {
+            self.index_entries.extend(execution.consumer.map(|account| Entry {
+                key: Key { account, sequence: transaction.get_body().sequence },
+                position: Position { height: block.height, ordinal: self.transaction_count },
+            }));
             self.transaction_count += 1;
         }
-        drop(ledger);
+        let outcomes = executions.iter().map(|execution| execution.outcome).collect();
         // Clients of this validator expect a proof for every transaction of its own lane.
         let is_own_lane = self
             .context
