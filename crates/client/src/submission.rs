@@ -49,6 +49,7 @@ pub struct Submission {
 
 struct LiveCopy {
     copy: TransactionCopy,
+    sent_at: Instant,
     /// The number of hedges that were sent while this copy was unanswered.
     hedge_count: u32,
     is_scored: bool,
@@ -211,7 +212,7 @@ impl Submission {
             Event::NotFinal(outcome) => self.reported_outcome = Some(outcome),
             Event::Failed(error) => {
                 if let NodeError::Refused(refusal) = &error {
-                    self.handle_refusal(validator_index, refusal, now);
+                    self.handle_refusal(copy_index, refusal, now);
                 }
                 self.last_error = (validator_index, error);
             }
@@ -249,7 +250,9 @@ impl Submission {
     }
 
     /// A refusal is final only if the client can confirm its cause.
-    fn handle_refusal(&mut self, validator_index: ValidatorIndex, refusal: &Refusal, now: Instant) {
+    fn handle_refusal(&mut self, copy_index: usize, refusal: &Refusal, now: Instant) {
+        let live = &self.copies[copy_index];
+        let validator_index = live.copy.get_validator_index();
         let context = &self.client.get_group().context;
         context.counters.refusals.fetch_add(1, Ordering::Relaxed);
         let cause = refusal.cause();
@@ -261,6 +264,10 @@ impl Submission {
                 .err();
         }
         if self.invalidity.is_none() {
+            let typical_latency = context
+                .hedge_policy
+                .lock()
+                .get_typical_latency(Stage::Commit);
             let mut scoreboard = context.scoreboard.lock();
             scoreboard.record_busy(
                 validator_index,
@@ -269,6 +276,9 @@ impl Submission {
             );
             if cause != RefusalCause::Overloaded {
                 scoreboard.record_fault(validator_index, now);
+            } else if now > live.sent_at + typical_latency / 2 {
+                // Refusing just before each hedge would otherwise delay payments with impunity.
+                scoreboard.record_receipt(validator_index, true, now);
             }
         }
     }
@@ -390,6 +400,7 @@ impl Submission {
         let copy = connection.send_copy(&self.inbox, now);
         self.copies.push(LiveCopy {
             copy,
+            sent_at: now,
             hedge_count: 0,
             is_scored: false,
             is_committed: false,

@@ -49,7 +49,7 @@ pub(crate) struct HedgeTimer {
     stage: Stage,
     round: usize,
     round_started_at: Instant,
-    is_overtaken: bool,
+    overtaken_at: Option<Instant>,
     /// When to call [`HedgePolicy::poll_hedge`] next.
     pub deadline: Instant,
 }
@@ -62,6 +62,7 @@ struct Progress {
     latency_sum: Duration,
     sample_count: u32,
     latest_completed_start: Option<Instant>,
+    last_completed_at: Option<Instant>,
 }
 
 pub(crate) struct HedgePolicy {
@@ -81,6 +82,7 @@ impl HedgePolicy {
             latency_sum: Duration::ZERO,
             sample_count: 0,
             latest_completed_start: None,
+            last_completed_at: None,
         };
         Self {
             progress: [progress.clone(), progress],
@@ -96,13 +98,17 @@ impl HedgePolicy {
         self.get_overdue_delay(stage) + self.grace_period
     }
 
+    pub fn get_typical_latency(&self, stage: Stage) -> Duration {
+        self.progress[stage as usize].typical_latency
+    }
+
     pub fn start_timer(&self, stage: Stage, now: Instant) -> HedgeTimer {
         let deadline = now + self.get_overdue_delay(stage);
         HedgeTimer {
             stage,
             round: 0,
             round_started_at: now,
-            is_overtaken: false,
+            overtaken_at: None,
             deadline,
         }
     }
@@ -112,6 +118,7 @@ impl HedgePolicy {
         self.earned_hedges += HEDGES_PER_COMPLETION;
         let progress = &mut self.progress[stage as usize];
         progress.latest_completed_start = progress.latest_completed_start.max(Some(started_at));
+        progress.last_completed_at = Some(now);
         progress.latency_sum += now.saturating_duration_since(started_at);
         progress.sample_count += 1;
         if now < progress.interval_end {
@@ -137,16 +144,23 @@ impl HedgePolicy {
 
     /// Decides whether to hedge at the timer's deadline, and sets its next deadline.
     pub fn poll_hedge(&mut self, timer: &mut HedgeTimer, now: Instant) -> Option<Hedge> {
-        let latest_completed_start = self.progress[timer.stage as usize].latest_completed_start;
-        if !timer.is_overtaken && latest_completed_start > Some(timer.round_started_at) {
+        let progress = &self.progress[timer.stage as usize];
+        // Requests that start close together complete in any order, even through correct validators.
+        let overtaking_start = timer.round_started_at + progress.typical_latency / 2;
+        if timer.overtaken_at.is_none() && progress.latest_completed_start > Some(overtaking_start)
+        {
             // After a pause, the first block overtakes requests that the next block completes.
-            timer.is_overtaken = true;
+            timer.overtaken_at = Some(now);
             timer.deadline = now + self.grace_period;
             return None;
         }
+        // If nothing has completed since, the network paused right after the overtaking request.
+        let is_overtaken = timer
+            .overtaken_at
+            .is_some_and(|time| progress.last_completed_at > Some(time));
         let age = now.saturating_duration_since(timer.round_started_at);
         let fan_out = FAN_OUT_BY_ROUND[timer.round.min(FAN_OUT_BY_ROUND.len() - 1)];
-        let is_permitted = match timer.is_overtaken {
+        let is_permitted = match is_overtaken {
             true => self.take_earned_hedges(fan_out) || self.take_speculative_hedges(fan_out, now),
             false => {
                 age >= self.get_latency_limit(timer.stage)
@@ -159,7 +173,7 @@ impl HedgePolicy {
         }
         let hedge = Hedge {
             fan_out,
-            is_overtaken: timer.is_overtaken,
+            is_overtaken,
         };
         *timer = HedgeTimer {
             round: timer.round + 1,
@@ -169,7 +183,7 @@ impl HedgePolicy {
     }
 
     fn get_overdue_delay(&self, stage: Stage) -> Duration {
-        self.progress[stage as usize].typical_latency * 5 / 4 + OVERDUE_MARGIN
+        self.get_typical_latency(stage) * 5 / 4 + OVERDUE_MARGIN
     }
 
     fn take_earned_hedges(&mut self, count: usize) -> bool {
@@ -256,7 +270,7 @@ mod tests {
     fn hedges_every_overtaken_request_while_hedges_win() {
         let (mut policy, now) = create_trained_policy();
         let timers = vec![policy.start_timer(Stage::Commit, now); 2000];
-        let later = now + Duration::from_millis(1);
+        let later = now + LATENCY * 3 / 4;
         policy.record_completion(Stage::Commit, later, later + LATENCY);
         for mut timer in timers {
             let hedges = poll_until(&mut policy, &mut timer, now + Duration::from_millis(200));

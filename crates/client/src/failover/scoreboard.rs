@@ -145,7 +145,12 @@ impl Scoreboard {
         score.sample_count = (score.sample_count + 1).min(LATE_FRACTION_WINDOW);
         score.late_fraction +=
             (f32::from(is_late) - score.late_fraction) / score.sample_count as f32;
-        if is_late && score.late_fraction > MAX_LATE_FRACTION {
+        // Lateness is relative, and after a network-wide delay it shows at every validator. Leaving
+        // 3/8 of the committee healthy keeps that from concentrating the load on a few.
+        if is_late
+            && score.late_fraction > MAX_LATE_FRACTION
+            && 8 * self.count_healthy() >= 3 * self.scores.len() + 8
+        {
             self.record_fault(validator_index, now);
         }
     }
@@ -223,6 +228,13 @@ impl Scoreboard {
         }
     }
 
+    fn count_healthy(&self) -> usize {
+        self.scores
+            .iter()
+            .filter(|score| score.health == ValidatorHealth::Healthy)
+            .count()
+    }
+
     fn get_median_delay(&self) -> Duration {
         let mut delays: Vec<_> = self
             .scores
@@ -263,12 +275,7 @@ impl Scoreboard {
     /// More than half of the committee is correct. With under a quarter left healthy, the cause is
     /// the network or this client, and sending everything to the remainder would overload it.
     fn reset_suspects_if_too_few_healthy(&mut self, now: Instant) {
-        let healthy_count = self
-            .scores
-            .iter()
-            .filter(|score| score.health == ValidatorHealth::Healthy)
-            .count();
-        if 4 * healthy_count >= self.scores.len() {
+        if 4 * self.count_healthy() >= self.scores.len() {
             return;
         }
         for score in self
@@ -311,6 +318,13 @@ mod tests {
         assert!(scoreboard.is_usable(0, now));
         (0..5).for_each(|_| scoreboard.record_receipt(0, true, now));
         assert_eq!(scoreboard.get_health(0), ValidatorHealth::Suspect);
+    }
+
+    #[test]
+    fn leaves_three_eighths_healthy_when_every_validator_is_late() {
+        let (mut scoreboard, now) = (Scoreboard::new(64), Instant::now());
+        (0..64).for_each(|index| scoreboard.record_receipt(index, true, now));
+        assert_eq!(scoreboard.count_healthy(), 24);
     }
 
     #[test]

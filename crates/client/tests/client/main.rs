@@ -1,5 +1,6 @@
 //! The client library against mock validators that fail, stall and lie.
 
+mod failover;
 mod mock;
 mod reads;
 mod submissions;

@@ -18,7 +18,8 @@ async fn assert_log_from(mock: &MockNetwork, from_height: u64, content: LogConte
         let transactions: Vec<_> = block.iter_transactions().collect();
         assert_eq!(
             transactions,
-            [expected.get_transaction()][..usize::from(content != LogContent::Headers)]
+            [&expected.batches[0].get_transactions()[0]]
+                [..usize::from(content != LogContent::Headers)]
         );
         assert_eq!(
             block.outcomes,

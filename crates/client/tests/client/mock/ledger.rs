@@ -1,9 +1,15 @@
-//! An in-memory ledger that finalizes and certifies one block per transaction, at once.
+//! An in-memory ledger that finalizes and certifies each block at once.
 
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
-    Account, AccountProof, Batch, BlockHeader, CommitProof, CommitVote, Digest, FinalizedBlock,
-    Outcome, ResultCertificate, ResultHeader, Role, SettlementProof, StateHeader, Transaction,
-    ValidatorIndex, hash_batch_results, hash_result,
+    Account, AccountId, AccountProof, Batch, BlockHeader, CommitProof, CommitVote, Digest,
+    FinalizedBlock, Outcome, ResultCertificate, ResultHeader, Role, SettlementProof, StateHeader,
+    Transaction, ValidatorIndex, encode, hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
@@ -14,22 +20,17 @@ pub const ACCOUNT_NAME: &str = "alice";
 #[derive(Clone)]
 pub struct MockBlock {
     pub finalized: FinalizedBlock,
-    pub batch: Batch,
-    pub commit_proof: CommitProof,
-    pub settlement_proof: SettlementProof,
+    /// In execution order, as are the outcomes.
+    pub batches: Vec<Batch>,
+    pub outcomes: Vec<Outcome>,
     pub result_certificate: ResultCertificate,
-}
-
-impl MockBlock {
-    pub fn get_transaction(&self) -> &Transaction {
-        &self.batch.get_transactions()[0]
-    }
 }
 
 pub struct MockLedger {
     network: TestNetwork,
     /// The block at height h has index h - 1.
     pub blocks: Vec<MockBlock>,
+    settlements: HashMap<(AccountId, u64), Option<Settlement>>,
 }
 
 impl MockLedger {
@@ -37,80 +38,155 @@ impl MockLedger {
         Self {
             network,
             blocks: Vec::new(),
+            settlements: HashMap::new(),
         }
     }
 
-    pub fn append_transaction(
+    pub fn append_transaction(&mut self, lane: ValidatorIndex, transaction: Transaction) -> Commit {
+        self.append_block(BTreeMap::from([(lane, vec![transaction])]))
+            .remove(&lane)
+            .unwrap()
+            .remove(0)
+    }
+
+    /// Orders one batch per lane, and returns each transaction's commit.
+    pub fn append_block(
         &mut self,
-        lane: ValidatorIndex,
-        transaction: Transaction,
-    ) -> MockBlock {
+        lanes: BTreeMap<ValidatorIndex, Vec<Transaction>>,
+    ) -> BTreeMap<ValidatorIndex, Vec<Commit>> {
         let genesis_header = BlockHeader::create_genesis(&self.network.committee);
         let parent = self
             .blocks
             .last()
             .map_or(&genesis_header, |block| &block.finalized.header);
-        let body = transaction.get_body();
-        let outcome = if self
-            .find_consumer(body.payer.as_str(), body.sequence)
-            .is_some()
-        {
-            Outcome::SequenceUsed
-        } else if body.payer.as_str() != ACCOUNT_NAME {
-            Outcome::UnknownPayer
-        } else {
-            Outcome::Settled
+        let seal_batch = |(lane, transactions)| {
+            let (signer, tip) = (
+                &self.network.signers[usize::from(lane)],
+                parent.lanes[usize::from(lane)],
+            );
+            (
+                lane,
+                Batch::seal_transactions(signer, tip.height + 1, tip.tip, transactions),
+            )
         };
-        let result_tree = MerkleTree::new([hash_result(&transaction.get_id(), outcome)]);
-        let batch_tree = MerkleTree::new([hash_batch_results(&result_tree.get_root())]);
-
-        let (signer, tip) = (
-            &self.network.signers[usize::from(lane)],
-            parent.lanes[usize::from(lane)],
+        let batches: BTreeMap<ValidatorIndex, Batch> = lanes.into_iter().map(seal_batch).collect();
+        let header = extend_block(
+            parent,
+            &batches.values().map(Batch::get_id).collect::<Vec<_>>(),
         );
-        let batch = Batch::seal_transactions(signer, tip.height + 1, tip.tip, vec![transaction]);
-        let header = extend_block(parent, &[batch.get_id()]);
-        let result_header = ResultHeader {
-            height: header.height,
-            block_hash: header.get_hash(),
-            timestamp_ms: header.timestamp_ms,
-            results_root: batch_tree.get_root(),
+        let certificate = Arc::new(self.network.certify_statement(CommitVote(header.get_ref())));
+        let (lane_tree, encoded_certificate) = (
+            header.build_lane_tree(),
+            bytes::Bytes::from(encode(&certificate)),
+        );
+        let prove_batch = |(lane, batch): (&ValidatorIndex, &Batch)| {
+            let tree = batch.build_tree();
+            let prove_transaction = |index| {
+                let proof = CommitProof {
+                    transaction_path: tree.get_path(index),
+                    batches: vec![*batch.get_header()],
+                    lane_entry: header.lanes[usize::from(*lane)],
+                    lane_path: lane_tree.get_path(usize::from(*lane)),
+                    blocks: vec![header.get_summary()],
+                };
+                Commit {
+                    proof: encode(&proof).into(),
+                    certificate: encoded_certificate.clone(),
+                }
+            };
+            (
+                *lane,
+                (0..batch.get_transactions().len())
+                    .map(prove_transaction)
+                    .collect(),
+            )
         };
-        let block = MockBlock {
-            commit_proof: CommitProof {
-                transaction_path: batch.build_tree().get_path(0),
-                batches: vec![*batch.get_header()],
-                lane_entry: header.lanes[usize::from(lane)],
-                lane_path: header.build_lane_tree().get_path(lane.into()),
-                blocks: vec![header.get_summary()],
-            },
-            settlement_proof: SettlementProof {
-                outcome,
-                result_path: result_tree.get_path(0),
-                batch_path: batch_tree.get_path(0),
-                header: result_header,
-            },
-            result_certificate: self.network.certify_statement(result_header),
-            finalized: FinalizedBlock {
-                certificate: Some(
-                    self.network
-                        .certify_statement(CommitVote(header.get_ref()))
-                        .into(),
-                ),
+        let commits = batches.iter().map(prove_batch).collect();
+        let batches = header
+            .iter_batches()
+            .map(|(lane, _)| batches[&lane].clone())
+            .collect();
+        self.execute_block(
+            FinalizedBlock {
                 header,
+                certificate: Some(certificate),
             },
-            batch,
-        };
-        self.blocks.push(block.clone());
-        block
+            batches,
+        );
+        commits
     }
 
-    pub fn find_consumer(&self, payer: &str, sequence: u64) -> Option<&MockBlock> {
-        self.blocks.iter().find(|block| {
-            let body = block.get_transaction().get_body();
-            (body.payer.as_str(), body.sequence) == (payer, sequence)
-                && block.settlement_proof.outcome.consumes_sequence()
-        })
+    fn execute_block(&mut self, finalized: FinalizedBlock, batches: Vec<Batch>) {
+        let mut outcomes = Vec::new();
+        let execute_batch = |batch: &Batch| {
+            MerkleTree::new(batch.get_transactions().iter().map(|transaction| {
+                let body = transaction.get_body();
+                outcomes.push(if body.payer.as_str() != ACCOUNT_NAME {
+                    Outcome::UnknownPayer
+                } else if self.settlements.contains_key(&(body.payer, body.sequence)) {
+                    Outcome::SequenceUsed
+                } else {
+                    self.settlements.insert((body.payer, body.sequence), None);
+                    Outcome::Settled
+                });
+                hash_result(&transaction.get_id(), outcomes[outcomes.len() - 1])
+            }))
+        };
+        let result_trees: Vec<_> = batches.iter().map(execute_batch).collect();
+        let block_tree = MerkleTree::new(
+            result_trees
+                .iter()
+                .map(|tree| hash_batch_results(&tree.get_root())),
+        );
+        let block = &finalized.header;
+        let header = ResultHeader {
+            height: block.height,
+            block_hash: block.get_hash(),
+            timestamp_ms: block.timestamp_ms,
+            results_root: block_tree.get_root(),
+        };
+        let result_certificate = self.network.certify_statement(header);
+        let encoded_certificate = bytes::Bytes::from(encode(&result_certificate));
+        let positions = batches.iter().enumerate().flat_map(|(batch_index, batch)| {
+            (0..batch.get_transactions().len()).map(move |index| (batch_index, index))
+        });
+        for ((batch_index, index), &outcome) in positions
+            .zip(&outcomes)
+            .filter(|(_, outcome)| outcome.consumes_sequence())
+        {
+            let transaction = &batches[batch_index].get_transactions()[index];
+            let proof = SettlementProof {
+                outcome,
+                result_path: result_trees[batch_index].get_path(index),
+                batch_path: block_tree.get_path(batch_index),
+                header,
+            };
+            let settlement = Settlement {
+                proof: encode(&proof).into(),
+                certificate: encoded_certificate.clone(),
+                transaction: transaction.get_bytes().clone(),
+            };
+            self.settlements.insert(
+                (
+                    transaction.get_body().payer,
+                    transaction.get_body().sequence,
+                ),
+                Some(settlement),
+            );
+        }
+        self.blocks.push(MockBlock {
+            finalized,
+            batches,
+            outcomes,
+            result_certificate,
+        });
+    }
+
+    pub fn find_settlement(&self, payer: &str, sequence: u64) -> Option<Settlement> {
+        self.settlements
+            .get(&(parse_account(payer), sequence))
+            .cloned()
+            .flatten()
     }
 
     pub fn prove_account(&self, height: u64) -> AccountProof {

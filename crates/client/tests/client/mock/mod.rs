@@ -1,9 +1,10 @@
 //! A network of mock validators on loopback, each with a behavior that a test can change.
 
 mod ledger;
+mod pipeline;
 mod validator;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use hyper::server::conn::http2;
 use hyper_util::{
@@ -13,6 +14,7 @@ use hyper_util::{
 pub use ledger::ACCOUNT_NAME;
 use ledger::MockLedger;
 use parking_lot::Mutex;
+use pipeline::Pipeline;
 use tokio::{
     net::TcpListener,
     task::{AbortHandle, JoinSet},
@@ -37,7 +39,11 @@ pub enum Behavior {
     /// Accepts connections and answers nothing.
     Silent,
     Refuse(RefusalCause),
+    /// Refuses as overloaded, just before the client would hedge.
+    RefuseLate,
     AdvertiseSlowLinks,
+    /// Delays each transaction, and does not advertise that.
+    Slow(Duration),
     OmitCertificates,
     ForgeCertificates,
     WithholdSettlements,
@@ -58,6 +64,7 @@ pub enum Behavior {
 pub struct MockNetwork {
     pub network: TestNetwork,
     pub ledger: Arc<Mutex<MockLedger>>,
+    pub pipeline: Arc<Pipeline>,
     behaviors: Vec<Arc<Mutex<Behavior>>>,
     servers: Vec<AbortHandle>,
 }
@@ -74,6 +81,7 @@ impl MockNetwork {
                 ))
             })
             .collect();
+        let pipeline = Arc::new(Pipeline::new(ledger.clone()));
         let mut servers = Vec::new();
         for (index, entry) in (0..).zip(&mut network.genesis.validators) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -81,6 +89,7 @@ impl MockNetwork {
             let validator = MockValidator {
                 index,
                 ledger: ledger.clone(),
+                pipeline: pipeline.clone(),
                 behavior: behaviors[usize::from(index)].clone(),
             };
             servers.push(tokio::spawn(serve_connections(listener, validator)).abort_handle());
@@ -88,6 +97,7 @@ impl MockNetwork {
         Self {
             network,
             ledger,
+            pipeline,
             behaviors,
             servers,
         }

@@ -1,6 +1,6 @@
 //! The gRPC service of a mock validator.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{
@@ -8,6 +8,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
@@ -16,7 +17,8 @@ use vatrena_types::{Transaction, ValidatorIndex, encode};
 
 use super::{
     Behavior,
-    ledger::{ACCOUNT_NAME, MockBlock, MockLedger},
+    ledger::{ACCOUNT_NAME, MockLedger},
+    pipeline::{Pipeline, SETTLEMENT_DELAY},
 };
 
 #[derive(Clone)]
@@ -24,14 +26,7 @@ pub struct MockValidator {
     pub index: ValidatorIndex,
     pub ledger: Arc<Mutex<MockLedger>>,
     pub behavior: Arc<Mutex<Behavior>>,
-}
-
-fn encode_settlement(block: &MockBlock) -> Settlement {
-    Settlement {
-        proof: encode(&block.settlement_proof).into(),
-        certificate: encode(&block.result_certificate).into(),
-        transaction: block.get_transaction().get_bytes().clone(),
-    }
+    pub pipeline: Arc<Pipeline>,
 }
 
 impl MockValidator {
@@ -47,10 +42,17 @@ impl MockValidator {
         }
     }
 
-    fn answer_submission(&self, transaction: Bytes) -> Vec<Event> {
+    async fn answer_submission(self, transaction: Bytes) -> Vec<Event> {
         let behavior = self.get_behavior();
         match behavior {
             Behavior::Silent => return Vec::new(),
+            Behavior::RefuseLate => {
+                sleep(Duration::from_millis(160)).await;
+                return vec![Event::Refusal(Refusal {
+                    cause: RefusalCause::Overloaded.into(),
+                    ..Refusal::default()
+                })];
+            }
             Behavior::Refuse(cause) => {
                 return vec![Event::Refusal(Refusal {
                     cause: cause.into(),
@@ -63,16 +65,25 @@ impl MockValidator {
         let transaction =
             Transaction::decode(transaction).expect("the client sends well-formed transactions");
         let body = *transaction.get_body();
-        let mut ledger = self.ledger.lock();
-        let block = ledger.append_transaction(self.index, transaction);
-        let mut commit = Commit {
-            proof: encode(&block.commit_proof).into(),
-            certificate: encode(&block.finalized.certificate.unwrap()).into(),
-        };
+        let id = transaction.get_id();
+        if let Behavior::Slow(delay) = behavior {
+            sleep(delay).await;
+        }
+        let mut commit = self
+            .pipeline
+            .commit_transaction(self.index, transaction)
+            .await;
         self.corrupt_bytes(&mut commit.proof);
-        let mut settlement = ledger
-            .find_consumer(body.payer.as_str(), body.sequence)
-            .map(encode_settlement);
+        let ledger = self.ledger.lock();
+        let mut settlement = ledger.find_settlement(body.payer.as_str(), body.sequence);
+        if let Some(settlement) = &mut settlement
+            && Transaction::decode(settlement.transaction.clone())
+                .unwrap()
+                .get_id()
+                == id
+        {
+            settlement.transaction.clear();
+        }
         match behavior {
             Behavior::ForgeCertificates => {
                 commit.certificate = [
@@ -90,7 +101,7 @@ impl MockValidator {
             }
             Behavior::WithholdSettlements => return vec![Event::Commit(commit)],
             Behavior::ClaimAbsence => settlement = None,
-            Behavior::ServeFirstBlock => settlement = Some(encode_settlement(&ledger.blocks[0])),
+            Behavior::ServeFirstBlock => settlement = ledger.find_settlement(ACCOUNT_NAME, 1),
             _ => {}
         }
         let non_final_outcome = Event::NonFinalOutcome(vatrena_types::Outcome::UnknownPayer as u32);
@@ -129,18 +140,24 @@ impl Ledger for MockValidator {
             event: Some(Event::ExpectedDelayMs(delay_ms)),
         };
         let validator = self.clone();
-        let answers = request.into_inner().flat_map(move |request| {
-            let (tag, events) = request.map_or((0, Vec::new()), |request| {
-                (
-                    request.tag,
-                    validator.answer_submission(request.transaction),
-                )
+        let requests = request
+            .into_inner()
+            .filter_map(async |request| request.ok());
+        let answers =
+            requests.flat_map_unordered(None, move |SubmitRequest { tag, transaction }| {
+                let events = stream::once(validator.clone().answer_submission(transaction))
+                    .flat_map(stream::iter);
+                let send_event = move |event| async move {
+                    if matches!(event, Event::Settlement(_)) {
+                        sleep(SETTLEMENT_DELAY).await;
+                    }
+                    SubmitResponse {
+                        tag,
+                        event: Some(event),
+                    }
+                };
+                events.then(send_event).boxed()
             });
-            stream::iter(events).map(move |event| SubmitResponse {
-                tag,
-                event: Some(event),
-            })
-        });
         Ok(Response::new(
             stream::iter([first_response])
                 .chain(answers)
@@ -169,12 +186,12 @@ impl Ledger for MockValidator {
     ) -> Result<Response<GetSettlementResponse>, Status> {
         let (request, height) = (request.into_inner(), self.get_served_height().await);
         let ledger = self.ledger.lock();
-        let block = match self.get_behavior() {
+        let settlement = match self.get_behavior() {
             Behavior::ClaimAbsence => None,
-            Behavior::ServeFirstBlock => ledger.blocks.first(),
-            _ => ledger.find_consumer(&request.payer, request.sequence),
+            Behavior::ServeFirstBlock => ledger.find_settlement(ACCOUNT_NAME, 1),
+            _ => ledger.find_settlement(&request.payer, request.sequence),
         };
-        let result = match block.map(encode_settlement) {
+        let result = match settlement {
             Some(mut settlement) => {
                 self.corrupt_bytes(&mut settlement.proof);
                 get_settlement_response::Result::Settlement(settlement)
@@ -257,10 +274,14 @@ impl Ledger for MockValidator {
             for block in run {
                 let outcomes = BlockOutcomes {
                     certificate: encode(&block.result_certificate).into(),
-                    outcomes: encode(&block.settlement_proof.outcome).into(),
+                    outcomes: block
+                        .outcomes
+                        .iter()
+                        .map(|outcome| *outcome as u8)
+                        .collect(),
                 };
                 let content = [
-                    Item::Batch(block.batch.get_bytes().clone()),
+                    Item::Batch(block.batches[0].get_bytes().clone()),
                     Item::Outcomes(outcomes),
                 ];
                 items.extend(content.into_iter().take(request.content as usize));

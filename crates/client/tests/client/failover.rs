@@ -1,0 +1,220 @@
+//! Latency and extra load while 31 of 64 validators fail, in virtual time.
+//!
+//! The clock advances only when every task is idle, so the results do not depend on the machine's
+//! speed. Run with `--nocapture` to see them.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::{Instant, interval, sleep_until};
+use vatrena_client::{ClientGroup, ClientOptions, GroupStatistics};
+
+use crate::mock::{Behavior, MockNetwork};
+
+const VALIDATOR_COUNT: usize = 64;
+const FAULTY_COUNT: usize = 31;
+const CLIENT_COUNT: usize = 2 * VALIDATOR_COUNT;
+const PAYMENTS_PER_SECOND: usize = 1_000;
+const FAULT_TIME: Duration = Duration::from_secs(2);
+const VIEW_CHANGE_DURATION: Duration = Duration::from_millis(450);
+
+struct Measurements {
+    /// Sorted commit and settlement latencies in ms, for each second of submission since the fault.
+    commit_ms: Vec<Vec<u128>>,
+    settlement_ms: Vec<Vec<u128>>,
+    statistics: GroupStatistics,
+}
+
+fn get_p99(sorted: &[u128]) -> u128 {
+    sorted[sorted.len() * 99 / 100]
+}
+
+fn get_maximum(seconds: &[Vec<u128>]) -> u128 {
+    seconds.iter().flatten().copied().max().unwrap()
+}
+
+async fn start_network() -> MockNetwork {
+    // Socket readiness does not hold back the virtual clock, so this bounds each hop at 1 ms.
+    tokio::spawn(async {
+        let mut ticks = interval(Duration::from_millis(1));
+        loop {
+            ticks.tick().await;
+        }
+    });
+    let mock = MockNetwork::start(VALIDATOR_COUNT, &[]).await;
+    mock.pipeline.schedule_blocks();
+    mock
+}
+
+async fn measure_fault(
+    name: &str,
+    duration_after_fault_s: usize,
+    apply_fault: impl FnOnce(&MockNetwork),
+) -> Measurements {
+    let mock = start_network().await;
+    let group = ClientGroup::new(&mock.network.genesis);
+    let create_client = |index| {
+        group.create_client(ClientOptions {
+            preferred_validator: Some((index % VALIDATOR_COUNT) as u16),
+            ..ClientOptions::default()
+        })
+    };
+    let clients: Vec<_> = (0..CLIENT_COUNT).map(create_client).collect();
+    join_all(
+        clients
+            .iter()
+            .map(async |client| client.connect().await.unwrap()),
+    )
+    .await;
+
+    let (started_at, warm_up_count) = (
+        Instant::now(),
+        FAULT_TIME.as_secs() as usize * PAYMENTS_PER_SECOND,
+    );
+    let (mut apply_fault, mut payments) = (Some(apply_fault), Vec::new());
+    for index in 0..warm_up_count + duration_after_fault_s * PAYMENTS_PER_SECOND {
+        let scheduled_at =
+            started_at + Duration::from_secs(index as u64) / PAYMENTS_PER_SECOND as u32;
+        sleep_until(scheduled_at).await;
+        if let Some(apply_fault) = apply_fault.take_if(|_| index == warm_up_count) {
+            apply_fault(&mock);
+        }
+        let mut submission =
+            clients[index * 37 % CLIENT_COUNT].submit(mock.sign_payment(index as u64));
+        payments.push(tokio::spawn(async move {
+            submission.wait_for_commit().await.unwrap();
+            let commit_ms = scheduled_at.elapsed().as_millis();
+            submission.wait_for_settlement().await.unwrap();
+            (commit_ms, scheduled_at.elapsed().as_millis())
+        }));
+    }
+    let (commit_ms, settlement_ms): (Vec<_>, Vec<_>) = join_all(payments)
+        .await
+        .into_iter()
+        .map(Result::unwrap)
+        .unzip();
+    // Payments that were in flight at the fault count toward its first second.
+    let sort_by_second = |latencies: Vec<u128>| {
+        let mut seconds: Vec<_> = latencies[warm_up_count..]
+            .chunks(PAYMENTS_PER_SECOND)
+            .map(<[_]>::to_vec)
+            .collect();
+        seconds[0].extend(&latencies[warm_up_count - PAYMENTS_PER_SECOND / 5..warm_up_count]);
+        seconds.iter_mut().for_each(|second| second.sort_unstable());
+        seconds
+    };
+    let result = Measurements {
+        commit_ms: sort_by_second(commit_ms),
+        settlement_ms: sort_by_second(settlement_ms),
+        statistics: group.get_statistics(),
+    };
+    println!(
+        "{name}: commit p99 by second {:?}, maximum {} ms; settlement maximum {} ms; {:?}",
+        result
+            .commit_ms
+            .iter()
+            .map(|second| get_p99(second))
+            .collect::<Vec<_>>(),
+        get_maximum(&result.commit_ms),
+        get_maximum(&result.settlement_ms),
+        result.statistics,
+    );
+    result
+}
+
+fn set_faulty_behavior(mock: &MockNetwork, behavior: Behavior) {
+    (0..FAULTY_COUNT).for_each(|index| mock.set_behavior(index, behavior));
+}
+
+#[track_caller]
+fn assert_recovery(result: &Measurements, max_wait_ms: u128) {
+    assert!(get_maximum(&result.settlement_ms) <= max_wait_ms);
+    assert!(
+        get_p99(result.commit_ms.last().unwrap()) <= 200
+            && get_p99(result.settlement_ms.last().unwrap()) <= 250
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn mass_crash_costs_little_more_than_its_view_change() {
+    let result = measure_fault("crashed", 2, |mock| {
+        (0..FAULTY_COUNT).for_each(|index| mock.kill_validator(index));
+        mock.pipeline.pause_blocks(VIEW_CHANGE_DURATION);
+    });
+    assert_recovery(&result.await, 800);
+}
+
+#[tokio::test(start_paused = true)]
+async fn censors_are_avoided_within_seconds() {
+    let result = measure_fault("censoring", 3, |mock| {
+        set_faulty_behavior(mock, Behavior::Silent)
+    });
+    assert_recovery(&result.await, 1_500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_validators_are_avoided_within_seconds() {
+    let result = measure_fault("slow", 3, |mock| {
+        set_faulty_behavior(mock, Behavior::Slow(Duration::from_secs(2)))
+    });
+    assert_recovery(&result.await, 1_500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_that_withhold_settlements_are_avoided_within_seconds() {
+    let result = measure_fault("withholding", 3, |mock| {
+        set_faulty_behavior(mock, Behavior::WithholdSettlements)
+    });
+    assert_recovery(&result.await, 1_500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_that_refuse_late_are_avoided_within_seconds() {
+    let result = measure_fault("refusing late", 3, |mock| {
+        set_faulty_behavior(mock, Behavior::RefuseLate)
+    });
+    assert_recovery(&result.await, 1_500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_change_causes_no_retry_storm() {
+    let result = measure_fault("view change", 2, |mock| {
+        mock.pipeline.pause_blocks(VIEW_CHANGE_DURATION)
+    })
+    .await;
+    assert_recovery(&result, 700);
+    assert!(result.statistics.hedge_count <= 50 && result.statistics.probe_count == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delay_of_all_bulk_traffic_causes_no_retry_storm() {
+    let delay_all = |mock: &MockNetwork| {
+        (0..VALIDATOR_COUNT)
+            .for_each(|index| mock.set_behavior(index, Behavior::Slow(Duration::from_secs(3))))
+    };
+    let result = measure_fault("all slow", 5, delay_all).await;
+    assert!(get_maximum(&result.settlement_ms) <= 3_300);
+    assert!(result.statistics.hedge_count <= 5 * PAYMENTS_PER_SECOND as u64 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_client_alone_gets_past_the_censors() {
+    let mock = start_network().await;
+    set_faulty_behavior(&mock, Behavior::Silent);
+    let pay = async |sequence| {
+        let started_at = Instant::now();
+        mock.create_client()
+            .submit(mock.sign_payment(sequence))
+            .wait_for_settlement()
+            .await
+            .unwrap();
+        started_at.elapsed().as_millis()
+    };
+    let mut latencies_ms = join_all((0..100).map(pay)).await;
+    latencies_ms.sort_unstable();
+    println!(
+        "alone: settlement median {} ms, maximum {} ms",
+        latencies_ms[50], latencies_ms[99]
+    );
+    assert!(latencies_ms[99] <= 3_000);
+}
