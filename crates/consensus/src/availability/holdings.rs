@@ -66,9 +66,20 @@ impl Holdings {
 
 #[derive(Debug, Clone, Default)]
 struct Acknowledger {
-    /// The highest acknowledged batch that the owner holds too.
+    /// The highest acknowledged batch that the owner holds too. In a forked lane, the latest of them.
     confirmed: Option<BatchId>,
     early: VecDeque<BatchId>,
+}
+
+impl Acknowledger {
+    fn confirm_batch(&mut self, batch: BatchId) {
+        if self
+            .confirmed
+            .is_none_or(|known| known.height <= batch.height)
+        {
+            self.confirmed = Some(batch);
+        }
+    }
 }
 
 /// The acknowledgements of the own lane.
@@ -92,7 +103,7 @@ impl Acknowledgements {
     ) {
         let state = &mut self.validators[usize::from(sender)];
         if holdings.holds_batch(&batch) {
-            state.confirmed = state.confirmed.max(Some(batch));
+            state.confirm_batch(batch);
         } else {
             state.early.truncate(MAX_EARLY_ACKNOWLEDGEMENTS - 1);
             state.early.push_back(batch);
@@ -103,7 +114,7 @@ impl Acknowledgements {
     pub fn confirm_batch(&mut self, batch: BatchId) {
         for state in &mut self.validators {
             if state.early.contains(&batch) {
-                state.confirmed = state.confirmed.max(Some(batch));
+                state.confirm_batch(batch);
             }
             state.early.retain(|early| early.height > batch.height);
         }
@@ -115,6 +126,7 @@ impl Acknowledgements {
     }
 
     /// Returns the highest batch that `quorum` validators have acknowledged, directly or cumulatively.
+    /// If the lane is forked at that height, returns the branch with the most acknowledgements.
     pub fn find_quorum_tip(&self, quorum: usize) -> Option<BatchId> {
         let mut tips: Vec<_> = self
             .validators
@@ -122,6 +134,13 @@ impl Acknowledgements {
             .filter_map(|state| state.confirmed)
             .collect();
         let index = tips.len().checked_sub(quorum)?;
-        Some(*tips.select_nth_unstable_by_key(index, |tip| tip.height).1)
+        let height = tips
+            .select_nth_unstable_by_key(index, |tip| tip.height)
+            .1
+            .height;
+        tips.retain(|tip| tip.height == height);
+        tips.sort_unstable();
+        let branches = tips.chunk_by(BatchId::eq);
+        Some(branches.max_by_key(|branch| branch.len())?[0])
     }
 }

@@ -71,17 +71,18 @@ impl Consensus {
     fn count_acknowledgement(&mut self, sender: ValidatorIndex, batch: BatchId) {
         let finalized_height = self.finality.get_lane_height(self.index);
         let lane = &mut self.own_lane;
-        if batch.height
-            > lane
-                .quorum_tip
-                .map_or(0, |tip| tip.height)
-                .max(finalized_height)
+        let tip_height = lane.quorum_tip.map_or(0, |tip| tip.height);
+        if batch.height <= finalized_height || batch.height < tip_height {
+            return;
+        }
+        lane.acknowledgements
+            .record_acknowledgement(sender, batch, &self.holdings);
+        // After a lost disk, the tip may move to another branch at the same height.
+        if lane.quorum_tip != Some(batch)
+            && let Some(tip) = lane.acknowledgements.find_quorum_tip(self.settings.quorum)
+            && tip.height >= tip_height
         {
-            lane.acknowledgements
-                .record_acknowledgement(sender, batch, &self.holdings);
-            lane.quorum_tip = lane
-                .quorum_tip
-                .max(lane.acknowledgements.find_quorum_tip(self.settings.quorum));
+            lane.quorum_tip = Some(tip);
         }
     }
 
