@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import select
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ REPOSITORY = Path(__file__).parents[3]
 VECTORS: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/v1.json").read_text())
 
 _MAX_START_ATTEMPTS = 5
+_START_TIMEOUT_S = 120
 
 
 @pytest.fixture(scope="session")
@@ -33,6 +35,7 @@ def devnet(binary: str, tmp_path: Path) -> Iterator[Path]:
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             assert process.stdout
             try:
+                assert select.select([process.stdout], [], [], _START_TIMEOUT_S)[0], "not ready"
                 # The devnet exits without a line if one of its ports is taken.
                 if process.stdout.readline().startswith("ready"):
                     yield tmp_path

@@ -38,7 +38,7 @@ from vatrena.v1 import ledger_pb2
 
 @pytest.fixture
 def client(devnet: Path) -> Iterator[Client]:
-    with Client(devnet / "genesis.toml") as client:
+    with Client(devnet / "genesis.toml", preferred_validator="member-1") as client:
         yield client
 
 
@@ -121,12 +121,11 @@ def test_log_lists_many_transactions_in_order(client: Client, devnet: Path) -> N
 def test_failover_and_unknown_outcome(client: Client, devnet: Path) -> None:
     blocks = client.follow_log()
     assert next(blocks).height == 1
-    used_index = client._queue[0]
-    kill_validator(devnet, used_index)
+    kill_validator(devnet, 1)
     height = pay_bob(client, devnet, "1", 1).height
     assert [block.height for block in itertools.islice(blocks, height)] == [*range(2, height + 2)]
 
-    kill_validator(devnet, (used_index + 1) % 3)
+    kill_validator(devnet, 2)
     client.timeout_s = 1
     with pytest.raises(OutcomeUnknownError):
         pay_bob(client, devnet, "1", 2)

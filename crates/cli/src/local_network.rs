@@ -1,8 +1,10 @@
 //! The directory of a network whose validators all run on loopback.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
@@ -20,6 +22,9 @@ const DEFAULT_DELTA_MS: u64 = 50;
 const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const FUNDED_ACCOUNTS: [&str; 2] = ["alice", "bob"];
 const OPENING_BALANCE_CENTS: u64 = 1_000_000 * 100;
+/// The processes of a network that was just killed may need a moment to exit.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A setting that is `None` takes its default in a new network, and is kept in an existing one.
 #[derive(Clone, Copy)]
@@ -32,7 +37,8 @@ pub struct NetworkOptions {
 pub struct LocalNetwork {
     pub genesis: Genesis,
     directory: PathBuf,
-    _lock: File,
+    /// Shared with the validators, so it is held until the last of them has exited.
+    pub lock: File,
 }
 
 impl LocalNetwork {
@@ -42,8 +48,7 @@ impl LocalNetwork {
         let lock = fs::create_dir_all(directory)
             .and_then(|()| File::create(directory.join("devnet.lock")))
             .with_context(|| format!("cannot write to {name}"))?;
-        lock.try_lock()
-            .with_context(|| format!("another devnet is running in {name}"))?;
+        acquire_lock(&lock).with_context(|| format!("another devnet is running in {name}"))?;
         // The client configuration is written last, so it marks a complete network.
         let genesis = if directory.join(CLIENT_CONFIG_NAME).exists() {
             reopen_network(directory, options)
@@ -55,7 +60,7 @@ impl LocalNetwork {
         Ok(Self {
             genesis,
             directory: directory.to_owned(),
-            _lock: lock,
+            lock,
         })
     }
 
@@ -65,6 +70,16 @@ impl LocalNetwork {
 
     pub fn iter_node_directories(&self) -> impl Iterator<Item = NodeDirectory> {
         (0..self.genesis.validators.len()).map(|index| locate_validator(&self.directory, index))
+    }
+}
+
+fn acquire_lock(lock: &File) -> Result<(), TryLockError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(LOCK_POLL_INTERVAL),
+            result => return result,
+        }
     }
 }
 

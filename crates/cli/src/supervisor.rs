@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -41,7 +40,7 @@ impl Supervisor {
         let validators = network.iter_node_directories().map(|directory| {
             let describe_failure =
                 format!("cannot start the validator in {}", directory.0.display());
-            Validator::start_process(directory.0).context(describe_failure)
+            Validator::start_process(directory.0, &network.lock).context(describe_failure)
         });
         Ok(Self {
             validators: validators.collect::<Result<_>>()?,
@@ -90,15 +89,16 @@ impl Supervisor {
 }
 
 impl Validator {
-    fn start_process(directory: PathBuf) -> Result<Self> {
+    fn start_process(directory: PathBuf, network_lock: &File) -> Result<Self> {
         let log = File::options()
             .create(true)
             .append(true)
             .open(directory.join(LOG_NAME))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["node", "--dir"]).arg(&directory);
+        // A node reads no input; the inherited descriptor only keeps the lock.
         command
-            .stdin(Stdio::null())
+            .stdin(network_lock.try_clone()?)
             .stdout(log.try_clone()?)
             .stderr(log)
             .kill_on_drop(true);

@@ -71,8 +71,8 @@ class Client:
 
     It verifies every answer, and moves to another validator when one is down, slow or lying. No
     read returns a state older than `high_water_mark`, the greatest height verified so far; store
-    that value and pass it to the next client to keep the guarantee across restarts. An instance is
-    not thread-safe.
+    that value and pass it to the next client to keep the guarantee across restarts. It first asks
+    the validator named `preferred_validator`, or a random one. An instance is not thread-safe.
     """
 
     def __init__(
@@ -81,6 +81,7 @@ class Client:
         *,
         timeout_s: float = 30.0,
         high_water_mark: int = 0,
+        preferred_validator: str | None = None,
     ) -> None:
         self.genesis = genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis)
         self.timeout_s = timeout_s
@@ -88,6 +89,9 @@ class Client:
         validator_count = len(self.genesis.validators)
         # The first validator of the queue is in use.
         self._queue = collections.deque(random.sample(range(validator_count), validator_count))
+        if preferred_validator is not None:
+            index = self.genesis.get_validator_index(preferred_validator)
+            self._queue.rotate(-self._queue.index(index))
         self._connections: dict[int, Connection] = {}
         self._fault_limit = (validator_count - 1) // 2
         self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, self.genesis.parameters.delta_ms / 50)

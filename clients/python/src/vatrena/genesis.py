@@ -129,6 +129,12 @@ class Genesis(_HashedFields):
     def get_quorum(self) -> int:
         return len(self.validators) // 2 + 1
 
+    def get_validator_index(self, name: str) -> int:
+        for index, validator in enumerate(self.validators):
+            if validator.name == name:
+                return index
+        raise FormatError(f"network {self.name!r} has no validator {name!r}")
+
     def get_currency(self, code: str) -> Currency:
         for currency in self.currencies:
             if currency.code == code:

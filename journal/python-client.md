@@ -1,0 +1,31 @@
+# Python client: ZIP-215 and TLS without native code of our own
+
+## Signatures
+
+The validators follow ZIP-215. OpenSSL does not, so a client that used it alone could refuse a valid
+receipt. Any payer can produce such a signature, and no packaged Python library that we know of
+implements the rules.
+
+| Option | Result |
+|---|---|
+| OpenSSL alone | Disagrees with the validators on edge cases |
+| Python integers alone | Right, but about 1,300 point operations on big integers per signature |
+| OpenSSL first, Python integers for what it refuses | Chosen: 0.17 ms for an ordinary signature |
+
+This is sound because the cofactorless equation implies the cofactored one, and both require a reduced
+S. The shared vectors run each edge case through the combined and the integer-only verifier, and the
+Rust test confirms each verdict with `ed25519-zebra`.
+
+## TLS
+
+The API first offered only RFC 7250 raw public keys, which grpcio cannot negotiate. A hand-written
+HTTP/2 client would have had to be repeated in every other language. Instead the node also serves a
+self-signed certificate whose key its validator key endorses. The client fetches it, checks the
+endorsement, and makes it the channel's only root.
+
+## Throughput
+
+`submit_transactions` settled 5,000 payments in 3.3 s, and 50,000 account openings in 45 s while the
+machine's load average rose to 80. In a profile of 5.2 s, receiving from grpcio's synchronous stream
+took 2.7 s and OpenSSL 0.9 s; the annotation-driven Borsh decoder, the expected bottleneck, was not
+among the five largest entries. It was therefore left simple.
