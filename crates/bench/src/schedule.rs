@@ -22,6 +22,8 @@ pub struct ScheduledFault {
     pub kind: FaultKind,
     pub behavior: Option<Behavior>,
     pub delay_ms: Option<f64>,
+    #[serde(default)]
+    pub except_byzantine: bool,
     pub start_s: f64,
     pub end_s: f64,
     /// `None` for a `"leader"` target that is not resolved yet.
@@ -75,6 +77,7 @@ impl FaultSchedule {
                 kind: fault.kind,
                 behavior: fault.behavior,
                 delay_ms: fault.delay_ms,
+                except_byzantine: fault.except_byzantine,
                 start_s: fault.at_s,
                 // A fault that ends when it begins, such as an immediate restart, must begin first.
                 end_s: (fault.duration_s.map_or(run_end_s, |d| fault.at_s + d))

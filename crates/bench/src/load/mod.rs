@@ -6,6 +6,7 @@
 mod clients;
 mod payments;
 mod reads;
+mod shards;
 mod signing;
 mod statistics;
 mod traffic;
@@ -25,6 +26,7 @@ pub use signing::describe_payment;
 pub use statistics::LoadStatistics;
 
 use self::clients::ClientPool;
+use self::shards::Shards;
 use self::signing::PaymentSigner;
 use crate::clock::RunClock;
 use crate::history::{ClientHistory, ClientRecorder};
@@ -33,6 +35,9 @@ use crate::system::{ResourceUsage, UsageMeter};
 
 /// A payment without a receipt this long after the last phase is unresolved.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A payment costs about 0.1 ms of client CPU time, mostly in the kernel.
+const MAX_CLIENT_THREADS: usize = 4;
 
 /// Signals that the clients are connected and the first payments are signed.
 #[derive(Deserialize, Serialize)]
@@ -83,10 +88,11 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let core_count = std::thread::available_parallelism()?
         .get()
         .div_ceil(host.load_processes.len());
-    let runtime = build_runtime("client", core_count.min(4))?;
+    let shards = Shards::spawn_threads("client", core_count.min(MAX_CLIENT_THREADS))?;
+    let runtime = build_runtime("scheduler", 1)?;
     let start = spawn_start_reader();
 
-    let pool = ClientPool::new(&plan, process, &genesis);
+    let pool = ClientPool::new(&plan, process, &genesis, shards);
     let (signed_sender, signed_receiver) = oneshot::channel();
     let payments = PaymentSigner::new(&plan.workload, genesis.compute_chain_id()).spawn_pipeline(
         plan.workload.clone(),
@@ -97,7 +103,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     )?;
     let prepare_clients = async {
         clients::wait_for_validators(&genesis, &start).await;
-        pool.connect_clients().await;
+        pool.connect_clients(plan.load_process_count).await;
         _ = signed_receiver.await;
     };
     // Lateness is charged to the payments: their latency runs from the agreed schedule.
@@ -107,9 +113,14 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         .block_on(wait_for_clock(&start))
         .context("no start time on standard input")?;
 
+    let mut records = Records::default();
+    records
+        .statistics
+        .counters
+        .add_count("connections_before_start", pool.get_connection_count());
     let context = Arc::new(LoadContext {
         run_duration: plan.workload.get_duration(),
-        records: Mutex::default(),
+        records: Mutex::new(records),
         plan,
         process,
         genesis,
@@ -121,7 +132,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     // Verifying whole blocks must not delay the payments' receipts.
     let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
-    payments::submit_payments(&context, &runtime, payments);
+    payments::submit_payments(&context, payments);
     let usage = runtime.block_on(async {
         tokio::try_join!(lookups, log_readers)?;
         reads::read_final_balances(&context).await;

@@ -14,6 +14,9 @@ pub struct Fault {
     pub delay_ms: Option<f64>,
     /// Behavior of `byzantine`.
     pub behavior: Option<Behavior>,
+    /// Makes a `partition` spare the links of Byzantine validators, which then reach both sides.
+    #[serde(default)]
+    pub except_byzantine: bool,
 }
 
 /// The validators that a fault affects.

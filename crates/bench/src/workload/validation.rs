@@ -98,6 +98,10 @@ fn validate_fault(fault: &Fault, workload: &Workload) -> Result<()> {
         "delay_ms is required for kinds slow_bulk and slow_control, and invalid for any other"
     );
     ensure!(
+        !fault.except_byzantine || fault.kind == FaultKind::Partition,
+        "except_byzantine is valid only for kind partition"
+    );
+    ensure!(
         fault.behavior.is_some() == (fault.kind == FaultKind::Byzantine),
         "behavior is required for kind byzantine, and invalid for any other"
     );

@@ -31,6 +31,7 @@ impl LeaderFixture {
             kind: FaultKind::Byzantine,
             behavior: Some(behavior),
             delay_ms: None,
+            except_byzantine: false,
             start_s: 0.0,
             end_s: 1.0,
             validators: Some(members.into()),

@@ -76,8 +76,13 @@ impl Shaper {
                     .filter(|&end| fault.affects_validator(end))
                     .count()
             };
+            let has_byzantine_end = (faults.iter())
+                .any(|fault| fault.kind == FaultKind::Byzantine && count_affected_ends(fault) > 0);
             let is_partitioned = (faults.iter())
-                .any(|fault| fault.kind == FaultKind::Partition && count_affected_ends(fault) == 1);
+                .filter(|fault| {
+                    fault.kind == FaultKind::Partition && count_affected_ends(fault) == 1
+                })
+                .any(|fault| !(fault.except_byzantine && has_byzantine_end));
             state
                 .is_partitioned
                 .store(is_partitioned, Ordering::Relaxed);

@@ -1,0 +1,168 @@
+//! Whole runs of the `vatrena-bench` binary against real validator processes on loopback.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::Mutex;
+use std::time::SystemTime;
+
+use vatrena_bench::generate::find_free_ports;
+use vatrena_bench::report::Report;
+
+/// One network at a time, so that two cores suffice.
+static NETWORK_LOCK: Mutex<()> = Mutex::new(());
+
+const EXIT_VIOLATION: i32 = 3;
+
+/// Three validators, with a Δ that an unoptimized build meets on a busy machine.
+const SMALL_WORKLOAD: &str = r#"
+    name = "small"
+    seed = 1
+    validators = 3
+    clients = 10
+    accounts = 100
+    delta_ms = 200
+
+    [traffic]
+    payment_bytes = [{ size = 256, weight = 1 }]
+    duplicate_percent = 5
+    log_readers = 1
+    lookups_per_second = 10
+
+    [[phase]]
+    duration_s = 3
+    rate = 100
+"#;
+
+struct Fixture {
+    root: tempfile::TempDir,
+    _lock: std::sync::MutexGuard<'static, ()>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            _lock: NETWORK_LOCK
+                .lock()
+                .unwrap_or_else(|error| error.into_inner()),
+            root: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn write_file(&self, name: &str, content: &str) {
+        std::fs::write(self.get_path(name), content).unwrap();
+    }
+
+    /// Returns the command with the whitespace-separated `arguments`, run in the fixture's directory.
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_vatrena-bench"));
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.root);
+        command
+    }
+
+    #[track_caller]
+    fn run_command(&self, arguments: &str, expected_code: i32) -> String {
+        let Output {
+            status,
+            stdout,
+            stderr,
+        } = self.build_command(arguments).output().unwrap();
+        let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+        assert_eq!(status.code(), Some(expected_code), "{text}");
+        text
+    }
+
+    fn read_report(&self) -> Report {
+        Report::read_file(&self.get_path("report.json")).unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_fully_checked(report: &Report) {
+    assert!(report.submitted > 0);
+    assert_eq!((report.committed, report.unresolved), (report.submitted, 0));
+    assert_eq!(report.checked.outcome_count, report.submitted);
+    assert_eq!(report.checked.log_count, report.workload.validators);
+    assert!(report.checked.balance_count > 0);
+}
+
+#[test]
+fn smoke_workload_resolves_every_payment_and_can_be_plotted() {
+    let fixture = Fixture::new();
+    let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/smoke.toml");
+    std::fs::copy(workload, fixture.get_path("smoke.toml")).unwrap();
+    fixture.run_command(
+        "run smoke.toml --dir run --report report.json --with delta_ms=200 --with audit=[0]",
+        0,
+    );
+    let report = fixture.read_report();
+    assert_fully_checked(&report);
+    assert_eq!(report.timeline.len(), 5);
+    assert_eq!(report.checked.audited_validators, [0]);
+
+    fixture.run_command("plot timeline report.json --output timeline.svg", 0);
+    assert!(
+        std::fs::read_to_string(fixture.get_path("timeline.svg"))
+            .unwrap()
+            .contains("commit p99")
+    );
+}
+
+/// A partition that the leader bridges breaks the assumption on Δ, so its equivocation forks the
+/// log. This shows that the lies can do harm and that the checker sees it.
+#[test]
+fn fork_outside_the_fault_model_is_reported() {
+    let fixture = Fixture::new();
+    let mut workload = format!(
+        "{SMALL_WORKLOAD}\n[[fault]]\nat_s = 0\nkind = 'byzantine'\nvalidators = 'leader'\nbehavior = 'equivocate'\n"
+    );
+    for validator in 0..3 {
+        workload += &format!(
+            "[[fault]]\nat_s = 0\nkind = 'partition'\nvalidators = [{validator}]\nexcept_byzantine = true\n"
+        );
+    }
+    fixture.write_file("fork.toml", &workload);
+    let output = fixture.run_command(
+        "run fork.toml --dir run --report report.json --catch-up-timeout-s 0",
+        EXIT_VIOLATION,
+    );
+    assert!(output.contains("finalized different blocks"), "{output}");
+}
+
+#[test]
+fn hosts_run_their_shares_and_their_results_merge() {
+    let fixture = Fixture::new();
+    let names = ["127.0.0.1", "127.0.0.2"];
+    fixture.write_file(
+        "hosts",
+        &format!("{} both\n{} validators", names[0], names[1]),
+    );
+    let fault = "[[fault]]\nat_s = 1\nduration_s = 0.5\nkind = 'wipe_disk'\nvalidators = [2]";
+    fixture.write_file("small.toml", &format!("{SMALL_WORKLOAD}\n{fault}"));
+    let base_port = find_free_ports(3).unwrap();
+    for name in names {
+        fixture.run_command(&format!("generate small.toml --hosts hosts --name {name} --dir {name} --base-port {base_port}"), 0);
+    }
+    let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
+    let hosts = names.map(|name| {
+        let arguments =
+            format!("host --dir {name} --name {name} --start-at {start_unix_s} --result {name}.gz");
+        fixture.build_command(&arguments).spawn().unwrap()
+    });
+    assert!(hosts.map(|mut host| host.wait().unwrap().success()) == [true; 2]);
+
+    let output = fixture.run_command("merge 127.0.0.2.gz --report report.json", 1);
+    assert!(
+        output.contains("host 127.0.0.1 has 0 result files"),
+        "{output}"
+    );
+    fixture.run_command("merge 127.0.0.2.gz 127.0.0.1.gz --report report.json", 0);
+    let report = fixture.read_report();
+    assert_fully_checked(&report);
+    assert!(report.validators[2].catch_up_s.is_some());
+}
