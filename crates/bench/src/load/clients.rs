@@ -9,15 +9,14 @@ use parking_lot::Mutex;
 use vatrena_client::{Client, ClientGroup, ClientOptions};
 use vatrena_types::{AccountId, Genesis, Outcome, ValidatorIndex};
 
-use super::shards::Shards;
 use super::traffic::ZipfIndex;
 use super::{StartSignal, run_until_start};
 use crate::counters::Counters;
 use crate::plan::Plan;
 use crate::random::{Stream, create_generator};
 
-/// Over all load processes. A longer queue makes clients judge the busiest validators as slow.
-const MAX_CONCURRENT_HANDSHAKES: usize = 128;
+/// Over all load processes. A longer queue can make clients judge the busiest validators as slow.
+const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const VALIDATOR_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -55,13 +54,12 @@ impl TrackedClient {
 
 pub struct ClientPool {
     pub clients: Vec<TrackedClient>,
-    pub shards: Shards,
     groups: Vec<ClientGroup>,
     connect_error_count: AtomicU64,
 }
 
 impl ClientPool {
-    pub fn new(plan: &Plan, process: usize, genesis: &Genesis, shards: Shards) -> Self {
+    pub fn new(plan: &Plan, process: usize, genesis: &Genesis) -> Self {
         let workload = &plan.workload;
         let ingress = ZipfIndex::new(workload.validators as u32, workload.traffic.ingress_zipf);
         let mut groups = Vec::new();
@@ -82,25 +80,20 @@ impl ClientPool {
         let indexes = plan.list_process_share(process, workload.clients);
         Self {
             clients: indexes.into_iter().map(create_client).collect(),
-            shards,
             groups,
             connect_error_count: AtomicU64::new(0),
         }
     }
 
     pub async fn connect_clients(&self, process_count: usize) {
-        let connect_client = |client_index: usize| async move {
-            let client = self.clients[client_index].client.clone();
-            let task = self
-                .shards
-                .spawn_task(client_index, async move { client.connect().await });
-            if !matches!(task.await, Ok(Ok(()))) {
+        let connect_client = async |tracked: &TrackedClient| {
+            if tracked.client.connect().await.is_err() {
                 self.connect_error_count.fetch_add(1, Ordering::Relaxed);
             }
         };
         let concurrency = MAX_CONCURRENT_HANDSHAKES.div_ceil(process_count);
-        stream::iter(0..self.clients.len())
-            .for_each_concurrent(concurrency, connect_client)
+        stream::iter(&self.clients)
+            .for_each_concurrent(concurrency, &connect_client)
             .await;
     }
 

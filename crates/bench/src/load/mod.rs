@@ -6,7 +6,6 @@
 mod clients;
 mod payments;
 mod reads;
-mod shards;
 mod signing;
 mod statistics;
 mod traffic;
@@ -26,7 +25,6 @@ pub use signing::describe_payment;
 pub use statistics::LoadStatistics;
 
 use self::clients::ClientPool;
-use self::shards::Shards;
 use self::signing::PaymentSigner;
 use crate::clock::RunClock;
 use crate::history::{ClientHistory, ClientRecorder};
@@ -36,7 +34,7 @@ use crate::system::{ResourceUsage, UsageMeter};
 /// A payment without a receipt this long after the last phase is unresolved.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A payment costs about 0.1 ms of client CPU time, mostly in the kernel.
+/// A payment costs about 0.1 ms of client CPU time, half of it in the kernel.
 const MAX_CLIENT_THREADS: usize = 4;
 
 /// Signals that the clients are connected and the first payments are signed.
@@ -88,11 +86,10 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let core_count = std::thread::available_parallelism()?
         .get()
         .div_ceil(host.load_processes.len());
-    let shards = Shards::spawn_threads("client", core_count.min(MAX_CLIENT_THREADS))?;
-    let runtime = build_runtime("scheduler", 1)?;
+    let runtime = build_runtime("client", core_count.min(MAX_CLIENT_THREADS))?;
     let start = spawn_start_reader();
 
-    let pool = ClientPool::new(&plan, process, &genesis, shards);
+    let pool = ClientPool::new(&plan, process, &genesis);
     let (signed_sender, signed_receiver) = oneshot::channel();
     let payments = PaymentSigner::new(&plan.workload, genesis.compute_chain_id()).spawn_pipeline(
         plan.workload.clone(),
@@ -132,7 +129,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     // Verifying whole blocks must not delay the payments' receipts.
     let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
-    payments::submit_payments(&context, payments);
+    payments::submit_payments(&context, &runtime, payments);
     let usage = runtime.block_on(async {
         tokio::try_join!(lookups, log_readers)?;
         reads::read_final_balances(&context).await;

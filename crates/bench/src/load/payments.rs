@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
+use tokio::runtime::Runtime;
 use tokio::time::Instant;
 use vatrena_client::{Submission, SubmitError};
 use vatrena_types::{Outcome, ValidatorIndex};
@@ -18,12 +19,15 @@ use crate::history::{PaymentClass, Verdict, get_hash_prefix};
 const MIN_SLEEP: Duration = Duration::from_micros(250);
 
 /// Returns once every payment has a settlement receipt, has been refused or has timed out.
-pub fn submit_payments(context: &Arc<LoadContext>, payments: Receiver<Vec<SignedPayment>>) {
+pub fn submit_payments(
+    context: &Arc<LoadContext>,
+    runtime: &Runtime,
+    payments: Receiver<Vec<SignedPayment>>,
+) {
     let remaining = context
         .clock
         .get_remaining((context.run_duration + RECEIPT_TIMEOUT).as_secs_f64());
     let deadline = Instant::now() + remaining;
-    let shards = &context.pool.shards;
     // Each task holds a sender, so the channel closes when the last one ends.
     let (task_token, completion) = channel::<()>();
     for payment in payments.into_iter().flatten() {
@@ -34,7 +38,7 @@ pub fn submit_payments(context: &Arc<LoadContext>, payments: Receiver<Vec<Signed
             std::thread::sleep(remaining.max(MIN_SLEEP));
         }
         let (context, task_token) = (context.clone(), task_token.clone());
-        shards.spawn_task(payment.planned.client_index, async move {
+        runtime.spawn(async move {
             run_payment(&context, payment, deadline).await;
             drop(task_token);
         });

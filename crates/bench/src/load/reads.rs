@@ -39,8 +39,8 @@ pub async fn run_lookups(context: Arc<LoadContext>) {
         let client_index = generator.random_range(0..context.pool.clients.len());
         let (account, is_payment_lookup) =
             (accounts.draw_index(&mut generator), generator.random());
-        let (shards, context) = (&context.pool.shards, context.clone());
-        tasks.spawn(shards.spawn_task(client_index, async move {
+        let context = context.clone();
+        tasks.spawn(async move {
             let tracked = &context.pool.clients[client_index];
             let known = tracked.last_outcome.lock().filter(|_| is_payment_lookup);
             let is_answered = match known {
@@ -54,7 +54,7 @@ pub async fn run_lookups(context: Arc<LoadContext>) {
                 (true, Some(_)) => statistics.payment_lookup.record_latency(latency),
                 (true, None) => statistics.balance_lookup.record_latency(latency),
             }
-        }));
+        });
     }
     tasks.join_all().await;
 }
