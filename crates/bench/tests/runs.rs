@@ -151,7 +151,7 @@ fn hosts_run_their_shares_and_their_results_merge() {
     let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
     let hosts = names.map(|name| {
         let arguments =
-            format!("host --dir {name} --name {name} --start-at {start_unix_s} --result {name}.gz");
+            format!("host --dir {name} --name {name} --start-at {start_unix_s} --result {name}.gz --embedded-nodes");
         fixture.build_command(&arguments).spawn().unwrap()
     });
     assert!(hosts.map(|mut host| host.wait().unwrap().success()) == [true; 2]);

@@ -50,6 +50,10 @@ pub struct HostOptions {
     /// Do not restart validators that are down until the last phase ends; P5 is not checked for them
     #[arg(long)]
     pub leave_down: bool,
+    /// Run validators in this program even if the workload needs no hook [default: run the
+    /// `vatrena` binary next to this one]
+    #[arg(long)]
+    pub embedded_nodes: bool,
 }
 
 /// What the threads of a host share.
@@ -116,8 +120,9 @@ pub fn run_host(
     );
     let node_program = std::env::current_exe()?.with_file_name("vatrena");
     let state = Arc::new(HostState {
-        node_program: Some(node_program)
-            .filter(|path| path.exists() && !plan.workload.needs_hooks()),
+        node_program: Some(node_program).filter(|path| {
+            path.exists() && !plan.workload.needs_hooks() && !options.embedded_nodes
+        }),
         schedule: RwLock::new(FaultSchedule::new(&plan.workload)),
         directory: directory.clone(),
         leaves_down: options.leave_down,

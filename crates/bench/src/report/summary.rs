@@ -27,9 +27,10 @@ impl Display for Report {
         write_row(
             "workload",
             format!(
-                "{}: {} validators, {} clients, {:?}",
+                "{}: {} validators in `{}`, {} clients, {:?}",
                 self.name,
                 workload.validators,
+                self.validator_program,
                 workload.clients,
                 workload.get_duration()
             ),
