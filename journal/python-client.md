@@ -9,7 +9,7 @@ implements the rules.
 | Option | Result |
 |---|---|
 | OpenSSL alone | Disagrees with the validators on edge cases |
-| Python integers alone | Right, but about 1,300 point operations on big integers per signature |
+| Python integers alone | Right, but about 760 point operations on big integers per signature |
 | OpenSSL first, Python integers for what it refuses | Chosen: 0.17 ms for an ordinary signature |
 
 This is sound because the cofactorless equation implies the cofactored one, and both require a reduced
@@ -18,7 +18,7 @@ Rust test confirms each verdict with `ed25519-zebra`.
 
 ## TLS
 
-The API first offered only RFC 7250 raw public keys, which grpcio cannot negotiate. A hand-written
+The Rust client pins validators as RFC 7250 raw public keys, which grpcio cannot negotiate. A hand-written
 HTTP/2 client would have had to be repeated in every other language. Instead the node also serves a
 self-signed certificate whose key its validator key endorses. The client fetches it, checks the
 endorsement, and makes it the channel's only root.
