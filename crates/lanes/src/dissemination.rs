@@ -10,10 +10,10 @@ use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use crate::{Dissemination, PeerIndex, peers::Peers, rate::RateMeter};
 
-/// The share of the uplink for own batches while the direct copies still reach a quorum.
-const DIRECT_LINK_SHARE: f64 = 0.72;
+/// The share of the egress rate for own batches while the direct copies still reach a quorum.
+const DIRECT_EGRESS_SHARE: f64 = 0.8;
 /// The share once they cannot: further direct copies would then gain no latency.
-const RELAYED_LINK_SHARE: f64 = 0.45;
+const RELAYED_EGRESS_SHARE: f64 = 0.5;
 const MIN_RELAY_COUNT: usize = 2;
 /// How often a validator reports relayed batches to their owners.
 pub(crate) const DELIVERY_REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,7 +45,7 @@ struct SentBatch {
 #[derive(Debug)]
 pub(crate) struct Disseminator {
     mode: Dissemination,
-    link_bytes_per_second: f64,
+    egress_bytes_per_second: f64,
     quorum: usize,
     receivers: Vec<Receiver>,
     rate: RateMeter,
@@ -59,13 +59,13 @@ pub(crate) struct Disseminator {
 impl Disseminator {
     pub fn new(
         mode: Dissemination,
-        link_bytes_per_second: f64,
+        egress_bytes_per_second: f64,
         validator_count: usize,
         quorum: usize,
     ) -> Self {
         Self {
             mode,
-            link_bytes_per_second,
+            egress_bytes_per_second,
             quorum,
             receivers: vec![Receiver::default(); validator_count],
             rate: RateMeter::default(),
@@ -73,6 +73,10 @@ impl Disseminator {
             due_height: 0,
             rotation: 0,
         }
+    }
+
+    pub fn set_egress_rate(&mut self, bytes_per_second: f64) {
+        self.egress_bytes_per_second = bytes_per_second;
     }
 
     /// Returns whether the acknowledgement completes a quorum for `height`.
@@ -115,7 +119,7 @@ impl Disseminator {
     pub fn select_erasure(&mut self, now: Duration, size_bytes: usize, peers: &Peers) -> bool {
         let direct_rate = self.rate.get_rate(now) * peers.iter_sources().count() as f64;
         let is_selected = self.mode == Dissemination::Erasure
-            && direct_rate > DIRECT_LINK_SHARE * self.link_bytes_per_second;
+            && direct_rate > DIRECT_EGRESS_SHARE * self.egress_bytes_per_second;
         if is_selected {
             self.rate.add_bytes(now, size_bytes);
         }
@@ -142,24 +146,24 @@ impl Disseminator {
             )
         });
 
-        let get_copy_count = |link_share: f64| {
-            (link_share * self.link_bytes_per_second / self.rate.get_rate(now)) as usize
+        let get_copy_count = |egress_share: f64| {
+            (egress_share * self.egress_bytes_per_second / self.rate.get_rate(now)) as usize
         };
-        let mut routes = match get_copy_count(DIRECT_LINK_SHARE) {
+        let mut routes = match get_copy_count(DIRECT_EGRESS_SHARE) {
             copy_count if copy_count >= targets.len() || self.mode != Dissemination::Relay => {
                 targets.iter().map(|&peer| (peer, Vec::new())).collect()
             }
             copy_count => {
                 let has_spare_uplink = |peer| {
                     get_lane_rate(peer) * (targets.len() as f64)
-                        < RELAYED_LINK_SHARE * self.link_bytes_per_second
+                        < RELAYED_EGRESS_SHARE * self.egress_bytes_per_second
                 };
                 let direct_count = if copy_count + 1 >= self.quorum {
                     copy_count
                 } else {
                     0
                 };
-                let relay_count = get_copy_count(RELAYED_LINK_SHARE).max(MIN_RELAY_COUNT);
+                let relay_count = get_copy_count(RELAYED_EGRESS_SHARE).max(MIN_RELAY_COUNT);
                 let candidates =
                     self.list_relay_candidates(now, &targets, direct_count, has_spare_uplink);
                 self.assign_relays(&targets, direct_count, &candidates, relay_count)

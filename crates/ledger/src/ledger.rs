@@ -8,7 +8,8 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use vatrena_types::{
-    AccountId, CurrencyCode, Genesis, Operation, Outcome, Role, Transaction, TransactionBody, ValidatorIndex,
+    AccountId, CurrencyCode, Genesis, Operation, Outcome, Role, Transaction, TransactionBody,
+    ValidatorIndex,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
@@ -124,11 +125,19 @@ impl Ledger {
     }
 
     /// Executes the transactions of one batch in order; see [`Self::execute_transaction`].
-    pub fn execute_batch(&mut self, transactions: &[Transaction], timestamp_ms: u64) -> Vec<Execution> {
+    pub fn execute_batch(
+        &mut self,
+        transactions: &[Transaction],
+        timestamp_ms: u64,
+    ) -> Vec<Execution> {
         let mut executions = Vec::with_capacity(transactions.len());
         for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
             self.prefetch_accounts(group);
-            executions.extend(group.iter().map(|transaction| self.execute_transaction(transaction.get_body(), timestamp_ms)));
+            executions.extend(
+                group.iter().map(|transaction| {
+                    self.execute_transaction(transaction.get_body(), timestamp_ms)
+                }),
+            );
         }
         executions
     }
@@ -145,7 +154,11 @@ impl Ledger {
         let mut changes = Vec::with_capacity(indexes.len());
         for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
             self.prefetch_indexes(group);
-            changes.extend(group.iter().map(|&index| (index, self.get_account(index).clone())));
+            changes.extend(
+                group
+                    .iter()
+                    .map(|&index| (index, self.get_account(index).clone())),
+            );
         }
         changes
     }
@@ -197,8 +210,14 @@ impl Ledger {
     fn prefetch_accounts(&self, group: &[Transaction]) {
         let mut hashes = [0; 2 * PREFETCH_TRANSACTIONS];
         for (pair, transaction) in hashes.chunks_mut(2).zip(group) {
-            let TransactionBody { payer, operation, .. } = transaction.get_body();
-            let payee = if let Operation::Pay { payee, .. } = operation { payee } else { payer };
+            let TransactionBody {
+                payer, operation, ..
+            } = transaction.get_body();
+            let payee = if let Operation::Pay { payee, .. } = operation {
+                payee
+            } else {
+                payer
+            };
             pair.copy_from_slice(&[self.hasher.hash_one(payer), self.hasher.hash_one(payee)]);
         }
         let mut indexes = [0; 2 * PREFETCH_TRANSACTIONS];
@@ -209,8 +228,17 @@ impl Ledger {
     }
 
     fn prefetch_indexes(&self, indexes: &[AccountIndex]) {
-        for account in indexes.iter().filter_map(|&index| self.accounts.get(index as usize)) {
-            black_box((account.id.as_bytes().len(), account.key.0[0], account.balance, account.is_frozen, account.sequences.is_empty()));
+        for account in indexes
+            .iter()
+            .filter_map(|&index| self.accounts.get(index as usize))
+        {
+            black_box((
+                account.id.as_bytes().len(),
+                account.key.0[0],
+                account.balance,
+                account.is_frozen,
+                account.sequences.is_empty(),
+            ));
         }
     }
 

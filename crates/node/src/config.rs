@@ -132,6 +132,10 @@ impl NodeConfig {
         })
     }
 
+    pub(crate) fn get_link_bytes_per_second(&self) -> f64 {
+        self.bulk_mbit_s as f64 * 1e6 / 8.0
+    }
+
     fn validate_fields(&self) -> Result<()> {
         for (name, value, maximum) in [
             ("bulk_mbit_s", self.bulk_mbit_s, 1_000_000),

@@ -86,8 +86,13 @@ impl Replay {
     }
 
     fn execute_batch(&mut self, batch: &Batch) {
-        let executions = self.ledger.execute_batch(batch.get_transactions(), self.block.timestamp_ms);
-        let outcomes: Vec<_> = executions.iter().map(|execution| execution.outcome).collect();
+        let executions = self
+            .ledger
+            .execute_batch(batch.get_transactions(), self.block.timestamp_ms);
+        let outcomes: Vec<_> = executions
+            .iter()
+            .map(|execution| execution.outcome)
+            .collect();
         self.summary.batch_count += 1;
         self.summary.size_bytes += batch.get_bytes().len() as u64;
         self.summary.transaction_count += outcomes.len() as u64;

@@ -53,7 +53,7 @@ pub(crate) fn start_bulk(
         context.committee.get_chain_id(),
         Some(context.config.bulk_listen),
     );
-    let mut mesh = Mesh::bind(
+    let mesh = Mesh::bind(
         MeshConfig::new_bulk(
             chain_id,
             &context.secret_key,
@@ -62,7 +62,6 @@ pub(crate) fn start_bulk(
         ),
         hooks,
     )?;
-    BulkShares::default().apply_to(&mut mesh, context.config.bulk_mbit_s);
 
     context
         .status
@@ -71,7 +70,7 @@ pub(crate) fn start_bulk(
     let config = Config {
         own_lane,
         sources: context.peers.iter().map(|peer| peer.is_source).collect(),
-        link_bytes_per_second: context.config.bulk_mbit_s as f64 * 125_000.0,
+        link_bytes_per_second: context.config.get_link_bytes_per_second(),
         dissemination: context.config.dissemination,
     };
     let vatrena_storage::Recovered {
@@ -128,6 +127,7 @@ impl Driver {
     fn run_loop(mut self) -> Result<()> {
         let (context, pipeline) = (self.context.clone(), self.pipeline.clone());
         let mut events = Vec::new();
+        self.apply_shares(Duration::ZERO, BulkShares::default());
         while !context.is_stopping() {
             let now = self.started_at.elapsed();
             for event in events.drain(..) {
@@ -244,9 +244,7 @@ impl Driver {
             BulkInput::Acknowledged { peer, height } => self
                 .lanes
                 .handle_input(now, Input::Acknowledged(peer, height)),
-            BulkInput::SetShares(shares) => {
-                shares.apply_to(&mut self.mesh, self.context.config.bulk_mbit_s)
-            }
+            BulkInput::SetShares(shares) => self.apply_shares(now, shares),
             BulkInput::Send {
                 peer,
                 channel,
@@ -259,6 +257,13 @@ impl Driver {
                 _ = self.mesh.send(peer, Priority::Repair, frame);
             }
         }
+    }
+
+    fn apply_shares(&mut self, now: Duration, shares: BulkShares) {
+        let config = &self.context.config;
+        shares.apply_to(&mut self.mesh, config.bulk_mbit_s);
+        let egress_rate = config.get_link_bytes_per_second() * shares.egress_percent as f64 / 100.0;
+        self.lanes.handle_input(now, Input::EgressRate(egress_rate));
     }
 
     /// Feeds stored headers to the state machine, and returns whether its look-ahead filled up.

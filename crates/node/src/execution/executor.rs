@@ -91,15 +91,29 @@ pub fn start_thread(
 impl Executor {
     fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
         let transactions = batch.get_transactions();
-        let executions = self.shared.ledger.lock().execute_batch(transactions, block.timestamp_ms);
+        let executions = self
+            .shared
+            .ledger
+            .lock()
+            .execute_batch(transactions, block.timestamp_ms);
         for (transaction, execution) in transactions.iter().zip(&executions) {
-            self.index_entries.extend(execution.consumer.map(|account| Entry {
-                key: Key { account, sequence: transaction.get_body().sequence },
-                position: Position { height: block.height, ordinal: self.transaction_count },
-            }));
+            self.index_entries
+                .extend(execution.consumer.map(|account| Entry {
+                    key: Key {
+                        account,
+                        sequence: transaction.get_body().sequence,
+                    },
+                    position: Position {
+                        height: block.height,
+                        ordinal: self.transaction_count,
+                    },
+                }));
             self.transaction_count += 1;
         }
-        let outcomes = executions.iter().map(|execution| execution.outcome).collect();
+        let outcomes = executions
+            .iter()
+            .map(|execution| execution.outcome)
+            .collect();
         // Clients of this validator expect a proof for every transaction of its own lane.
         let is_own_lane = self
             .context
