@@ -153,6 +153,9 @@ pub enum Message {
     /// C8: asks for the header with this hash.
     HeaderRequest(Digest),
     Header(BlockHeader),
+
+    /// A1, from the lane's owner to the leader: a quorum will probably hold the batch when polled.
+    AnnounceEarly(BatchId),
 }
 
 impl Message {

@@ -1,11 +1,15 @@
 //! The data structures of availability (A1-A5): polls, attestations and their bookkeeping.
 
+mod candidates;
 mod certificate_cache;
+mod forecast;
 mod holdings;
 mod poll;
 mod poll_tally;
 
+pub(crate) use candidates::{Candidates, Selection};
 pub(crate) use certificate_cache::CertificateCache;
+pub(crate) use forecast::QuorumForecast;
 pub(crate) use holdings::{Acknowledgements, Holdings};
 pub use poll::{Attestation, Bitmap, Complaint, Poll, SignedAttestation};
 pub(crate) use poll_tally::{AvailabilityCertificate, PollTally};

@@ -5,11 +5,18 @@ use vatrena_types::{
     BatchId, Certificate, Committee, Digest, Signature, Statement, ValidatorIndex,
 };
 
+use crate::get_message_limit;
+
+/// An upper bound of the bytes of [`crate::Message::Poll`] other than its candidates.
+const POLL_OVERHEAD_BYTES: usize = 32;
+/// The encoded size of a [`BatchId`].
+const CANDIDATE_BYTES: usize = 42;
+
 /// Asks which of the candidates a validator holds.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Poll {
     pub timestamp_ms: u64,
-    /// At most one per lane, in ascending order of lane.
+    /// In ascending order.
     pub candidates: Vec<BatchId>,
 }
 
@@ -18,9 +25,14 @@ impl Poll {
         Digest::hash_value("vatrena/1/poll", self)
     }
 
+    /// Returns how many candidates fit into one message: at least 1.5 per lane.
+    pub(crate) fn get_capacity(validator_count: usize) -> usize {
+        (get_message_limit(validator_count) - POLL_OVERHEAD_BYTES) / CANDIDATE_BYTES
+    }
+
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
-        self.candidates
-            .is_sorted_by(|left, right| left.lane < right.lane)
+        self.candidates.len() <= Self::get_capacity(validator_count)
+            && self.candidates.is_sorted_by(|left, right| left < right)
             && self
                 .candidates
                 .last()
@@ -103,7 +115,7 @@ impl SignedAttestation {
     pub(crate) fn get_max_size(validator_count: usize) -> usize {
         size_of::<ValidatorIndex>()
             + size_of::<u32>()
-            + validator_count.div_ceil(8)
+            + Poll::get_capacity(validator_count).div_ceil(8)
             + size_of::<Signature>()
     }
 

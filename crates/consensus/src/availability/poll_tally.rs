@@ -4,6 +4,7 @@ use std::{cmp::Reverse, time::Duration};
 
 use vatrena_types::{BatchId, Committee, Digest, ValidatorIndex, ValidatorSet};
 
+use super::Selection;
 use crate::{Complaint, Message, Poll, SignedAttestation, get_message_limit};
 
 /// An upper bound of the bytes of [`Message::Availability`] other than its attestations.
@@ -64,11 +65,19 @@ pub(crate) struct PollTally {
     verified: ValidatorSet,
     /// Per candidate, the bits in `attestations`.
     bit_counts: Vec<usize>,
+    /// Per candidate, whether its owner has seen a quorum of acknowledgements.
+    is_announced: Vec<bool>,
 }
 
 impl PollTally {
-    pub fn new(poll: Poll, sent_at: Duration) -> Self {
+    pub fn new(timestamp_ms: u64, selection: Selection, sent_at: Duration) -> Self {
+        let (candidates, is_announced) = selection.into_iter().unzip();
+        let poll = Poll {
+            timestamp_ms,
+            candidates,
+        };
         Self {
+            is_announced,
             digest: poll.compute_digest(),
             bit_counts: vec![0; poll.candidates.len()],
             poll,
@@ -93,7 +102,13 @@ impl PollTally {
         self.bit_counts.iter().all(|count| *count >= quorum)
     }
 
-    /// Certifies the candidates that have q valid bits and satisfy `is_needed`. Also returns the
+    /// Like [`Self::has_quorum_for_all`], but ignores the early tips.
+    pub fn has_quorum_for_announced(&self, quorum: usize) -> bool {
+        (self.bit_counts.iter().zip(&self.is_announced))
+            .all(|(count, is_announced)| *count >= quorum || !is_announced)
+    }
+
+    /// Certifies each lane's highest candidate that has q valid bits and satisfies `is_needed`. Also returns the
     /// senders of invalid signatures, whose answers are discarded.
     pub fn extract_certificate(
         &mut self,
@@ -102,10 +117,12 @@ impl PollTally {
     ) -> (Option<AvailabilityCertificate>, Vec<ValidatorIndex>) {
         let mut offenders = Vec::new();
         loop {
-            let indexes: Vec<_> = (0..self.bit_counts.len())
+            let mut indexes: Vec<_> = (0..self.bit_counts.len())
+                .rev()
                 .filter(|&index| self.bit_counts[index] >= committee.get_quorum())
                 .filter(|&index| is_needed(&self.poll.candidates[index]))
                 .collect();
+            indexes.dedup_by_key(|index| self.poll.candidates[*index].lane);
             if indexes.is_empty() {
                 return (None, offenders);
             }

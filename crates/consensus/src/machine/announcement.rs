@@ -7,7 +7,8 @@ use vatrena_types::{BatchId, BlockHeader, Digest, ValidatorIndex, ValidatorSet};
 use super::{Consensus, Verdict};
 use crate::{
     Action, Attestation, LeaderStage, Message, Poll, Urgency, Violation,
-    availability::Acknowledgements, peers::Work,
+    availability::{Acknowledgements, QuorumForecast},
+    peers::Work,
 };
 
 #[derive(Debug)]
@@ -15,6 +16,7 @@ pub(super) struct OwnLane {
     pub acknowledgements: Acknowledgements,
     /// The highest batch that a quorum has acknowledged.
     quorum_tip: Option<BatchId>,
+    forecast: QuorumForecast,
 }
 
 impl OwnLane {
@@ -22,7 +24,12 @@ impl OwnLane {
         Self {
             acknowledgements: Acknowledgements::new(validator_count),
             quorum_tip: None,
+            forecast: QuorumForecast::default(),
         }
+    }
+
+    fn get_quorum_height(&self) -> u64 {
+        self.quorum_tip.map_or(0, |tip| tip.height)
     }
 }
 
@@ -30,6 +37,8 @@ impl OwnLane {
 #[derive(Debug, Default)]
 pub(super) struct LaneProgress {
     pub announced: Option<BatchId>,
+    /// The height and time of the last early announcement.
+    announced_early: Option<(u64, Duration)>,
     /// The highest lane height in a proposal of this view or in a finalized block.
     proposed_height: u64,
     /// An announced tip that is not proposed yet, and since when.
@@ -44,6 +53,18 @@ impl Consensus {
     pub(super) fn handle_held_batch(&mut self, batch: BatchId) {
         self.holdings.insert_batch(batch);
         if batch.lane == self.index {
+            if batch.height
+                > self
+                    .own_lane
+                    .get_quorum_height()
+                    .max(self.finality.get_lane_height(self.index))
+            {
+                // The acknowledgement, the announcement and the poll each take one message delay.
+                let lead_time = 3 * self.peers.get_quorum_round_trip() / 2;
+                self.own_lane
+                    .forecast
+                    .record_batch(batch, lead_time, self.clock.now);
+            }
             self.own_lane.acknowledgements.confirm_batch(batch);
             self.count_acknowledgement(self.index, batch);
         } else {
@@ -71,7 +92,7 @@ impl Consensus {
     fn count_acknowledgement(&mut self, sender: ValidatorIndex, batch: BatchId) {
         let finalized_height = self.finality.get_lane_height(self.index);
         let lane = &mut self.own_lane;
-        let tip_height = lane.quorum_tip.map_or(0, |tip| tip.height);
+        let tip_height = lane.get_quorum_height();
         if batch.height <= finalized_height || batch.height < tip_height {
             return;
         }
@@ -83,11 +104,25 @@ impl Consensus {
             && tip.height >= tip_height
         {
             lane.quorum_tip = Some(tip);
+            lane.forecast.record_quorum(tip.height, self.clock.now);
+        }
+    }
+
+    /// Announces the batches that are about to have a quorum. No timer monitors the outcome.
+    fn announce_early_tips(&mut self) {
+        while let Some(tip) = self
+            .own_lane
+            .forecast
+            .take_due_batch(|due_at| self.clock.has_passed(due_at))
+        {
+            self.view.own_lane.announced_early = Some((tip.height, self.clock.now));
+            self.send_message(self.view.leader, Message::AnnounceEarly(tip));
         }
     }
 
     /// Announces a new quorum tip, and the current one to each new leader.
     pub(super) fn announce_tip(&mut self) {
+        self.announce_early_tips();
         let Some(tip) = self.own_lane.quorum_tip else {
             return;
         };
@@ -97,6 +132,17 @@ impl Consensus {
                 <= progress
                     .proposed_height
                     .max(self.finality.get_lane_height(self.index))
+        {
+            return;
+        }
+        // The leader already has a tip that was announced early. Confirming it can wait to share a
+        // packet with the next early announcement, and a proposal often makes it unnecessary.
+        if let Some((height, announced_at)) = progress.announced_early
+            && height >= tip.height
+            && announced_at < now
+            && !self
+                .clock
+                .has_passed(announced_at + self.settings.delta / 2)
         {
             return;
         }

@@ -32,7 +32,7 @@ struct LedRound {
     commit_votes: SignatureCollector<CommitVote>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Leadership {
     new_view_senders: ValidatorSet,
     /// The highest lock in a `NewView` message. It is frozen when round 0 is proposed.
@@ -45,6 +45,17 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            new_view_senders: ValidatorSet::default(),
+            highest_lock: None,
+            tip: None,
+            rounds: BTreeMap::new(),
+            narrow_until: Duration::ZERO,
+            polling: Polling::new(validator_count),
+        }
+    }
+
     pub fn forget_rounds(&mut self, round: u64) {
         self.rounds = self.rounds.split_off(&round);
     }
@@ -207,7 +218,7 @@ impl Consensus {
         });
         let block = header.get_ref();
         let signature = self.signer.sign_statement(&Proposal(block));
-        leadership.polling.record_proposal(&header);
+        leadership.polling.candidates.cover_block(&header);
         leadership.tip = Some((header.clone(), now));
         let led_round = LedRound {
             header: header.clone(),

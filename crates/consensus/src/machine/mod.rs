@@ -249,7 +249,8 @@ impl Consensus {
                 self.handle_heartbeat(sender, view, finalized_height, phase);
             }
             Message::Acknowledge(batch) => self.handle_acknowledgement(sender, batch)?,
-            Message::Announce(batch) => self.handle_announcement(sender, batch)?,
+            Message::Announce(batch) => self.handle_announcement(sender, batch, false)?,
+            Message::AnnounceEarly(batch) => self.handle_announcement(sender, batch, true)?,
             Message::Poll { round, poll } => self.handle_poll(sender, round, poll)?,
             Message::Attest {
                 attestation,

@@ -35,7 +35,7 @@ impl Startup {
 impl Consensus {
     pub(super) fn handle_connection(&mut self, peer: ValidatorIndex) {
         self.peers.mark_connected(peer);
-        self.withdraw_candidate(peer);
+        self.withdraw_candidates(peer);
         self.send_state(peer);
         if let Some(startup) = &self.startup {
             self.send_message(

@@ -163,7 +163,7 @@ impl Consensus {
         let token = self.append_record(WalRecord::ViewEnded(certificate));
         self.open_view(token);
         if self.view.leader == self.index && self.startup.is_none() {
-            self.view.leadership = Some(Box::default());
+            self.view.leadership = Some(Box::new(Leadership::new(self.settings.validator_count)));
         }
         self.blames.forget_views(self.view.number);
         self.turnaround.record_view_change(now);

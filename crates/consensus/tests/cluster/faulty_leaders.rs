@@ -132,7 +132,8 @@ fn a_complaint_gets_a_lane_ordered_whose_announcements_are_lost() {
     let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
     let (view, victim) = (cluster.get_view(), cluster.get_leader(1));
     cluster.filter = Box::new(move |sender, _, message| {
-        (sender != victim || !matches!(message, Message::Announce(_))).then_some(Duration::ZERO)
+        (sender != victim || !matches!(message, Message::Announce(_) | Message::AnnounceEarly(_)))
+            .then_some(Duration::ZERO)
     });
     assert!(cluster.measure_latency(milliseconds(3_000)) < milliseconds(1_100));
     assert_eq!(cluster.get_view(), view);
@@ -148,7 +149,8 @@ fn a_leader_that_ignores_a_complaint_is_replaced() {
     );
     cluster.filter = Box::new(move |sender, target, message| {
         let is_censored = matches!(message, Message::Complaint(_))
-            || (sender == victim && matches!(message, Message::Announce(_)));
+            || (sender == victim
+                && matches!(message, Message::Announce(_) | Message::AnnounceEarly(_)));
         (target != leader || !is_censored).then_some(Duration::ZERO)
     });
     assert!(cluster.measure_latency(milliseconds(2_000)) < milliseconds(1_400));

@@ -3,7 +3,12 @@
 //! Every message and log record passes through its encoding, and every finalized block is checked
 //! against those of the other validators.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+    time::Duration,
+};
 
 use vatrena_consensus::{
     Action, BlameReason, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, SyncToken,
@@ -72,6 +77,8 @@ pub struct Cluster {
     pub now: Duration,
     pub control_delay: Duration,
     pub bulk_delay: Duration,
+    /// Each copy of a batch takes up to this much longer.
+    pub bulk_jitter: Duration,
     pub filter: Filter,
     /// The block stores report no progress beyond this height.
     pub stored_height_limit: u64,
@@ -92,6 +99,13 @@ pub fn get_batch_id(lane: ValidatorIndex, height: u64) -> BatchId {
         height,
         digest: Digest::hash_value("test", &(lane, height)),
     }
+}
+
+/// Derives a number in [0, 1) from `seed`.
+pub fn draw_fraction(seed: impl Hash) -> f64 {
+    let mut hasher = DefaultHasher::new();
+    seed.hash(&mut hasher);
+    (hasher.finish() % 1_000) as f64 / 1_000.0
 }
 
 impl Cluster {
@@ -116,6 +130,7 @@ impl Cluster {
             now: Duration::ZERO,
             control_delay: milliseconds(3),
             bulk_delay: milliseconds(10),
+            bulk_jitter: Duration::ZERO,
             filter: Box::new(|_, _, _| Some(Duration::ZERO)),
             stored_height_limit: u64::MAX,
             active_lanes: Vec::new(),
@@ -454,6 +469,7 @@ impl Cluster {
                             SYNC_LATENCY
                         } else {
                             self.bulk_delay
+                                + self.bulk_jitter.mul_f64(draw_fraction((batch, holder)))
                         };
                         self.schedule_input(holder, delay, Input::Held(batch));
                     }

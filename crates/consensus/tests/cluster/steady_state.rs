@@ -63,6 +63,27 @@ fn each_rule_waits_as_specified_when_validators_are_down() {
 }
 
 #[test]
+fn early_announcements_save_three_message_delays_and_cost_little_when_they_are_wrong() {
+    let mut cluster = Cluster::start_loaded(7, CommitRule::Adaptive);
+    cluster.control_delay = milliseconds(8);
+    for first in cluster.list_validators() {
+        (0..first).for_each(|second| cluster.connect_validators(first, second));
+    }
+    let get_bound =
+        |bulk_ms: u64, delay_count: u64| milliseconds(bulk_ms + 25 + 8 * delay_count + 2);
+    cluster.bulk_delay = milliseconds(60);
+    cluster.run_for(milliseconds(1_000));
+    assert!(cluster.measure_latency(milliseconds(500)) <= get_bound(60, 7));
+
+    // The forecast is now 200 ms too early, and then varies from batch to batch.
+    cluster.bulk_delay = milliseconds(260);
+    assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(260 + 20, 10));
+    cluster.bulk_jitter = milliseconds(100);
+    assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(360 + 20, 10));
+    assert_eq!(cluster.list_blame_reasons(cluster.get_view()), []);
+}
+
+#[test]
 fn an_idle_leader_proposes_one_block_a_second_and_keeps_its_view() {
     let mut cluster = Cluster::new(4, CommitRule::Adaptive);
     cluster.start_validators(&cluster.list_validators());
@@ -182,6 +203,15 @@ fn messages_of_large_committees_fit_the_limit_when_nobody_holds_every_tip() {
         for lane in 0..size {
             for offset in 0..cluster.committee.get_quorum() as u16 {
                 cluster.apply_input((lane + offset) % size, Input::Held(get_batch_id(lane, 1)));
+            }
+        }
+        for (peer, height) in (0..size).flat_map(|lane| [(lane, 2), (lane, 3)]) {
+            let (leader, message) = (
+                cluster.get_leader(0),
+                Message::AnnounceEarly(get_batch_id(peer, height)),
+            );
+            if peer != leader {
+                cluster.apply_input(leader, Input::Message { peer, message });
             }
         }
         cluster.wait_until(milliseconds(100), |cluster| {

@@ -24,7 +24,9 @@ impl Strategy<ControlMessage> for LaneCensor {
             return Disposition::Forward;
         };
         let (name, tip) = match message {
-            Message::Announce(tip) => ("ignored_announcements", Some(tip)),
+            Message::Announce(tip) | Message::AnnounceEarly(tip) => {
+                ("ignored_announcements", Some(tip))
+            }
             Message::OwnerPoll(poll) => ("ignored_owner_polls", poll.candidates.first()),
             Message::Complaint(complaint) => {
                 ("ignored_complaints", complaint.poll.candidates.first())

@@ -115,7 +115,9 @@ impl Strategy<ControlMessage> for Availability {
             return Disposition::Forward;
         };
         match message {
-            Message::Announce(tip) if coalition.get_age().as_secs() % 2 == 1 => {
+            Message::Announce(tip) | Message::AnnounceEarly(tip)
+                if coalition.get_age().as_secs() % 2 == 1 =>
+            {
                 let message = Message::Announce(create_phantom_id(coalition, tip.height));
                 Disposition::Replace("phantom_announcements", message.into())
             }

@@ -52,7 +52,7 @@ impl World {
         message: &Message,
     ) -> bool {
         let lane = match message {
-            Message::Announce(batch) => Some(batch.lane),
+            Message::Announce(batch) | Message::AnnounceEarly(batch) => Some(batch.lane),
             Message::Complaint(complaint) => complaint.poll.candidates.first().map(|tip| tip.lane),
             _ => None,
         };
