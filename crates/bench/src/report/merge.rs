@@ -273,6 +273,7 @@ fn build_validator_report(result: &ValidatorResult, plan: &Plan) -> ValidatorRep
         delta_breaches: control_delays.breach_count,
         catch_up_s: observations.catch_up_s,
         rejoin_s: observations.rejoin_s,
+        unexpected_exit: result.unexpected_exit.clone(),
     }
 }
 

@@ -91,6 +91,8 @@ pub struct ValidatorReport {
     pub delta_breaches: u64,
     pub catch_up_s: Option<f64>,
     pub rejoin_s: Option<f64>,
+    /// Also a violation, unless the validator was Byzantine.
+    pub unexpected_exit: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

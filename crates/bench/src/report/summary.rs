@@ -121,6 +121,15 @@ impl Display for Report {
         if !catch_up_times.is_empty() {
             write_row("catch-up", catch_up_times.join(", "))?;
         }
+        for validator in self
+            .validators
+            .iter()
+            .filter(|v| self.faults.is_byzantine(v.index))
+        {
+            if let Some(message) = &validator.unexpected_exit {
+                write_row("warning", format!("Byzantine {message}"))?;
+            }
+        }
         if !self.lies.is_empty() {
             write_row("lies", self.lies.to_string())?;
         }

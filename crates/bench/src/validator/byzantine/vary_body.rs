@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatrena_consensus::Message;
-use vatrena_types::{Batch, SignedBatchHeader, Transaction};
+use vatrena_types::{Batch, Signature, SignedBatchHeader, Transaction};
 
 use super::Coalition;
 use super::filter::{Disposition, Outbox, Strategy};
 use super::wire::{BulkMessage, ControlMessage, LanesMessage, corrupt_last_byte};
+use crate::history::{PaymentClass, PaymentTag};
 
 /// Outsiders that detect a forged payment ignore the whole lane for a while, so it is sent rarely.
 const FORGERY_INTERVAL: Duration = Duration::from_secs(12);
@@ -51,14 +52,19 @@ impl Bodies {
     }
 }
 
-/// Returns a sibling of `original` in which the last payment's content no longer matches its signature.
+/// Returns a sibling of `original` in which the last payment no longer matches its signature. The
+/// change is to its tag, so that the checker recognizes it if it is ever ordered.
 fn forge_batch(original: &Batch, coalition: &Coalition) -> Batch {
     let mut transactions = original.get_transactions().to_vec();
-    if let Some(last) = transactions.last_mut() {
-        let (content, signature) = last.get_bytes().split_at(last.get_bytes().len() - 64);
-        let bytes = [&corrupt_last_byte(content), signature].concat();
-        *last = Transaction::decode(bytes.into())
-            .expect("generated payments end with remittance bytes");
+    if let Some(last) = transactions.last_mut()
+        && let Some(tag) = PaymentTag::decode_bytes(last.get_remittance())
+    {
+        let class = PaymentClass::InvalidSignature;
+        let mut bytes = last.get_bytes().to_vec();
+        let offset = Transaction::compute_length(last.get_body(), 0) - size_of::<Signature>();
+        bytes[offset..][..PaymentTag::ENCODED_BYTES]
+            .copy_from_slice(&PaymentTag { class, ..tag }.encode_bytes());
+        *last = Transaction::decode(bytes.into()).expect("only remittance bytes changed");
     }
     coalition.seal_sibling(original, transactions)
 }
