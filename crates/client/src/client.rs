@@ -17,7 +17,9 @@ use crate::{ClientGroup, LogContent, LogReader, Submission, connection::Connecti
 
 /// A displaced client uses the group's shared connection for a random time in this range before it
 /// moves its own. A short displacement thus costs no handshake, and a mass failure causes no burst.
-const MIGRATION_DELAY_MS: Range<u64> = 2_000..10_000;
+const MIGRATION_DELAY_MS: Range<u64> = 5_000..20_000;
+/// The same, for a move back to the preferred validator.
+const RETURN_DELAY_MS: Range<u64> = 0..3_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -130,8 +132,19 @@ impl Client {
                 route.migrate_at = None;
                 return Some(connection);
             }
-            let draw_time = || now + Duration::from_millis(rand::random_range(MIGRATION_DELAY_MS));
+            let is_return = validator_index == self.0.preferred_validator;
+            let delays_ms = if is_return {
+                RETURN_DELAY_MS
+            } else {
+                MIGRATION_DELAY_MS
+            };
+            let draw_time = || now + Duration::from_millis(rand::random_range(delays_ms));
             if now < *route.migrate_at.get_or_insert_with(draw_time) {
+                group
+                    .context
+                    .counters
+                    .shared_first_attempts
+                    .fetch_add(1, Ordering::Relaxed);
                 return Some(group.get_shared_connection(validator_index, now));
             }
         }

@@ -34,6 +34,7 @@ pub(crate) struct GroupContext {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub connections: AtomicU64,
+    pub shared_first_attempts: AtomicU64,
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
     pub refusals: AtomicU64,

@@ -30,6 +30,8 @@ pub struct ClientGroup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct GroupStatistics {
     pub connection_count: u64,
+    /// Submissions and reads of displaced clients that began on a shared connection.
+    pub shared_first_attempt_count: u64,
     /// Copies sent because a commit was overdue.
     pub hedge_count: u64,
     /// Copies sent because another one was refused or its connection failed.
@@ -102,6 +104,7 @@ impl ClientGroup {
         let counters = &self.context.counters;
         GroupStatistics {
             connection_count: counters.connections.load(Ordering::Relaxed),
+            shared_first_attempt_count: counters.shared_first_attempts.load(Ordering::Relaxed),
             hedge_count: counters.hedges.load(Ordering::Relaxed),
             retry_count: counters.retries.load(Ordering::Relaxed),
             refusal_count: counters.refusals.load(Ordering::Relaxed),

@@ -40,6 +40,8 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 /// stalls leaves room for the connection's other streams.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// The server writes one frame per system call, so the default of 16 KiB slows log reads.
+const MAX_FRAME_BYTES: u32 = 256 << 10;
 
 /// The generated client on one connection. It verifies no answer.
 pub type RpcClient = LedgerClient<Http2Channel>;
@@ -92,6 +94,7 @@ impl Endpoint {
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES)
             .handshake(TokioIo::new(stream))
             .await?;
         // A failure of the connection also fails every call on it, which reports the cause.

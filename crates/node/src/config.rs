@@ -112,7 +112,7 @@ impl Default for NodeConfig {
             acknowledgement_delay_ms: 5,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
-            api_threads: 3,
+            api_threads: 4,
             max_api_connections: 50_000,
             verification_pool_us: 2_000,
             snapshot_interval_blocks: 4_096,

@@ -110,6 +110,7 @@ impl ClientPool {
         );
         counters.add_count("connections", self.get_connection_count());
         for statistics in self.groups.iter().map(ClientGroup::get_statistics) {
+            counters.add_count("displaced", statistics.shared_first_attempt_count);
             counters.add_count("hedges", statistics.hedge_count);
             counters.add_count("retries", statistics.retry_count);
             counters.add_count("refusals", statistics.refusal_count);

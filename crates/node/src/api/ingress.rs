@@ -24,6 +24,7 @@ use crate::{
 /// verification remains to be done then. Larger groups are cheaper per signature, but more often
 /// contain an invalid one.
 const VERIFICATION_GROUP_SIZE: usize = 128;
+const MAX_VERIFICATION_THREADS: usize = 3;
 /// About 100 ms of verification, and a bound in bytes for large transactions.
 const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -142,18 +143,11 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
         );
         sealer.first_admitted_at = sealer.first_admitted_at.or(admitted_at);
         let is_due = Instant::now() >= sealer.seal_at;
-        let group_size = entries
-            .len()
-            .div_ceil((entries.len() / VERIFICATION_GROUP_SIZE).max(1));
-        let mut remaining = entries.drain(..);
-        while remaining.len() > 0 {
-            let invalid_indexes =
-                find_invalid_entries(&remaining.as_slice()[..group_size.min(remaining.len())]);
-            for (index, (transaction, ticket)) in remaining.by_ref().take(group_size).enumerate() {
-                match invalid_indexes.binary_search(&index) {
-                    Ok(_) => sealer.refuse_signature(ticket),
-                    Err(_) => sealer.add_transaction(transaction, ticket),
-                }
+        let invalid_indexes = find_invalid_entries(&entries);
+        for (index, (transaction, ticket)) in entries.drain(..).enumerate() {
+            match invalid_indexes.binary_search(&index) {
+                Ok(_) => sealer.refuse_signature(ticket),
+                Err(_) => sealer.add_transaction(transaction, ticket),
             }
         }
         if is_due && !sealer.transactions.is_empty() {
@@ -164,12 +158,42 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
     Ok(())
 }
 
+/// Returns the ascending indexes of the invalid signatures. Several groups accumulate only when one
+/// thread cannot keep up, and are then verified in parallel.
 fn find_invalid_entries(entries: &[(Transaction, Ticket)]) -> Vec<usize> {
     let checks: Vec<_> = entries
         .iter()
         .map(|(transaction, _)| transaction.get_signature_check())
         .collect();
-    find_invalid_signatures(&checks)
+    let group_count = (checks.len() / VERIFICATION_GROUP_SIZE).max(1);
+    let thread_count = group_count.min(MAX_VERIFICATION_THREADS);
+    let verify_share = &|thread_index: usize| {
+        let mut invalid_indexes = Vec::new();
+        for group_index in (thread_index..group_count).step_by(thread_count) {
+            let [start, end] =
+                [group_index, group_index + 1].map(|index| index * checks.len() / group_count);
+            invalid_indexes.extend(
+                find_invalid_signatures(&checks[start..end])
+                    .iter()
+                    .map(|index| start + index),
+            );
+        }
+        invalid_indexes
+    };
+    let mut invalid_indexes = std::thread::scope(|scope| {
+        let threads: Vec<_> = (1..thread_count)
+            .map(|index| scope.spawn(move || verify_share(index)))
+            .collect();
+        let mut invalid_indexes = verify_share(0);
+        invalid_indexes.extend(
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("verification does not panic")),
+        );
+        invalid_indexes
+    });
+    invalid_indexes.sort_unstable();
+    invalid_indexes
 }
 
 impl Sealer<'_> {
@@ -221,3 +245,31 @@ impl Sealer<'_> {
 
 const _: () =
     assert!(TARGET_BATCH_BYTES + 2 * vatrena_types::MAX_TRANSACTION_BYTES <= Batch::MAX_BODY_BYTES);
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vatrena_types::testing::{TestNetwork, derive_key};
+
+    use super::{super::session::Session, *};
+
+    #[test]
+    fn isolates_invalid_signatures_in_any_number_of_groups() {
+        let valid = TestNetwork::new(1).sign_payment("alice", 1, "bob", 1);
+        let invalid = Transaction::sign_body(*valid.get_body(), &[], &derive_key("bob")).unwrap();
+        let session = Arc::new(Session::new(0, Arc::default(), Arc::default()));
+        for count in [0, 1, 127, 257, 1_000] {
+            let is_invalid = |index: &usize| index.is_multiple_of(101) || index + 1 == count;
+            let create_entry = |index| {
+                let transaction = if is_invalid(&index) { &invalid } else { &valid };
+                (transaction.clone(), Ticket::new(session.clone(), 0, 1))
+            };
+            let entries: Vec<_> = (0..count).map(create_entry).collect();
+            assert_eq!(
+                find_invalid_entries(&entries),
+                (0..count).filter(is_invalid).collect::<Vec<_>>()
+            );
+        }
+    }
+}

@@ -28,7 +28,7 @@ const MAX_BLOCKING_THREADS: usize = 4;
 /// The most request bytes that a connection can make the node buffer.
 const RECEIVE_WINDOW_BYTES: u32 = 256 << 10;
 /// A stream is not polled for further responses while this much of it is unsent.
-const SEND_BUFFER_BYTES: usize = 64 << 10;
+const SEND_BUFFER_BYTES: usize = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::BoxStream};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 use vatrena_client::proto::{
     BlockOutcomes, LogContent, ReadLogRequest, ReadLogResponse, read_log_response::Item,
@@ -19,10 +19,28 @@ use super::{
 };
 use crate::log::LogError;
 
-pub(super) const MAX_LOG_STREAMS: usize = 8_192;
+const MAX_LOG_STREAMS: usize = 8_192;
 /// A chunk ends with the item that takes it past this size.
-const CHUNK_BYTES: usize = 64 << 10;
+const SMALL_CHUNK_BYTES: usize = 64 << 10;
+/// Each chunk costs a round trip to a disk thread, so a limited number of streams at a time read
+/// larger ones. The limit bounds what stalled readers hold.
+const LARGE_CHUNK_BYTES: usize = 2 << 20;
+const MAX_LARGE_CHUNKS: usize = 32;
 const MISSING_ITEM_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub(super) struct LogPermits {
+    streams: Arc<Semaphore>,
+    large_chunks: Arc<Semaphore>,
+}
+
+impl Default for LogPermits {
+    fn default() -> Self {
+        Self {
+            streams: Semaphore::new(MAX_LOG_STREAMS).into(),
+            large_chunks: Semaphore::new(MAX_LARGE_CHUNKS).into(),
+        }
+    }
+}
 
 #[derive(Debug, Clone, Copy)]
 struct Cursor {
@@ -60,9 +78,17 @@ impl Cursor {
     }
 
     /// Reads items until the chunk is full or the node lacks the next one.
-    fn read_chunk(&mut self, api: &ApiState) -> Result<VecDeque<Item>, Status> {
-        let mut chunk = Chunk::default();
-        while chunk.size_bytes < CHUNK_BYTES {
+    fn read_chunk(&mut self, api: &ApiState) -> Result<Chunk, Status> {
+        let mut chunk = Chunk {
+            large_permit: api
+                .log_permits
+                .large_chunks
+                .clone()
+                .try_acquire_owned()
+                .ok(),
+            ..Chunk::default()
+        };
+        while !chunk.is_full() {
             let has_pending_content = self.has_pending_content();
             let height = if has_pending_content {
                 self.next_content_height
@@ -78,7 +104,7 @@ impl Cursor {
                 break;
             }
         }
-        Ok(chunk.items)
+        Ok(chunk)
     }
 
     fn add_header(&mut self, block: &FinalizedBlock, chunk: &mut Chunk) {
@@ -101,7 +127,7 @@ impl Cursor {
             return Ok(false);
         }
         for (lane, lane_height) in block.header.iter_batches().skip(self.sent_batch_count) {
-            if chunk.size_bytes >= CHUNK_BYTES {
+            if chunk.is_full() {
                 return Ok(false);
             }
             match log.read_batch_bytes(lane, lane_height) {
@@ -132,9 +158,19 @@ impl Cursor {
 struct Chunk {
     items: VecDeque<Item>,
     size_bytes: usize,
+    large_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Chunk {
+    fn is_full(&self) -> bool {
+        self.size_bytes
+            >= if self.large_permit.is_some() {
+                LARGE_CHUNK_BYTES
+            } else {
+                SMALL_CHUNK_BYTES
+            }
+    }
+
     fn add_item(&mut self, item: Item) {
         self.size_bytes += item.encoded_len();
         self.items.push_back(item);
@@ -144,18 +180,19 @@ impl Chunk {
 struct LogStream {
     api: Arc<ApiState>,
     cursor: Cursor,
-    items: VecDeque<Item>,
+    chunk: Chunk,
     _permit: OwnedSemaphorePermit,
 }
 
 impl LogStream {
     async fn read_response(&mut self) -> Result<ReadLogResponse, Status> {
-        while self.items.is_empty() {
+        while self.chunk.items.is_empty() {
+            self.chunk.large_permit = None;
             let mut cursor = self.cursor;
             cursor.wait_for_data(&self.api).await?;
-            (self.items, self.cursor) =
+            (self.chunk, self.cursor) =
                 run_blocking(&self.api, move |api| Ok((cursor.read_chunk(api)?, cursor))).await?;
-            if self.items.is_empty()
+            if self.chunk.items.is_empty()
                 && self.cursor.next_content_height == cursor.next_content_height
             {
                 // The node is fetching or repairing the item.
@@ -163,7 +200,7 @@ impl LogStream {
             }
         }
         let mut response = ReadLogResponse {
-            item: self.items.pop_front(),
+            item: self.chunk.items.pop_front(),
         };
         if let Some(filter) = &self.api.filter {
             filter.filter_log_response(&mut response);
@@ -182,7 +219,7 @@ pub(super) fn open_stream(
     let content = LogContent::try_from(request.content).map_err(|_| {
         Status::invalid_argument(format!("content {} is not a LogContent", request.content))
     })?;
-    let permit = api.log_stream_permits.clone().try_acquire_owned();
+    let permit = api.log_permits.streams.clone().try_acquire_owned();
     let permit = permit.map_err(|_| {
         Status::resource_exhausted(format!(
             "the node already serves {MAX_LOG_STREAMS} log streams"
@@ -199,7 +236,7 @@ pub(super) fn open_stream(
     let stream = LogStream {
         api,
         cursor,
-        items: VecDeque::new(),
+        chunk: Chunk::default(),
         _permit: permit,
     };
     Ok(

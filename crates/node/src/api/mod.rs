@@ -25,12 +25,11 @@ mod tls;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tokio::sync::Semaphore;
 
 pub use self::filter::{ApiFilter, SubmissionAction};
 use self::{
     admission::Admission, commits::SealedBatches, finality::RecentBlocks, ingress::IngressQueue,
-    session::CertificateGroups, settlements::CommittedBatches,
+    log_stream::LogPermits, session::CertificateGroups, settlements::CommittedBatches,
 };
 use crate::{context::Context, execution::Settlements};
 
@@ -45,7 +44,7 @@ struct ApiState {
     ingress_queue: IngressQueue,
     sealed_batches: SealedBatches,
     committed_batches: CommittedBatches,
-    log_stream_permits: Arc<Semaphore>,
+    log_permits: LogPermits,
     shards: Vec<tokio::runtime::Handle>,
 }
 
@@ -66,7 +65,7 @@ pub(crate) fn start_threads(
         ingress_queue: IngressQueue::default(),
         sealed_batches: SealedBatches::default(),
         committed_batches: CommittedBatches::default(),
-        log_stream_permits: Arc::new(Semaphore::new(log_stream::MAX_LOG_STREAMS)),
+        log_permits: LogPermits::default(),
         shards: runtimes
             .iter()
             .map(|runtime| runtime.handle().clone())

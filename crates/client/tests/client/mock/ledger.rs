@@ -1,7 +1,7 @@
 //! An in-memory ledger that finalizes and certifies each block at once.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -30,7 +30,8 @@ pub struct MockLedger {
     network: TestNetwork,
     /// The block at height h has index h - 1.
     pub blocks: Vec<MockBlock>,
-    settlements: HashMap<(AccountId, u64), Option<Settlement>>,
+    consumed_sequences: HashSet<u64>,
+    settlements: HashMap<(AccountId, u64), Settlement>,
 }
 
 impl MockLedger {
@@ -38,6 +39,7 @@ impl MockLedger {
         Self {
             network,
             blocks: Vec::new(),
+            consumed_sequences: HashSet::new(),
             settlements: HashMap::new(),
         }
     }
@@ -123,11 +125,10 @@ impl MockLedger {
                 let body = transaction.get_body();
                 outcomes.push(if body.payer.as_str() != ACCOUNT_NAME {
                     Outcome::UnknownPayer
-                } else if self.settlements.contains_key(&(body.payer, body.sequence)) {
-                    Outcome::SequenceUsed
-                } else {
-                    self.settlements.insert((body.payer, body.sequence), None);
+                } else if self.consumed_sequences.insert(body.sequence) {
                     Outcome::Settled
+                } else {
+                    Outcome::SequenceUsed
                 });
                 hash_result(&transaction.get_id(), outcomes[outcomes.len() - 1])
             }))
@@ -171,7 +172,7 @@ impl MockLedger {
                     transaction.get_body().payer,
                     transaction.get_body().sequence,
                 ),
-                Some(settlement),
+                settlement,
             );
         }
         self.blocks.push(MockBlock {
@@ -186,7 +187,6 @@ impl MockLedger {
         self.settlements
             .get(&(parse_account(payer), sequence))
             .cloned()
-            .flatten()
     }
 
     pub fn prove_account(&self, height: u64) -> AccountProof {
