@@ -12,8 +12,10 @@ use vatrena_types::ValidatorIndex;
 
 /// A validator is demoted when this fraction of its recent receipts was late.
 const MAX_LATE_FRACTION: f32 = 0.15;
-/// The number of receipts that the late fraction averages over.
-const LATE_FRACTION_WINDOW: u32 = 32;
+/// The late fraction averages over this many receipts or this much time, whichever is longer. A busy
+/// validator delivers 32 receipts in a millisecond, and a stall of that length says nothing.
+const WINDOW_RECEIPT_COUNT: f32 = 32.0;
+const WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// An advertised delay is slow if it exceeds twice the committee's median by this much.
 const SLOW_DELAY_MARGIN: Duration = Duration::from_millis(200);
 /// Time from a demotion or a failed probe to the next probe.
@@ -43,8 +45,10 @@ pub enum ValidatorHealth {
 #[derive(Clone, Debug)]
 struct Score {
     health: ValidatorHealth,
-    late_fraction: f32,
-    sample_count: u32,
+    /// Exponentially decaying counts of the late receipts and of all receipts.
+    late_weight: f32,
+    total_weight: f32,
+    last_receipt_at: Option<Instant>,
     expected_delay: Duration,
     busy_until: Option<Instant>,
     promoted_at: Option<Instant>,
@@ -61,7 +65,7 @@ impl Score {
 
     fn promote(&mut self, now: Instant) {
         self.health = ValidatorHealth::Healthy;
-        self.late_fraction = 0.0;
+        self.late_weight = 0.0;
         self.promoted_at = Some(now);
         self.probe_at = None;
     }
@@ -77,8 +81,9 @@ impl Scoreboard {
     pub fn new(validator_count: usize) -> Self {
         let score = Score {
             health: ValidatorHealth::Healthy,
-            late_fraction: 0.0,
-            sample_count: 0,
+            late_weight: 0.0,
+            total_weight: 0.0,
+            last_receipt_at: None,
             expected_delay: Duration::ZERO,
             busy_until: None,
             promoted_at: None,
@@ -142,13 +147,18 @@ impl Scoreboard {
     /// Records whether a receipt arrived before a copy sent later was committed elsewhere.
     pub fn record_receipt(&mut self, validator_index: ValidatorIndex, is_late: bool, now: Instant) {
         let score = &mut self.scores[usize::from(validator_index)];
-        score.sample_count = (score.sample_count + 1).min(LATE_FRACTION_WINDOW);
-        score.late_fraction +=
-            (f32::from(is_late) - score.late_fraction) / score.sample_count as f32;
+        let elapsed =
+            now.saturating_duration_since(score.last_receipt_at.replace(now).unwrap_or(now));
+        let decay = 1.0
+            - elapsed
+                .div_duration_f32(WINDOW_DURATION)
+                .min(1.0 / WINDOW_RECEIPT_COUNT);
+        score.late_weight = score.late_weight * decay + f32::from(is_late);
+        score.total_weight = score.total_weight * decay + 1.0;
         // Lateness is relative, and after a network-wide delay it shows at every validator. Leaving
         // 3/8 of the committee healthy keeps that from concentrating the load on a few.
         if is_late
-            && score.late_fraction > MAX_LATE_FRACTION
+            && score.late_weight > MAX_LATE_FRACTION * score.total_weight
             && 8 * self.count_healthy() >= 3 * self.scores.len() + 8
         {
             self.record_fault(validator_index, now);
@@ -311,13 +321,28 @@ mod tests {
     }
 
     #[test]
-    fn tolerates_one_late_receipt_but_not_a_series() {
-        let (mut scoreboard, now) = (Scoreboard::new(4), Instant::now());
-        (0..100).for_each(|_| scoreboard.record_receipt(0, false, now));
-        scoreboard.record_receipt(0, true, now);
-        assert!(scoreboard.is_usable(0, now));
-        (0..5).for_each(|_| scoreboard.record_receipt(0, true, now));
-        assert_eq!(scoreboard.get_health(0), ValidatorHealth::Suspect);
+    fn tolerates_a_short_stall_but_not_a_long_one_at_any_rate() {
+        for (interval_us, tolerated_count, demoting_count) in
+            [(1_000_000, 3, 6), (20, 1_000, 5_000)]
+        {
+            let (mut scoreboard, mut now) = (Scoreboard::new(4), Instant::now());
+            let mut record_receipts = |count, is_late| {
+                for _ in 0..count {
+                    now += Duration::from_micros(interval_us);
+                    scoreboard.record_receipt(0, is_late, now);
+                }
+                scoreboard.get_health(0)
+            };
+            record_receipts(100_000, false);
+            assert_eq!(
+                record_receipts(tolerated_count, true),
+                ValidatorHealth::Healthy
+            );
+            assert_eq!(
+                record_receipts(demoting_count, true),
+                ValidatorHealth::Suspect
+            );
+        }
     }
 
     #[test]
