@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -153,7 +152,8 @@ impl Ledger {
         }
         let mut changes = Vec::with_capacity(indexes.len());
         for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
-            self.prefetch_indexes(group);
+            let accounts = group.iter().map(|&index| self.get_account(index));
+            accounts.for_each(AccountState::prefetch_fields);
             changes.extend(
                 group
                     .iter()
@@ -224,22 +224,13 @@ impl Ledger {
         for (index, &hash) in indexes.iter_mut().zip(&hashes[..2 * group.len()]) {
             *index = self.indexes.find(hash, |_| true).copied().unwrap_or(0);
         }
-        self.prefetch_indexes(&indexes[..2 * group.len()]);
-    }
-
-    fn prefetch_indexes(&self, indexes: &[AccountIndex]) {
-        for account in indexes
+        let accounts = indexes[..2 * group.len()]
             .iter()
-            .filter_map(|&index| self.accounts.get(index as usize))
-        {
-            black_box((
-                account.id.as_bytes().len(),
-                account.key.0[0],
-                account.balance,
-                account.is_frozen,
-                account.sequences.is_empty(),
-            ));
-        }
+            .filter_map(|&index| self.accounts.get(index as usize));
+        accounts.clone().for_each(AccountState::prefetch_fields);
+        accounts
+            .step_by(2)
+            .for_each(AccountState::prefetch_sequences);
     }
 
     pub(crate) fn get_account(&self, index: AccountIndex) -> &AccountState {

@@ -83,6 +83,7 @@ impl Digest {
     pub const ZERO: Self = Self([0; 32]);
 
     /// Hashes the concatenation of `parts`.
+    #[inline]
     pub fn hash_parts(parts: &[&[u8]]) -> Self {
         let mut hasher = Sha256::new();
         parts.iter().for_each(|part| hasher.update(part));

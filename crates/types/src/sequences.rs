@@ -78,6 +78,13 @@ impl SequenceSet {
         self.highest.is_none()
     }
 
+    #[inline]
+    pub fn get_lowest_range(&self) -> Option<SequenceRange> {
+        self.pages
+            .first()
+            .map_or(self.highest, |page| page.ranges.first().copied())
+    }
+
     /// Returns whether `sequence` was consumed or retired.
     pub fn contains_sequence(&self, sequence: u64) -> bool {
         match self.highest {

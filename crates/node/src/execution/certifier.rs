@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use vatrena_ledger::create_result_header;
 use vatrena_types::{
@@ -220,43 +221,49 @@ impl Certifier {
             ExecutionInput::Peer(PeerEvent::Disconnected(peer)) => {
                 self.fetcher.set_connected(peer, false)
             }
-            ExecutionInput::Peer(PeerEvent::Message(peer, bytes)) => match decode_message(&bytes) {
-                Some(message) => self.handle_bulk_message(peer, message)?,
-                None => tracing::debug!(
-                    peer,
-                    size_bytes = bytes.len(),
-                    "malformed execution message"
-                ),
-            },
+            ExecutionInput::Peer(PeerEvent::Message(peer, bytes)) => {
+                self.handle_bulk_message(peer, bytes)?
+            }
         }
         Ok(())
     }
 
-    fn handle_bulk_message(&mut self, peer: PeerIndex, message: BulkMessage) -> Result<()> {
-        match message {
-            BulkMessage::CertificateRequest {
+    fn handle_bulk_message(&mut self, peer: PeerIndex, bytes: Bytes) -> Result<()> {
+        if bytes.starts_with(BulkMessage::RECORD_RESPONSE_PREFIX) {
+            if self.shared.results.find_corrupt_height().is_some() {
+                self.server.submit_request(peer, || Request::Repair(bytes));
+            }
+            return Ok(());
+        }
+        if bytes.starts_with(BulkMessage::CERTIFICATE_RESPONSE_PREFIX)
+            && !self.fetcher.accept_response(peer, Instant::now())
+        {
+            return Ok(());
+        }
+        match decode_message(&bytes) {
+            Some(BulkMessage::CertificateRequest {
                 first_height,
                 block_count,
-            } => self.server.submit_request(peer, || Request::Certificates {
+            }) => self.server.submit_request(peer, || Request::Certificates {
                 first_height,
                 block_count,
                 signatures: self.list_own_signatures(first_height),
             }),
-            BulkMessage::CertificateResponse {
+            Some(BulkMessage::CertificateResponse {
                 certificates,
                 signatures,
-            } => {
-                if self.fetcher.accept_response(peer, Instant::now()) {
-                    self.add_certificates(peer, certificates)?;
-                    self.add_signatures(peer, &signatures);
-                }
+            }) => {
+                self.add_certificates(peer, certificates)?;
+                self.add_signatures(peer, &signatures);
             }
-            BulkMessage::RecordRequest { height } => self
+            Some(BulkMessage::RecordRequest { height }) => self
                 .server
                 .submit_request(peer, || Request::Record { height }),
-            BulkMessage::RecordResponse(record) => {
-                self.server.submit_request(peer, || Request::Repair(record))
-            }
+            _ => tracing::debug!(
+                peer,
+                size_bytes = bytes.len(),
+                "malformed execution message"
+            ),
         }
         Ok(())
     }

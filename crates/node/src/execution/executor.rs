@@ -22,8 +22,8 @@ use crate::stages::Stage;
 
 /// Executed blocks that may wait for their certificates.
 pub const MAX_BACKLOG_BLOCKS: usize = 1024;
-/// The memory of those blocks: about five checkpoints at 150,000 transactions a second.
-const MAX_BACKLOG_BYTES: usize = 128 << 20;
+/// The memory of those blocks: about four checkpoints at 150,000 transactions a second.
+const MAX_BACKLOG_BYTES: usize = 96 << 20;
 /// A changed account, and an estimate of the tree nodes that change with it.
 const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
 const BACKPRESSURE_INTERVAL: Duration = Duration::from_millis(2);
@@ -39,7 +39,9 @@ impl Backlog {
 
     fn is_full(&self) -> bool {
         let sizes = self.0.lock();
-        sizes.len() >= MAX_BACKLOG_BLOCKS || sizes.iter().sum::<usize>() >= MAX_BACKLOG_BYTES
+        // The largest block is exempt, so that a single checkpoint never stalls execution.
+        let size_bytes = sizes.iter().sum::<usize>() - sizes.iter().max().unwrap_or(&0);
+        sizes.len() >= MAX_BACKLOG_BLOCKS || size_bytes >= MAX_BACKLOG_BYTES
     }
 }
 

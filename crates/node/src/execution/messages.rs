@@ -51,6 +51,12 @@ pub enum BulkMessage {
     RecordResponse(ResultRecord),
 }
 
+impl BulkMessage {
+    /// Responses are large, so the receiver looks at the tag and decodes only those that it asked for.
+    pub const CERTIFICATE_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 1];
+    pub const RECORD_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 3];
+}
+
 pub fn encode_message(message: &(impl BorshSerialize + ?Sized)) -> Bytes {
     encode(&(FORMAT_VERSION, message)).into()
 }

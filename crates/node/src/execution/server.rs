@@ -12,13 +12,15 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 use crossbeam_channel::Sender;
 use rand::seq::IteratorRandom;
 
 use super::{
     Shared,
     messages::{
-        BulkMessage, HeaderSignature, MAX_RESPONSE_BLOCKS, MAX_RESPONSE_BYTES, encode_message,
+        BulkMessage, HeaderSignature, MAX_RESPONSE_BLOCKS, MAX_RESPONSE_BYTES, decode_message,
+        encode_message,
     },
     results::{Certificates, ResultRecord},
 };
@@ -40,8 +42,8 @@ pub enum Request {
     Record {
         height: u64,
     },
-    /// A peer's unverified replacement for a corrupt record.
-    Repair(ResultRecord),
+    /// An encoded [`BulkMessage::RecordResponse`].
+    Repair(Bytes),
 }
 
 pub struct RequestSender {
@@ -123,10 +125,11 @@ impl Server {
                     self.send_response(peer, &BulkMessage::RecordResponse(record));
                 }
             }
-            Request::Repair(record) => {
-                let height = record.certificates.results.statement.height;
-                if self.repair_requests[peer].take() == Some(height)
+            Request::Repair(bytes) => {
+                if let Some(height) = self.repair_requests[peer].take()
                     && self.shared.results.find_corrupt_height() == Some(height)
+                    && let Some(BulkMessage::RecordResponse(record)) = decode_message(&bytes)
+                    && record.certificates.results.statement.height == height
                 {
                     self.repair_record(record)?;
                 }

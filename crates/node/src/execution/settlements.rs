@@ -7,7 +7,7 @@ use vatrena_types::{AccountId, AccountProof, SettlementReceipt};
 
 use super::{
     Shared,
-    index::{Key, Position},
+    index::{Key, Lookup, Position},
     results::SettledBlock,
 };
 use crate::{context::Context, log::LogError};
@@ -142,13 +142,11 @@ impl Settlements {
             Some((index, account)) if account.sequences.contains_sequence(sequence) => index,
             _ => return Ok(None),
         };
-        let index = &self.shared.index;
-        let had_gap = index.find_gap().is_some();
-        match index.find_position(Key { account, sequence }) {
-            Ok(None) if had_gap || index.find_gap().is_some() => {
-                Err(LookupError::Unavailable("sequence index"))
-            }
-            result => result.map_err(|error| LookupError::Internal(error.into())),
+        match self.shared.index.find_position(Key { account, sequence }) {
+            Ok(Lookup::Found(position)) => Ok(Some(position)),
+            Ok(Lookup::Absent) => Ok(None),
+            Ok(Lookup::Unknown) => Err(LookupError::Unavailable("sequence index")),
+            Err(error) => Err(LookupError::Internal(error.into())),
         }
     }
 }

@@ -66,6 +66,14 @@ pub struct Entry {
     pub position: Position,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    Found(Position),
+    Absent,
+    /// The key was not found, but it may be in a gap.
+    Unknown,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
     #[error("cannot access index path {path}: {source}")]
@@ -113,6 +121,18 @@ struct Contents {
 }
 
 impl Contents {
+    fn find_gap(&self) -> Option<RangeInclusive<u64>> {
+        let mut first_covered = self.frozen.as_deref().unwrap_or(&self.active).first_height;
+        for run in self.runs.iter().rev() {
+            let (first_height, last_height) = run.get_heights().into_inner();
+            if last_height + 1 < first_covered {
+                return Some(last_height + 1..=first_covered - 1);
+            }
+            first_covered = first_height;
+        }
+        (first_covered > 1).then(|| 1..=first_covered - 1)
+    }
+
     fn insert_run(&mut self, run: Run) {
         let heights = run.get_heights();
         self.runs
@@ -210,21 +230,27 @@ impl SequenceIndex {
     }
 
     /// Searches the tables, then the runs from the newest to the oldest. A corrupt run becomes a gap.
-    pub fn find_position(&self, key: Key) -> Result<Option<Position>, IndexError> {
-        let runs = {
+    pub fn find_position(&self, key: Key) -> Result<Lookup, IndexError> {
+        let (runs, mut has_gap) = {
             let contents = self.contents.lock();
             let mut tables = std::iter::once(&contents.active).chain(contents.frozen.as_deref());
             if let Some(position) = tables.find_map(|table| table.positions.get(&key)) {
-                return Ok(Some(*position));
+                return Ok(Lookup::Found(*position));
             }
-            contents.runs.clone()
+            (contents.runs.clone(), contents.find_gap().is_some())
         };
         for run in runs.iter().rev() {
-            if let Some(position) = self.discard_if_corrupt(run.find_position(key))?.flatten() {
-                return Ok(Some(position));
+            match self.discard_if_corrupt(run.find_position(key))? {
+                Some(Some(position)) => return Ok(Lookup::Found(position)),
+                Some(None) => {}
+                None => has_gap = true,
             }
         }
-        Ok(None)
+        Ok(if has_gap {
+            Lookup::Unknown
+        } else {
+            Lookup::Absent
+        })
     }
 
     /// Waits up to `timeout` for a frozen table and writes it as a run.
@@ -268,20 +294,7 @@ impl SequenceIndex {
 
     /// Returns the highest range of heights that neither a run nor a table covers.
     pub fn find_gap(&self) -> Option<RangeInclusive<u64>> {
-        let contents = self.contents.lock();
-        let mut first_covered = contents
-            .frozen
-            .as_deref()
-            .unwrap_or(&contents.active)
-            .first_height;
-        for run in contents.runs.iter().rev() {
-            let (first_height, last_height) = run.get_heights().into_inner();
-            if last_height + 1 < first_covered {
-                return Some(last_height + 1..=first_covered - 1);
-            }
-            first_covered = first_height;
-        }
-        (first_covered > 1).then(|| 1..=first_covered - 1)
+        self.contents.lock().find_gap()
     }
 
     /// Performs one merge, if any is due, and tells whether it did. `is_cancelled` abandons it.

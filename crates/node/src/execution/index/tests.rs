@@ -32,7 +32,7 @@ fn assert_indexed(index: &SequenceIndex, heights: RangeInclusive<u64>) {
     for entry in heights.flat_map(create_entries).step_by(7) {
         assert_eq!(
             index.find_position(entry.key).unwrap(),
-            Some(entry.position)
+            Lookup::Found(entry.position)
         );
     }
 }
@@ -128,7 +128,10 @@ fn corrupt_page_or_footer_becomes_a_gap() {
         fs::write(path, bytes).unwrap();
 
         let index = SequenceIndex::open(directory.path().to_owned(), 4).unwrap();
-        assert_eq!(index.find_position(create_entries(2)[0].key).unwrap(), None);
+        assert_eq!(
+            index.find_position(create_entries(2)[0].key).unwrap(),
+            Lookup::Unknown
+        );
         assert_eq!(index.find_gap(), Some(2..=2));
         index.add_run(2..=2, create_entries(2)).unwrap();
         assert_eq!(index.find_gap(), None);
@@ -156,7 +159,7 @@ proptest! {
         let inserted = expected.iter().map(|(&key, &position)| Entry { key, position });
         index.add_run(1..=1, inserted.collect()).unwrap();
         for (key, _) in entries {
-            prop_assert_eq!(index.find_position(key).unwrap(), expected.get(&key).copied());
+            prop_assert_eq!(index.find_position(key).unwrap(), expected.get(&key).copied().map_or(Lookup::Absent, Lookup::Found));
         }
     }
 }
