@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use vatrena_types::{CommitRule, Committee, Parameters, VoteSetting};
 
 /// An idle leader proposes an empty block this often.
@@ -17,9 +18,38 @@ pub struct Config {
     /// The write-ahead log is rewritten after this many appends. A block appends two records, about
     /// 5 KB in all for 64 validators. Default: 2,048.
     pub checkpoint_record_count: usize,
+    /// Default: to the leader.
+    pub vote_routing: VoteRouting,
+    /// The longest that the driver delays a lazy message. The forecast of early announcements
+    /// subtracts the acknowledgements' share of it. Default: zero.
+    pub lazy_delay: Duration,
     /// Makes the protocol unsafe. Default: none.
     #[cfg(feature = "simulation")]
     pub removed_rule: Option<RemovedRule>,
+}
+
+/// Who receives a validator's votes. Validators need not agree on it.
+///
+/// Each broadcast saves one message delay per block, once a quorum uses it, and costs every validator
+/// n - 1 more messages each way per block. It pays off in a small committee or on long links; with
+/// many validators the added packets slow every other message. See `journal/commit-rule.md`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VoteRouting {
+    #[default]
+    Leader,
+    BroadcastCommitVotes,
+    BroadcastAll,
+}
+
+impl VoteRouting {
+    pub(crate) fn broadcasts_votes(self) -> bool {
+        self == Self::BroadcastAll
+    }
+
+    pub(crate) fn broadcasts_commit_votes(self) -> bool {
+        self != Self::Leader
+    }
 }
 
 /// A safety rule that the simulator removes, to show that it can find the resulting fork.
@@ -39,6 +69,8 @@ impl Config {
         Self {
             parameters,
             checkpoint_record_count: 2_048,
+            vote_routing: VoteRouting::default(),
+            lazy_delay: Duration::ZERO,
             #[cfg(feature = "simulation")]
             removed_rule: None,
         }
@@ -49,6 +81,8 @@ impl Config {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Settings {
     pub commit_rule: CommitRule,
+    pub vote_routing: VoteRouting,
+    pub lazy_delay: Duration,
     pub validator_count: usize,
     pub fault_limit: usize,
     pub quorum: usize,
@@ -73,6 +107,8 @@ impl Settings {
         let padded_delta = delta + delta / DRIFT_MARGIN_DIVISOR;
         let settings = Self {
             commit_rule: parameters.commit_rule,
+            vote_routing: config.vote_routing,
+            lazy_delay: config.lazy_delay,
             validator_count: committee.get_size(),
             fault_limit: committee.get_fault_limit(),
             quorum: committee.get_quorum(),

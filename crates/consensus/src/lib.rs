@@ -30,9 +30,9 @@ mod wal;
 
 pub use availability::{Attestation, Bitmap, Complaint, Poll, SignedAttestation};
 pub use clock::Now;
-pub use config::Config;
 #[cfg(feature = "simulation")]
 pub use config::RemovedRule;
+pub use config::{Config, VoteRouting};
 pub use evidence::{Equivocation, EvidenceError, SignedProposal};
 pub use interface::{
     Action, BlameReason, ConsensusStatus, Event, FlushToken, Input, SyncToken, Urgency, Violation,

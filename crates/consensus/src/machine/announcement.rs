@@ -60,7 +60,8 @@ impl Consensus {
                     .max(self.finality.get_lane_height(self.index))
             {
                 // The acknowledgement, the announcement and the poll each take one message delay.
-                let lead_time = 3 * self.peers.get_quorum_round_trip() / 2;
+                let lead_time =
+                    (3 * self.peers.get_quorum_round_trip() + self.settings.lazy_delay) / 2;
                 self.own_lane
                     .forecast
                     .record_batch(batch, lead_time, self.clock.now);

@@ -1,20 +1,17 @@
-//! The leader: it proposes blocks and turns votes into certificates (A4, C2-C5).
+//! The leader: it proposes blocks and selects their vote setting (A4, C2, C5).
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BlockFields, BlockHeader, BlockRef, Certificate, CommitVote, Digest, LaneEntry, Proposal,
-    QuorumCertificate, Signature, SignatureCollector, ValidatorIndex, ValidatorSet, Vote,
-    VoteSetting,
+    BlockFields, BlockHeader, Digest, LaneEntry, Proposal, QuorumCertificate, Signature,
+    ValidatorIndex, ValidatorSet, VoteSetting,
 };
 
 use super::{
     Consensus, Verdict, get_rank,
     leader_polls::{PollOutcome, Polling},
 };
-use crate::{
-    Message, Urgency, Violation, availability::AvailabilityCertificate, config::IDLE_BLOCK_INTERVAL,
-};
+use crate::{Message, Urgency, availability::AvailabilityCertificate, config::IDLE_BLOCK_INTERVAL};
 
 /// How long the leader avoids the wide setting after a wide round ran into its 2Δ wait. Liars can
 /// echo to the leader alone, so its own echo count is not proof that wide is fast.
@@ -28,8 +25,6 @@ struct LedRound {
     setting: VoteSetting,
     availability: Vec<Arc<AvailabilityCertificate>>,
     proposed_at: Duration,
-    votes: SignatureCollector<Vote>,
-    commit_votes: SignatureCollector<CommitVote>,
 }
 
 #[derive(Debug)]
@@ -58,12 +53,6 @@ impl Leadership {
 
     pub fn forget_rounds(&mut self, round: u64) {
         self.rounds = self.rounds.split_off(&round);
-    }
-
-    fn get_round(&mut self, block: &BlockRef) -> Option<&mut LedRound> {
-        self.rounds
-            .get_mut(&block.round)
-            .filter(|round| round.header.get_ref() == *block)
     }
 
     fn get_highest_rank(&self) -> Option<(u64, u64)> {
@@ -228,8 +217,6 @@ impl Consensus {
                 .select_vote_setting((round > 0).then_some(parent.child_setting)),
             availability: availability.clone(),
             proposed_at: now,
-            votes: SignatureCollector::new(Vote(block)),
-            commit_votes: SignatureCollector::new(CommitVote(block)),
         };
         leadership.rounds.insert(round, led_round);
 
@@ -301,76 +288,29 @@ impl Consensus {
         self.view.leadership = Some(leadership);
     }
 
-    pub(super) fn handle_vote(
-        &mut self,
-        sender: ValidatorIndex,
-        block: BlockRef,
-        signature: Signature,
-    ) {
-        let is_needed = Some(block) > self.view.certified;
-        let Some(leadership) = self.view.leadership.as_mut().filter(|_| is_needed) else {
+    /// Avoids the wide setting for a while if `round`, which has just been certified, shows that it
+    /// would be slow.
+    pub(super) fn adapt_vote_setting(&mut self, round: u64) {
+        let Some(leadership) = &mut self.view.leadership else {
             return;
         };
-        let Some(round) = leadership.get_round(&block) else {
-            return;
-        };
-        let Some(certificate) = round
-            .votes
-            .add_signature(&self.committee, sender, signature)
+        let (Some(led_round), Some(state)) =
+            (leadership.rounds.get(&round), self.view.rounds.get(&round))
         else {
             return;
         };
-
-        let senders = round.votes.get_senders();
         let (now, delta) = (self.clock.now, self.settings.delta);
-        let echo_count = self
-            .view
-            .rounds
-            .get(&block.round)
-            .map_or(0, |state| state.echoes.len());
-        let narrow_duration = match round.setting {
-            VoteSetting::Wide if block.round > 0 && now >= round.proposed_at + 2 * delta => {
+        let narrow_duration = match led_round.setting {
+            VoteSetting::Wide if round > 0 && now >= led_round.proposed_at + 2 * delta => {
                 WIDE_FAILURE_PENALTY
             }
             VoteSetting::Narrow
-                if echo_count < self.settings.get_echo_threshold(VoteSetting::Wide) =>
+                if state.echoes.len() < self.settings.get_echo_threshold(VoteSetting::Wide) =>
             {
                 4 * delta + 2 * self.settings.block_interval
             }
             VoteSetting::Wide | VoteSetting::Narrow => Duration::ZERO,
         };
         leadership.narrow_until = leadership.narrow_until.max(now + narrow_duration);
-        self.mute_invalid_voters(senders, &certificate);
-        self.publish_message(Message::QuorumCertificate(Arc::new(certificate)));
-    }
-
-    pub(super) fn handle_commit_vote(
-        &mut self,
-        sender: ValidatorIndex,
-        block: BlockRef,
-        signature: Signature,
-    ) {
-        if let Some(leadership) = &mut self.view.leadership
-            && let Some(round) = leadership.get_round(&block)
-            && let Some(certificate) =
-                round
-                    .commit_votes
-                    .add_signature(&self.committee, sender, signature)
-        {
-            let senders = round.commit_votes.get_senders();
-            self.mute_invalid_voters(senders, &certificate);
-            self.publish_message(Message::CommitCertificate(Arc::new(certificate)));
-        }
-    }
-
-    /// Mutes the `senders` that a just completed certificate omits: their signatures were invalid,
-    /// and each such signature makes a batch verification fail.
-    fn mute_invalid_voters<T>(&mut self, mut senders: ValidatorSet, certificate: &Certificate<T>) {
-        for (signer, _) in &certificate.signatures {
-            senders.remove(*signer);
-        }
-        for offender in senders.iter() {
-            self.mute_peer(offender, Violation::Vote);
-        }
     }
 }

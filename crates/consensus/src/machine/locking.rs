@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use vatrena_types::{BlockRef, CommitRule, CommitVote, QuorumCertificate, ValidatorIndex};
+use vatrena_types::{BlockRef, CommitRule, QuorumCertificate, ValidatorIndex};
 
 use super::{Consensus, Verdict, get_rank};
-use crate::{LeaderStage, Message, SyncToken, WalRecord};
+use crate::{LeaderStage, SyncToken, WalRecord};
 
 /// A block of the current view that has been locked but not commit-voted.
 #[derive(Debug, Clone, Copy)]
@@ -112,10 +112,5 @@ impl Consensus {
         is_unanimous
             || (self.peers.has_timely_quorum()
                 && self.has_waited(pending.locked_at, 2 * self.settings.commit_wait_unit))
-    }
-
-    pub(super) fn send_commit_vote(&mut self, block: BlockRef) {
-        let signature = self.signer.sign_statement(&CommitVote(block));
-        self.send_message(self.view.leader, Message::CommitVote { block, signature });
     }
 }

@@ -6,6 +6,7 @@
 mod announcement;
 mod blame;
 mod catch_up;
+mod certification;
 mod complaint;
 mod durability;
 mod finalization;

@@ -80,7 +80,7 @@ impl Consensus {
         self.resend_rounds(peer);
         if is_to_leader {
             if let Some(block) = self.view.last_commit_voted {
-                self.send_commit_vote(block);
+                self.send_message(peer, self.build_commit_vote(block));
             }
             self.forward_complaints();
         }

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BlockHeader, BlockRef, CommitRule, Digest, QuorumCertificate, Signature, ValidatorIndex,
-    ValidatorSet, Vote, VoteSetting,
+    BlockHeader, BlockRef, CommitRule, CommitVote, Digest, QuorumCertificate, Signature,
+    SignatureCollector, ValidatorIndex, ValidatorSet, Vote, VoteSetting,
 };
 
 use super::{Consensus, Verdict, get_rank};
@@ -21,6 +21,8 @@ const RECORDED_WINDOW_COUNT: u64 = 32;
 pub(super) struct Round {
     pub proposal: SignedProposal,
     pub echoes: ValidatorSet,
+    pub votes: SignatureCollector<Vote>,
+    pub commit_votes: SignatureCollector<CommitVote>,
     pub received: Option<ReceivedHeader>,
     acceptance: Option<Acceptance>,
     /// When the quorum certificate arrived.
@@ -84,6 +86,8 @@ impl Consensus {
         let state = Round {
             proposal,
             echoes: ValidatorSet::default(),
+            votes: SignatureCollector::new(Vote(proposal.block)),
+            commit_votes: SignatureCollector::new(CommitVote(proposal.block)),
             received: None,
             acceptance: None,
             certified_at: None,
@@ -326,14 +330,7 @@ impl Consensus {
             && let Some(block) = self.find_votable_block()
         {
             self.view.last_voted = Some(block);
-            self.send_message(self.view.leader, self.build_vote(block));
-        }
-    }
-
-    fn build_vote(&self, block: BlockRef) -> Message {
-        Message::Vote {
-            block,
-            signature: self.signer.sign_statement(&Vote(block)),
+            self.send_vote(block);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Input, Message};
+use vatrena_consensus::{Input, Message, VoteRouting};
 use vatrena_types::{CommitRule, Signature, VoteSetting};
 
 use crate::harness::{Cluster, get_batch_id, milliseconds};
@@ -81,6 +81,30 @@ fn early_announcements_save_three_message_delays_and_cost_little_when_they_are_w
     cluster.bulk_jitter = milliseconds(100);
     assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(360 + 20, 10));
     assert_eq!(cluster.list_blame_reasons(cluster.get_view()), []);
+}
+
+#[test]
+fn each_broadcast_of_votes_saves_one_message_delay() {
+    let latencies = [
+        VoteRouting::Leader,
+        VoteRouting::BroadcastCommitVotes,
+        VoteRouting::BroadcastAll,
+    ]
+    .map(|routing| {
+        let mut cluster = Cluster::new(7, CommitRule::Adaptive);
+        cluster.config.vote_routing = routing;
+        cluster.start_validators(&cluster.list_validators());
+        cluster.wait_for_new_block(milliseconds(600));
+        cluster.run_for(milliseconds(100));
+        let height = cluster.chain.len() as u64 + 1;
+        let follower = cluster.get_leader(1);
+        cluster.wait_until(milliseconds(1_000), |cluster| {
+            cluster.get_status(follower).finalized_height == height
+        });
+        cluster.get_time().wall_ms
+            - cluster.get_validator(follower).stored_blocks[&height].timestamp_ms
+    });
+    assert_eq!(latencies, [6 * 3 + 1, 5 * 3 + 1, 4 * 3 + 1]);
 }
 
 #[test]

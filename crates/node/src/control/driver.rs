@@ -79,15 +79,15 @@ impl Driver {
             monotonic: Duration::ZERO,
             wall_ms: get_unix_time_ms(),
         };
+        let config = Config {
+            vote_routing: context.config.vote_routing,
+            lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms)
+                .min(delta / 2),
+            ..Config::new(parameters)
+        };
         let mut driver = Self {
-            consensus: Consensus::new(
-                Config::new(parameters),
-                signer,
-                records,
-                rand::random(),
-                now,
-            ),
-            links: Links::new(mesh, parameters, context.config.acknowledgement_delay_ms),
+            consensus: Consensus::new(config, signer, records, rand::random(), now),
+            links: Links::new(mesh, parameters, config.lazy_delay),
             context,
             wal,
             delta,

@@ -36,14 +36,14 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub fn new(mesh: Mesh, parameters: Parameters, lazy_delay_ms: u64) -> Self {
+    pub fn new(mesh: Mesh, parameters: Parameters, lazy_delay: Duration) -> Self {
         let delta = Duration::from_millis(parameters.delta_ms);
         let peer_count = mesh.get_peer_count();
         let mut links = Self {
             mesh,
             parameters,
             delta,
-            lazy_delay: Duration::from_millis(lazy_delay_ms).min(delta / 2),
+            lazy_delay,
             leader: 0,
             lazy_deadline: Instant::now(),
             reports: vec![ControlLinkReport::default(); peer_count],
