@@ -22,7 +22,6 @@ mod certificates;
 mod client;
 mod connection;
 mod context;
-mod delayed_ack;
 mod error;
 mod failover;
 mod group;

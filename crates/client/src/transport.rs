@@ -24,7 +24,6 @@ use vatrena_types::PublicKey;
 
 use crate::{
     NodeError,
-    delayed_ack::DelayedAckStream,
     proto::{CertificateGroupId, ledger_client::LedgerClient},
 };
 
@@ -91,9 +90,7 @@ impl Endpoint {
             config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
             Arc::new(config).into()
         });
-        let stream = connector
-            .connect(tls::get_server_name(), DelayedAckStream(stream))
-            .await?;
+        let stream = connector.connect(tls::get_server_name(), stream).await?;
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
