@@ -137,3 +137,36 @@ impl Server {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::Digest;
+
+    use super::*;
+
+    fn build_range(first_height: u64, height: u64) -> BatchRange {
+        let tip = BatchId {
+            lane: 0,
+            height,
+            digest: Digest::ZERO,
+        };
+        BatchRange { tip, first_height }
+    }
+
+    #[test]
+    fn retries_of_a_range_in_service_cause_no_further_read() {
+        let (mut server, now) = (Server::new(1, 1e9), Duration::ZERO);
+        server.add_range(0, build_range(3, 5), Priority::Repair);
+        server.add_range(0, build_range(1, 2), Priority::Repair);
+        let mut read_heights = Vec::new();
+        while let Some((peer, range, priority)) = server.start_read(now) {
+            read_heights.push(range.tip.height);
+            assert!(read_heights.len() <= 5, "read {read_heights:?}");
+            server.add_range(peer, range, priority);
+            let next_tip = Some(build_range(0, range.tip.height - 1).tip)
+                .filter(|tip| tip.height >= range.first_height);
+            server.finish_read(now, peer, range, 0, next_tip);
+        }
+        assert_eq!(read_heights, [5, 4, 3, 2, 1]);
+    }
+}
