@@ -24,6 +24,8 @@ fn build_scenario(seed: u64, validator_count: usize, liar_count: usize) -> Scena
         fault_kinds: Vec::new(),
         fault_interval: 4 * scenario.get_delta(),
         fault_period: 100 * scenario.get_delta(),
+        reactive_fault_percent: 3,
+        slow_link_delay: Duration::ZERO,
         quorum_outage: None,
         lies: Vec::new(),
         leader_strategies: vec![LeaderStrategy::Genuine],
@@ -65,7 +67,12 @@ fn assert_seeds_pass(seeds: Range<u64>, marks: &[Mark], build: impl Fn(u64) -> S
 fn finds_fork(build: impl Fn(u64) -> Scenario) -> bool {
     SMALL_COMMITTEE_SEEDS
         .map(|seed| run_scenario(&build(seed)).outcome)
-        .any(|outcome| matches!(outcome, Err(Failure::Fork(..))))
+        .any(|outcome| {
+            matches!(
+                outcome,
+                Err(Failure::Fork(..) | Failure::RivalQuorumCertificates(..))
+            )
+        })
 }
 
 #[test]
@@ -187,6 +194,27 @@ fn slow_bulk_data_changes_no_leader() {
 }
 
 #[test]
+fn a_validator_behind_a_slow_link_is_sent_each_batch_at_most_three_times_on_average() {
+    for seed in 0..12 {
+        let scenario = build_scenario(seed, 7, 0);
+        let Report { coverage, .. } = run_passing_scenario(&Scenario {
+            slow_link_delay: Duration::from_millis([200, 1_000, 3_000][seed as usize % 3]),
+            batch_interval: scenario.get_delta(),
+            fault_period: Duration::from_secs(10),
+            has_final_load: false,
+            ..scenario
+        });
+        let [sealed_count, sent_count] = [Mark::BatchSealed, Mark::BatchSentToFirstValidator]
+            .map(|mark| coverage.get_count(mark));
+        assert!(
+            sent_count <= 3 * sealed_count,
+            "seed {seed}: {sent_count} copies of {sealed_count} batches"
+        );
+        assert_eq!(coverage.get_count(Mark::ViewChanged), 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn power_loss_of_all_loses_no_committed_block() {
     let marks = [Mark::FaultInjected(FaultKind::TotalPowerLoss)];
     assert_seeds_pass(0..40, &marks, |seed| Scenario {
@@ -271,11 +299,10 @@ fn commits_resume_within_seconds_after_ten_minutes_without_a_quorum() {
     }
 }
 
-/// A gap that a restart found on disk was never fetched, and retries filled a server's queue.
 #[test]
-fn lanes_recover_from_gaps_and_backlogs_on_narrow_links() {
-    assert_seeds_pass(0..40, &[Mark::BatchRelayed], |seed| {
-        let scenario = build_scenario(seed, 4, 0);
+fn relayed_lanes_recover_from_gaps_and_backlogs() {
+    assert_seeds_pass(0..20, &[Mark::BatchRelayed, Mark::BatchFetched], |seed| {
+        let scenario = build_scenario(seed, 7, 0);
         Scenario {
             link_bytes_per_second: 2e5,
             transactions_per_batch: 16,

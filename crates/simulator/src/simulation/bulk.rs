@@ -37,7 +37,17 @@ impl World {
 
     pub fn handle_batch_timer(&mut self, host: HostIndex) {
         if self.scenario.has_final_load || self.now < self.scenario.fault_period {
-            self.seal_batch(host);
+            // Like the client API, admits nothing without a live quorum.
+            let live_count = self
+                .get_process(host)
+                .consensus
+                .get_status()
+                .live_peers
+                .len()
+                + 1;
+            if live_count >= self.committee.get_quorum() {
+                self.seal_batch(host);
+            }
             self.schedule_next_batch(host);
         }
     }
@@ -64,6 +74,7 @@ impl World {
             return None;
         }
         process.own_tip = Some(id);
+        self.coverage.add_mark(Mark::BatchSealed);
         self.transcript.record_batch(&batch);
         self.react_to_batch(id);
         let input = Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone());
@@ -170,6 +181,9 @@ impl World {
             }
             Message::Fetched { .. } => self.coverage.add_mark(Mark::BatchFetched),
             _ => {}
+        }
+        if peer == 0 && matches!(message, Message::Batch { .. } | Message::Fetched { .. }) {
+            self.coverage.add_mark(Mark::BatchSentToFirstValidator);
         }
         let message = if self.hosts[host].is_liar {
             self.filter_bulk_message(peer, message)

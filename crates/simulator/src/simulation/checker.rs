@@ -3,16 +3,16 @@
 //! A block counts as committed as soon as the honest commit votes and the liars' keys suffice for
 //! a certificate, whether or not anyone assembles it: liars could hand it to a client at any time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, time::Duration};
 
-use vatrena_consensus::{Equivocation, Event, Message, WalRecord};
+use vatrena_consensus::{Equivocation, Event, Message};
 use vatrena_types::{
-    BlockHeader, BlockRef, CommitCertificate, FinalizedBlock, Signature, ValidatorIndex,
+    BlockHeader, BlockRef, CommitCertificate, CommitRule, FinalizedBlock, Signature, ValidatorIndex,
 };
 
 use super::{
     Failure, Mark, World,
-    disk::{Location, replay_wal},
+    disk::Location,
     host::{HostIndex, get_true_wall_ms},
 };
 
@@ -30,6 +30,7 @@ pub(super) struct Checker {
     pub chain: Vec<BlockHeader>,
     /// The highest view that an honest validator has entered.
     pub highest_view: u64,
+    pub highest_view_entered_at: Duration,
     /// By view, round, statement and signer.
     statements: BTreeMap<(u64, u64, RoundStatement, ValidatorIndex), BlockRef>,
     /// Per validator, the highest view of a status that it has sent.
@@ -42,6 +43,7 @@ impl Checker {
             status_views: vec![0; genesis.lanes.len()],
             chain: vec![genesis],
             highest_view: 0,
+            highest_view_entered_at: Duration::ZERO,
             statements: BTreeMap::new(),
         }
     }
@@ -67,10 +69,12 @@ impl World {
             }
             Message::Vote { block, signature } => {
                 self.check_statement(sender, RoundStatement::Vote, block);
+                self.check_synced(host, RoundStatement::Vote, block);
                 self.record_vote(sender, block, signature);
             }
             Message::CommitVote { block, signature } => {
                 self.check_statement(sender, RoundStatement::CommitVote, block);
+                self.check_synced(host, RoundStatement::CommitVote, block);
                 self.record_commit_vote(sender, block, signature);
             }
             // A leader's own signatures appear only in its certificates.
@@ -141,7 +145,24 @@ impl World {
                 .votes
                 .add_signature(block, signer, signature)
         {
+            self.check_certified_block(block);
             self.react_to_vote_quorum(block);
+        }
+    }
+
+    /// Lemmas 1 and 4 of `docs/protocol.md`, whose violations are far more frequent than the forks
+    /// that they can lead to.
+    fn check_certified_block(&mut self, block: BlockRef) {
+        let certified = self.transcript.votes.iter_certified_keys().rev();
+        let sibling = (certified.take_while(|other| other.view >= block.view))
+            .find(|other| other.view == block.view && *other != block)
+            .filter(|_| self.scenario.parameters.commit_rule != CommitRule::AlterBft);
+        let committed = (self.checker.chain.last().map(BlockHeader::get_ref))
+            .filter(|tip| (tip.view, tip.round) <= (block.view, block.round));
+        for other in sibling.into_iter().chain(committed) {
+            if !self.transcript.share_chain(block, other) {
+                self.report_failure(Failure::RivalQuorumCertificates(other, block));
+            }
         }
     }
 
@@ -256,57 +277,6 @@ impl World {
         }
     }
 
-    /// P1: every committed header and batch is synced to the disk of an honest validator.
-    pub fn check_durability(&mut self) {
-        let (mut hashes, mut batches) = (BTreeSet::new(), BTreeSet::new());
-        let mut stored_height = 0;
-        for disk in (self.honest.iter()).map(|validator| &self.hosts[usize::from(validator)].disk) {
-            let heights = disk
-                .blocks
-                .iter_synced_entries()
-                .map(|header| header.height);
-            let contiguous_count = (1..)
-                .zip(heights)
-                .take_while(|(left, right)| left == right)
-                .count();
-            let assembled_count = disk.assembled.iter_synced_entries().count();
-            stored_height = stored_height.max(contiguous_count.min(assembled_count));
-        }
-        if stored_height as u64 == self.checker.get_committed_height() {
-            return;
-        }
-        for disk in (self.honest.iter()).map(|validator| &self.hosts[usize::from(validator)].disk) {
-            let records = replay_wal(disk.wal.iter_synced_entries()).into_iter();
-            let logged = records.filter_map(|record| match record {
-                WalRecord::Header(header) => Some(header),
-                _ => None,
-            });
-            let headers = logged.chain(disk.blocks.iter_synced_entries());
-            hashes.extend(
-                headers
-                    .filter(|header| header.height > stored_height as u64)
-                    .map(BlockHeader::get_hash),
-            );
-            let lanes = &self.checker.chain[stored_height].lanes;
-            let ids = disk.batches.iter_synced_entries().map(|batch| batch.id);
-            batches.extend(ids.filter(|id| id.height > lanes[usize::from(id.lane)].height));
-        }
-        let failure = self.checker.chain[stored_height + 1..]
-            .iter()
-            .find_map(|header| {
-                let block = header.get_ref();
-                if !hashes.contains(&block.hash) {
-                    return Some(Failure::LostHeader(block));
-                }
-                let ids = self.transcript.list_ordered_batches(header).ok()?;
-                let batch = ids.into_iter().find(|id| !batches.contains(id))?;
-                Some(Failure::LostBatch { block, batch })
-            });
-        if let Some(failure) = failure {
-            self.report_failure(failure);
-        }
-    }
-
     /// Evidence must verify and must name a liar.
     pub fn check_evidence(&mut self, evidence: &Equivocation) {
         self.coverage.add_mark(Mark::EquivocationDetected);
@@ -322,6 +292,7 @@ impl World {
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
                 self.checker.highest_view = view;
+                self.checker.highest_view_entered_at = self.now;
                 if self.checker.get_committed_height() > 0 {
                     self.coverage.add_mark(Mark::ViewChanged);
                 }

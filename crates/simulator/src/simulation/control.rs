@@ -142,6 +142,7 @@ impl World {
         }
         self.check_message(host, &message);
         self.react_to_message(host, recipients, &message);
+        self.schedule_reactive_fault(host, &message);
         for peer in recipients.iter() {
             let event = LinkEvent::Control(message.clone());
             self.send_link_event(host, Plane::Control, peer, 0, event);

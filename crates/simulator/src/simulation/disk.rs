@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatrena_consensus::WalRecord;
-use vatrena_types::{BatchId, BlockHeader, SignedBatchHeader};
+use vatrena_types::{BatchId, BlockHeader, BlockRef, SignedBatchHeader};
 
 use super::random::Random;
 
@@ -75,22 +75,20 @@ pub(super) enum WalWrite {
     Rewrite(Vec<WalRecord>),
 }
 
-/// Returns the records that `writes` leave in the log.
-pub(super) fn replay_wal<'a>(
+/// Iterates, newest first, over the records that `writes` leave in the log.
+pub(super) fn iter_wal_records<'a>(
     writes: impl DoubleEndedIterator<Item = &'a WalWrite>,
-) -> Vec<&'a WalRecord> {
-    let mut records = Vec::new();
-    for write in writes.rev() {
-        match write {
-            WalWrite::Append(record) => records.push(record),
-            WalWrite::Rewrite(checkpoint) => {
-                records.extend(checkpoint.iter().rev());
-                break;
-            }
+) -> impl Iterator<Item = &'a WalRecord> {
+    let mut is_replaced = false;
+    let live_writes = writes.rev().map_while(move |write| match write {
+        _ if is_replaced => None,
+        WalWrite::Append(record) => Some(std::slice::from_ref(record)),
+        WalWrite::Rewrite(records) => {
+            is_replaced = true;
+            Some(&records[..])
         }
-    }
-    records.reverse();
-    records
+    });
+    live_writes.flat_map(|records| records.iter().rev())
 }
 
 pub(super) struct StoredBatch {
@@ -110,6 +108,35 @@ pub(super) struct Disk {
 }
 
 impl Disk {
+    /// Iterates over the headers that survive a power loss, the most recently logged first.
+    pub fn iter_synced_headers(&self) -> impl Iterator<Item = &BlockHeader> {
+        let logged =
+            iter_wal_records(self.wal.iter_synced_entries()).filter_map(|record| match record {
+                WalRecord::Header(header) => Some(header),
+                _ => None,
+            });
+        logged.chain(self.blocks.iter_synced_entries())
+    }
+
+    pub fn find_synced_lock(&self) -> Option<BlockRef> {
+        iter_wal_records(self.wal.iter_synced_entries()).find_map(|record| match record {
+            WalRecord::Lock(certificate) => Some(certificate.statement.0),
+            _ => None,
+        })
+    }
+
+    /// Returns a height up to which every header and every body survives a power loss.
+    pub fn get_complete_height(&self) -> usize {
+        let heights = self
+            .blocks
+            .iter_synced_entries()
+            .map(|header| header.height);
+        let in_order = (1..)
+            .zip(heights)
+            .take_while(|(expected, actual)| expected == actual);
+        in_order.count().min(self.assembled.synced_length)
+    }
+
     pub fn lose_power(&mut self, random: &mut Random) {
         self.wal.lose_power(random);
         self.blocks.lose_power(random);

@@ -29,6 +29,7 @@ pub(super) enum Event {
         hosts: [HostIndex; 2],
     },
     InjectFault,
+    InjectReactiveFault(HostIndex),
     EndPause(HostIndex),
     EndPartition(HostIndex),
     EndClockJump(HostIndex),

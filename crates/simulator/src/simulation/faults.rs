@@ -206,11 +206,43 @@ impl World {
         let time = self.now + self.random.draw_duration(2 * self.scenario.fault_interval);
         self.queue
             .push_event(time.min(self.scenario.fault_period), Event::InjectFault);
-        if self.scenario.fault_kinds.is_empty() {
-            return;
+        if !self.scenario.fault_kinds.is_empty() {
+            let host = self.choose_victim();
+            let duration = self.random.draw_scaled_duration(60 * self.delta, 6);
+            self.attempt_fault(host, duration);
         }
+    }
+
+    /// The moments after a signature, when the disk and the peers may not know of it yet, are too
+    /// short for faults at random times.
+    pub fn schedule_reactive_fault(&mut self, host: HostIndex, message: &Message) {
+        let is_binding = matches!(
+            message,
+            Message::Echo { .. }
+                | Message::Vote { .. }
+                | Message::CommitVote { .. }
+                | Message::Status { .. }
+        );
+        // The rate of faults should not grow with the committee.
+        if is_binding
+            && self.random.draw_below(25 * self.honest.len() as u64)
+                < self.scenario.reactive_fault_percent
+        {
+            let time = self.now + self.random.draw_scaled_duration(self.delta, 10);
+            self.queue
+                .push_event(time, Event::InjectReactiveFault(host));
+        }
+    }
+
+    pub fn inject_reactive_fault(&mut self, host: HostIndex) {
+        if self.now < self.scenario.fault_period && !self.scenario.fault_kinds.is_empty() {
+            let duration = self.random.draw_scaled_duration(8 * self.delta, 6);
+            self.attempt_fault(host, duration);
+        }
+    }
+
+    fn attempt_fault(&mut self, host: HostIndex, duration: Duration) {
         let kind = self.random.choose_item(&self.scenario.fault_kinds);
-        let host = self.choose_victim();
         // These kinds, if frequent, would leave no time to commit anything.
         let is_skipped = match kind {
             FaultKind::TotalPowerLoss => self.random.draw_percent(75),
@@ -220,14 +252,13 @@ impl World {
         if !is_skipped && self.permits_fault(kind, host) {
             self.trace_item(host, &kind);
             self.coverage.add_mark(Mark::FaultInjected(kind));
-            self.apply_fault(kind, host);
+            self.apply_fault(kind, host, duration);
             self.review_fault_count();
             self.check_durability();
         }
     }
 
-    fn apply_fault(&mut self, kind: FaultKind, host: HostIndex) {
-        let duration = self.random.draw_scaled_duration(60 * self.delta, 6);
+    fn apply_fault(&mut self, kind: FaultKind, host: HostIndex, duration: Duration) {
         let until = self.now + duration;
         match kind {
             FaultKind::Crash => self.restart_host(host, duration),

@@ -8,7 +8,7 @@ use vatrena_types::{BatchId, BlockHeader, Signer, ValidatorIndex};
 
 use super::{
     World,
-    disk::{Disk, Location, replay_wal},
+    disk::{Disk, Location, iter_wal_records},
     event::{Event, ProcessEvent},
     faults::Health,
     network::{Connection, Plane},
@@ -57,8 +57,8 @@ pub(super) struct Host {
     pub signer: Signer,
     pub is_liar: bool,
     pub is_twin: bool,
-    /// A twin is connected only to the hosts on its own side.
-    pub twin_side: bool,
+    /// One of two. A twin is connected only to the hosts of its own group.
+    pub group: bool,
     pub clock: HostClock,
     /// The delay of timers, of flushes, and of the queues between threads.
     pub scheduling_delay: Duration,
@@ -104,7 +104,7 @@ impl Host {
             signer,
             is_liar,
             is_twin: false,
-            twin_side: !is_liar && random.draw_percent(50),
+            group: !is_liar && random.draw_percent(50),
             clock: HostClock {
                 rate_ppm: MILLION - MAX_DRIFT_PPM + random.choose_item(&drifts_ppm),
                 wall_offset_ms: random.draw_below(max_skew_ms) as i64 - max_skew_ms as i64 / 2,
@@ -136,11 +136,11 @@ impl Host {
             },
             ..Config::new(scenario.parameters)
         };
-        let records = replay_wal(self.disk.wal.iter_entries());
+        let records: Vec<_> = iter_wal_records(self.disk.wal.iter_entries()).collect();
         let consensus = Consensus::new(
             config,
             self.signer.clone(),
-            records.into_iter().cloned(),
+            records.into_iter().rev().cloned(),
             nonce,
             self.clock.read_time(now),
         );

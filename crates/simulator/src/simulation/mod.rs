@@ -11,6 +11,7 @@ mod chain;
 mod checker;
 mod control;
 mod disk;
+mod durability;
 mod event;
 mod faults;
 mod host;
@@ -115,7 +116,7 @@ impl World {
             hosts[usize::from(signer.get_index())].is_twin = true;
             hosts.push(Host {
                 is_twin: true,
-                twin_side: true,
+                group: true,
                 ..Host::new(&scenario, signer.clone(), true, &mut random)
             });
         }
@@ -196,6 +197,7 @@ impl World {
             Event::Process { .. } | Event::StartHost { .. } => {}
             Event::OpenLink { plane, hosts } => self.open_link(plane, hosts),
             Event::InjectFault => self.inject_fault(),
+            Event::InjectReactiveFault(host) => self.inject_reactive_fault(host),
             Event::EndPause(host) => self.resume_host(host),
             Event::EndPartition(host) => self.end_partition(host),
             Event::EndClockJump(host) => self.hosts[host].clock.wall_jump_ms = 0,

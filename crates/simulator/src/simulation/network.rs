@@ -51,13 +51,16 @@ impl Network {
         let delta = scenario.get_delta();
         let mut channels = vec![Channel::default(); 2 * host_count * host_count];
         let (control, bulk) = channels.split_at_mut(host_count * host_count);
-        for (control, bulk) in control.iter_mut().zip(bulk) {
+        for (index, (control, bulk)) in control.iter_mut().zip(bulk).enumerate() {
             control.max_delay = match scenario.delay_profile {
                 DelayProfile::Fast => delta / 10,
                 DelayProfile::Uniform => random.draw_duration(delta),
-                DelayProfile::Extreme | DelayProfile::Maximal => delta,
+                DelayProfile::Extreme | DelayProfile::Maximal | DelayProfile::Grouped => delta,
             };
             bulk.max_delay = random.draw_duration(scenario.max_bulk_delay);
+            if index < host_count || index.is_multiple_of(host_count) {
+                bulk.max_delay += scenario.slow_link_delay;
+            }
         }
         Self {
             host_count,
@@ -112,7 +115,7 @@ impl World {
             && second.process.is_some()
             && first.get_validator() != second.get_validator()
             && (is_same_side || is_bridged)
-            && (!(first.is_twin || second.is_twin) || first.twin_side == second.twin_side)
+            && (!(first.is_twin || second.is_twin) || first.group == second.group)
     }
 
     /// Closes the impossible connections of `host`, and dials the missing ones.
@@ -224,7 +227,10 @@ impl World {
         let delay = match self.scenario.delay_profile {
             DelayProfile::Fast | DelayProfile::Uniform => self.random.draw_duration(max_delay),
             DelayProfile::Extreme if self.random.draw_percent(60) => Duration::ZERO,
-            DelayProfile::Extreme | DelayProfile::Maximal => max_delay,
+            DelayProfile::Grouped if self.hosts[from].group == self.hosts[to].group => {
+                Duration::ZERO
+            }
+            DelayProfile::Extreme | DelayProfile::Maximal | DelayProfile::Grouped => max_delay,
         };
         match self.find_slow_control(from, to) {
             Some((until, max_extra_delay)) => {

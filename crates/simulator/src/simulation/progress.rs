@@ -110,6 +110,22 @@ impl World {
         })
     }
 
+    /// A validator that was faulty during the view change may have a lock that the leader never
+    /// learned, and then rejects round 0 even after it has recovered.
+    fn can_certify_round_zero(&self, view: u64) -> bool {
+        let entered_at = self.checker.highest_view_entered_at;
+        let voters = self.honest.iter().filter(|&validator| {
+            let timely_since = self.hosts[usize::from(validator)].health.timely_since;
+            timely_since.is_some_and(|time| time <= entered_at)
+        });
+        voters.count() >= self.committee.get_quorum()
+            || self
+                .transcript
+                .votes
+                .iter_certified_keys()
+                .any(|block| block.view == view)
+    }
+
     /// P4 and C6: neither liars nor slow bulk data make a timely validator blame a timely leader.
     pub fn check_blame(&mut self, host: HostIndex, view: u64, reason: BlameReason) {
         self.coverage.add_blame(reason);
@@ -121,6 +137,7 @@ impl World {
             && is_timely(leader.into())
             && is_timely(host)
             && is_settled(self.progress.excused_until)
+            && self.can_certify_round_zero(view)
         {
             self.report_failure(Failure::HonestLeaderBlamed {
                 validator: self.hosts[host].get_validator(),

@@ -12,6 +12,14 @@ use super::{FaultKind, LeaderStrategy, RoundStatement};
 pub enum Failure {
     #[error("fork: {0:?} and {1:?} are both committed")]
     Fork(BlockRef, BlockRef),
+    #[error("{0:?} and {1:?} conflict, and both have quorum certificates that should exclude that")]
+    RivalQuorumCertificates(BlockRef, BlockRef),
+    #[error("validator {signer} sent a {kind:?} for {block:?} before syncing its header or lock")]
+    UnsyncedSignature {
+        signer: ValidatorIndex,
+        kind: RoundStatement,
+        block: BlockRef,
+    },
     #[error("validator {0} finalized {1:?} without a valid commit certificate")]
     UnprovenFinality(ValidatorIndex, BlockRef),
     #[error("the height or the lane ranges of committed {0:?} do not continue its parent")]
@@ -88,6 +96,9 @@ pub enum Mark {
     WalRewritten,
     HeaderRecoveredFromWal,
     LaneForked,
+    BatchSealed,
+    /// A copy of a batch was sent to validator 0, whose link may be slow.
+    BatchSentToFirstValidator,
     BatchRelayed,
     BatchFetched,
     BatchRejected,

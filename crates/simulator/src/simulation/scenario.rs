@@ -36,6 +36,8 @@ pub enum DelayProfile {
     Extreme,
     /// Always Δ.
     Maximal,
+    /// Zero within each of two groups, and Δ between them. Rival chains go to the same groups.
+    Grouped,
 }
 
 /// A fault of an honest validator.
@@ -126,6 +128,8 @@ pub struct Scenario {
 
     pub delay_profile: DelayProfile,
     pub max_bulk_delay: Duration,
+    /// Added to every bulk link of validator 0.
+    pub slow_link_delay: Duration,
     /// The mean time between two batches of the whole committee.
     pub batch_interval: Duration,
     /// Whether the load continues after `fault_period`. Without load, a lost wake-up stays visible.
@@ -135,6 +139,8 @@ pub struct Scenario {
     pub fault_kinds: Vec<FaultKind>,
     /// The mean time between two attempts to inject a fault.
     pub fault_interval: Duration,
+    /// The probability that a validator that has just signed something suffers a short fault.
+    pub reactive_fault_percent: u64,
     /// Faults start before this time. Liars never stop.
     pub fault_period: Duration,
     /// After `fault_period`, more than f validators are down for this long.
@@ -182,6 +188,46 @@ impl Scenario {
     /// Derives every setting from `seed`.
     pub fn generate(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
+        let scenario = Self::generate_mixture(seed, random);
+        if scenario.liar_count > 0 && scenario.quorum_outage.is_none() && random.draw_percent(50) {
+            scenario.focus_on_forks(random)
+        } else {
+            scenario
+        }
+    }
+
+    /// Removes whatever keeps forging leaders out of office or honest validators from voting.
+    fn focus_on_forks(mut self, random: &mut Random) -> Self {
+        use FaultKind::*;
+        self.fault_kinds = random.choose_items(
+            &[
+                PowerLoss,
+                TotalPowerLoss,
+                OldDisk,
+                EmptyDisk,
+                Pause,
+                Partition,
+                SlowControl,
+                ControlReset,
+            ],
+            30,
+        );
+        let count = self.fault_kinds.len().max(1);
+        self.fault_kinds.extend(vec![ForcedViewChange; count]);
+        self.lies
+            .retain(|lie| !matches!(lie, Lie::Twins | Lie::ReplayMessages));
+        self.leader_strategies = vec![LeaderStrategy::Forking];
+        self.fault_interval = self.get_delta() * random.choose_item(&[3, 6]);
+        self.delay_profile = random.choose_item(&[
+            DelayProfile::Extreme,
+            DelayProfile::Maximal,
+            DelayProfile::Grouped,
+            DelayProfile::Grouped,
+        ]);
+        self
+    }
+
+    fn generate_mixture(seed: u64, random: &mut Random) -> Self {
         let validator_count = if seed % LARGE_COMMITTEE_PERIOD == LARGE_COMMITTEE_PERIOD - 1 {
             64
         } else {
@@ -241,13 +287,16 @@ impl Scenario {
                 DelayProfile::Uniform,
                 DelayProfile::Extreme,
                 DelayProfile::Maximal,
+                DelayProfile::Grouped,
             ]),
             max_bulk_delay: random.draw_scaled_duration(8 * delta, 5),
+            slow_link_delay: delta * random.choose_item(&[0, 0, 0, 0, 0, 0, 0, 10]),
             batch_interval: delta * random.choose_item(&[1, 2, 4, 4, 16]),
             has_final_load: random.draw_percent(50) && !has_narrow_links,
             fault_model,
             fault_kinds,
             fault_interval: delta * random.choose_item(&[2, 6, 16]),
+            reactive_fault_percent: random.choose_item(&[0, 0, 3, 20]),
             fault_period: 10 * delta + random.draw_duration(max_fault_period),
             quorum_outage: has_outage.then_some(QUORUM_OUTAGE),
             lies: random.choose_items(&Lie::ALL, lie_percent),

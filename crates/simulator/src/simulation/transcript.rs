@@ -118,6 +118,20 @@ impl Transcript {
         Ok(ids)
     }
 
+    /// Returns whether one of two accepted blocks is the other or extends it.
+    pub fn share_chain(&self, first: BlockRef, second: BlockRef) -> bool {
+        let (lower, higher) = if first.height < second.height {
+            (first, second)
+        } else {
+            (second, first)
+        };
+        let mut header = &self.headers[&higher.hash];
+        while header.height > lower.height {
+            header = &self.headers[&header.parent];
+        }
+        header.get_ref() == lower
+    }
+
     pub fn build_quorum_certificate(&self, block: BlockRef) -> Option<Certificate<Vote>> {
         (self.votes).build_certificate(block, Vote(block), &self.liar_signers)
     }

@@ -27,7 +27,12 @@ impl World {
         }
     }
 
-    fn reveal_quorum_certificate(&mut self, block: BlockRef, targets: ValidatorSet, percent: u64) {
+    pub(super) fn reveal_quorum_certificate(
+        &mut self,
+        block: BlockRef,
+        targets: ValidatorSet,
+        percent: u64,
+    ) {
         if let Some(certificate) = self.transcript.build_quorum_certificate(block) {
             let message = Message::QuorumCertificate(Arc::new(certificate));
             self.reveal_message(targets, percent, &message);
@@ -86,6 +91,9 @@ impl World {
             self.inject_blames(view, validator, Duration::ZERO);
         }
         self.start_forgery(view);
+        if matches!(event, Event::StartupFinished { .. }) {
+            self.offer_rivals(view, validator);
+        }
         if view == 0 || !self.times_certificates(view - 1) {
             return;
         }

@@ -116,11 +116,35 @@ impl World {
         self.coverage.add_mark(Mark::RivalBlocksSigned);
         let count = 1 + self.random.draw_index(audience.len() - 1);
         let mut rival = forgery.branches[index].clone();
-        rival.audience = self.random.choose_members(audience, count);
+        let is_in_group = |&validator: &ValidatorIndex| self.hosts[usize::from(validator)].group;
+        rival.audience = audience.iter().filter(is_in_group).collect();
+        if rival.audience.is_empty() || rival.audience == audience || self.random.draw_percent(25) {
+            rival.audience = self.random.choose_members(audience, count);
+        }
         for validator in rival.audience.iter() {
             forgery.branches[index].audience.remove(validator);
         }
         forgery.branches.push(rival);
+    }
+
+    /// Offers a restarted validator rivals of the blocks that it may have signed and forgotten.
+    pub(super) fn offer_rivals(&mut self, view: u64, audience: ValidatorSet) {
+        if self.get_forging_plan(view).is_none() {
+            return;
+        }
+        let certified = self.transcript.votes.iter_certified_keys().rev();
+        let parent = { certified }.find(|block| block.view == view && self.random.draw_percent(60));
+        let mut branch = Branch {
+            tip: parent.map(|block| self.transcript.headers[&block.hash].clone()),
+            audience,
+            history: Vec::new(),
+        };
+        if let Some(block) = parent {
+            self.reveal_quorum_certificate(block, audience, 100);
+        }
+        for _ in 0..2 {
+            self.extend_branch(view, &mut branch);
+        }
     }
 
     fn extend_branch(&mut self, view: u64, branch: &mut Branch) {

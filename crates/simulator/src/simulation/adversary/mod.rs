@@ -89,14 +89,14 @@ impl World {
                 }
                 if self.scenario.has_lie(Lie::Twins) && self.random.draw_percent(10) {
                     let host = self.choose_member(self.honest).into();
-                    self.switch_twin_side(host);
+                    self.switch_group(host);
                 }
             }
         }
     }
 
-    fn switch_twin_side(&mut self, host: HostIndex) {
-        self.hosts[host].twin_side ^= true;
+    fn switch_group(&mut self, host: HostIndex) {
+        self.hosts[host].group ^= true;
         self.reconcile_links(host);
     }
 
