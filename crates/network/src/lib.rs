@@ -22,6 +22,8 @@ mod connector;
 mod decoder;
 mod error;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod grant;
 mod handshake;
 mod hooks;

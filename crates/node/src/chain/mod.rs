@@ -17,7 +17,7 @@ mod server;
 mod synchronizer;
 #[cfg(test)]
 mod tests;
-mod verify;
+pub mod verify;
 
 use std::{
     sync::Arc,

@@ -18,6 +18,8 @@
 mod certifier;
 mod executor;
 mod fetcher;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod index;
 mod indexer;
 mod messages;

@@ -64,7 +64,11 @@ pub fn load_snapshot(directory: &Path, committee: &Committee, max_height: u64) -
     })
 }
 
-fn decode_snapshot(contents: Vec<u8>, committee: &Committee, max_height: u64) -> Result<Snapshot> {
+pub(super) fn decode_snapshot(
+    contents: Vec<u8>,
+    committee: &Committee,
+    max_height: u64,
+) -> Result<Snapshot> {
     let encoding = contents
         .strip_prefix(&[FORMAT_VERSION])
         .with_context(|| format!("its format version is not {FORMAT_VERSION}"))?;

@@ -6,8 +6,8 @@
 //! run of the next tier. A range of heights that nothing covers (after a crash, or after a corrupt run
 //! was deleted) is a *gap*, which is rebuilt from the log while the index stays in service.
 
-mod page;
-mod run;
+pub(super) mod page;
+pub(super) mod run;
 #[cfg(test)]
 mod tests;
 

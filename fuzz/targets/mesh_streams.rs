@@ -1,0 +1,35 @@
+//! The preface, chunks and probes of a peer connection.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use libfuzzer_sys::fuzz_target;
+use vatrena_fuzz::write_seeds;
+use vatrena_network::{MeshConfig, PeerConfig, fuzzing};
+use vatrena_types::{Digest, testing::derive_key};
+
+static CONFIG: LazyLock<MeshConfig> = LazyLock::new(|| {
+    let peer = PeerConfig {
+        key: derive_key("dialer").get_public_key(),
+        dial_address: None,
+    };
+    MeshConfig::new_bulk(Digest::ZERO, &derive_key("acceptor"), None, vec![peer])
+});
+
+fn list_seeds() -> [Vec<u8>; 1] {
+    let prefix = [1, CONFIG.plane as u8];
+    [[
+        &b"VATRENA"[..],
+        &prefix,
+        &Digest::ZERO.0,
+        &CONFIG.peers[0].key.0,
+    ]
+    .concat()]
+}
+
+fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
+    fuzzing::check_handshake(&CONFIG, input);
+    if let Some((&read_bytes, stream)) = input.split_first() {
+        fuzzing::check_stream(stream, 1 + usize::from(read_bytes));
+    }
+});
