@@ -19,7 +19,7 @@ const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test-vect
 
 #[test]
 fn committed_vectors_are_current() {
-    let network = create_network();
+    let network = create_network("test");
     let vectors = json!({
         "genesis": { "toml": network.genesis.format_toml(), "chain_id": network.committee.get_chain_id() },
         "transactions": create_transaction_vectors(&network),
@@ -41,8 +41,9 @@ fn committed_vectors_are_current() {
 }
 
 /// States every parameter, so that a change of the recommended ones leaves the vectors as they are.
-fn create_network() -> TestNetwork {
+fn create_network(name: &str) -> TestNetwork {
     let mut genesis = TestNetwork::new(4).genesis;
+    genesis.name = name.to_owned();
     genesis.parameters = Parameters {
         delta_ms: 50,
         block_interval_ms: 25,
@@ -304,8 +305,8 @@ fn create_receipt_vectors(network: &TestNetwork) -> Vec<Value> {
     certificate.signatures = network
         .certify_statement(Vote(certificate.statement.0))
         .signatures;
-    // Its first three validators have the same keys, but it has another chain id.
-    let other_network = TestNetwork::new(5);
+    // It has the same keys, but another chain id.
+    let other_network = create_network("other");
     let cases = [
         (
             "commit",
