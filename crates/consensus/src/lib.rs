@@ -25,6 +25,7 @@ mod machine;
 mod message;
 mod outbox;
 mod peers;
+mod setting_selector;
 mod turnaround;
 mod wal;
 

@@ -59,6 +59,8 @@ pub(crate) struct PollTally {
     pub poll: Poll,
     pub digest: Digest,
     pub sent_at: Duration,
+    /// When the q-th answer arrived.
+    quorum_at: Option<Duration>,
     /// Everyone who answered, validly or not.
     pub responders: ValidatorSet,
     attestations: Vec<SignedAttestation>,
@@ -82,6 +84,7 @@ impl PollTally {
             bit_counts: vec![0; poll.candidates.len()],
             poll,
             sent_at,
+            quorum_at: None,
             responders: ValidatorSet::default(),
             attestations: Vec::new(),
             verified: ValidatorSet::default(),
@@ -89,13 +92,29 @@ impl PollTally {
     }
 
     /// Counts a validator's first answer. Its signature is verified only if a certificate needs it.
-    pub fn add_attestation(&mut self, attestation: SignedAttestation) {
+    pub fn add_attestation(
+        &mut self,
+        attestation: SignedAttestation,
+        quorum: usize,
+        now: Duration,
+    ) {
         if self.responders.insert(attestation.signer) {
             for (index, count) in self.bit_counts.iter_mut().enumerate() {
                 *count += usize::from(attestation.held.get_bit(index));
             }
             self.attestations.push(attestation);
+            if self.responders.len() == quorum {
+                self.quorum_at = Some(now);
+            }
         }
+    }
+
+    /// Returns until when to wait for further answers, once a quorum has answered. The first q
+    /// answers rarely give every candidate q bits, so the rest get time even on a slow network.
+    pub fn get_deadline(&self, delta: Duration) -> Option<Duration> {
+        let quorum_at = self.quorum_at?;
+        let grace_period = ((quorum_at - self.sent_at) / 2).min(delta / 2);
+        Some((quorum_at + grace_period).max(self.sent_at + delta / 2))
     }
 
     pub fn has_quorum_for_all(&self, quorum: usize) -> bool {

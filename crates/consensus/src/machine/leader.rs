@@ -11,11 +11,12 @@ use super::{
     Consensus, Verdict, get_rank,
     leader_polls::{PollOutcome, Polling},
 };
-use crate::{Message, Urgency, availability::AvailabilityCertificate, config::IDLE_BLOCK_INTERVAL};
-
-/// How long the leader avoids the wide setting after a wide round ran into its 2Δ wait. Liars can
-/// echo to the leader alone, so its own echo count is not proof that wide is fast.
-const WIDE_FAILURE_PENALTY: Duration = Duration::from_secs(5);
+use crate::{
+    Message, Urgency,
+    availability::AvailabilityCertificate,
+    config::IDLE_BLOCK_INTERVAL,
+    setting_selector::{RoundOutcome, SettingSelector},
+};
 
 /// An own proposal that is not finalized.
 #[derive(Debug)]
@@ -35,7 +36,7 @@ pub(super) struct Leadership {
     /// The last proposal and its time.
     tip: Option<(BlockHeader, Duration)>,
     rounds: BTreeMap<u64, LedRound>,
-    narrow_until: Duration,
+    selector: SettingSelector,
     pub polling: Polling,
 }
 
@@ -46,7 +47,7 @@ impl Leadership {
             highest_lock: None,
             tip: None,
             rounds: BTreeMap::new(),
-            narrow_until: Duration::ZERO,
+            selector: SettingSelector::default(),
             polling: Polling::new(validator_count),
         }
     }
@@ -190,9 +191,8 @@ impl Consensus {
                 }
             }
         }
-        let is_wide = has_wide_threshold && now >= leadership.narrow_until;
-        let choice = if is_wide {
-            VoteSetting::Wide
+        let choice = if has_wide_threshold {
+            leadership.selector.select_setting(now)
         } else {
             VoteSetting::Narrow
         };
@@ -288,29 +288,27 @@ impl Consensus {
         self.view.leadership = Some(leadership);
     }
 
-    /// Avoids the wide setting for a while if `round`, which has just been certified, shows that it
-    /// would be slow.
+    /// Tells the selector how `round`, which has just been certified, went.
     pub(super) fn adapt_vote_setting(&mut self, round: u64) {
         let Some(leadership) = &mut self.view.leadership else {
             return;
         };
-        let (Some(led_round), Some(state)) =
-            (leadership.rounds.get(&round), self.view.rounds.get(&round))
-        else {
-            return;
-        };
-        let (now, delta) = (self.clock.now, self.settings.delta);
-        let narrow_duration = match led_round.setting {
-            VoteSetting::Wide if round > 0 && now >= led_round.proposed_at + 2 * delta => {
-                WIDE_FAILURE_PENALTY
-            }
-            VoteSetting::Narrow
-                if state.echoes.len() < self.settings.get_echo_threshold(VoteSetting::Wide) =>
-            {
-                4 * delta + 2 * self.settings.block_interval
-            }
-            VoteSetting::Wide | VoteSetting::Narrow => Duration::ZERO,
-        };
-        leadership.narrow_until = leadership.narrow_until.max(now + narrow_duration);
+        // Round 0 also waits for the slowest activation, and a stall here says nothing about the voters.
+        if let Some(led_round) = leadership.rounds.get(&round)
+            && let Some(state) = self.view.rounds.get(&round)
+            && round > 0
+            && led_round.proposed_at >= self.stalled_at
+        {
+            let (now, delta) = (self.clock.now, self.settings.delta);
+            let slow_duration = 2 * delta + 3 * self.peers.get_quorum_round_trip() / 4;
+            let outcome = RoundOutcome {
+                setting: led_round.setting,
+                proposed_at: led_round.proposed_at,
+                has_wide_echoes: state.echoes.len()
+                    >= self.settings.get_echo_threshold(VoteSetting::Wide),
+                is_slow: now >= led_round.proposed_at + slow_duration,
+            };
+            leadership.selector.record_round(outcome, delta, now);
+        }
     }
 }

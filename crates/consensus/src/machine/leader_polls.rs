@@ -125,6 +125,7 @@ impl Consensus {
         attestation: Attestation,
         signature: Signature,
     ) -> Verdict {
+        let (quorum, now) = (self.settings.quorum, self.clock.now);
         if let Some(polling) = self.get_polling()
             && let Some(tally) = polling
                 .tallies
@@ -134,11 +135,15 @@ impl Consensus {
             if !attestation.held.matches_poll(&tally.poll) {
                 return Err(Violation::Attestation);
             }
-            tally.add_attestation(SignedAttestation {
-                signer,
-                held: attestation.held,
-                signature,
-            });
+            tally.add_attestation(
+                SignedAttestation {
+                    signer,
+                    held: attestation.held,
+                    signature,
+                },
+                quorum,
+                now,
+            );
         }
         Ok(())
     }
@@ -199,7 +204,9 @@ impl Consensus {
                 if !(tally.has_quorum_for_all(quorum)
                     || (has_most_answers && tally.has_quorum_for_announced(quorum))
                     || self.peers.covers_live_peers(&tally.responders)
-                    || self.clock.has_expired(tally.sent_at + delta / 2))
+                    || tally
+                        .get_deadline(delta)
+                        .is_some_and(|deadline| self.clock.has_expired(deadline)))
                 {
                     return PollOutcome::Undecided;
                 }

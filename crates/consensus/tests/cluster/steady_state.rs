@@ -30,6 +30,16 @@ fn count_waited_deltas(rule: CommitRule, down_count: usize) -> u128 {
         / 50
 }
 
+fn count_narrow_blocks(cluster: &Cluster) -> usize {
+    let blocks = cluster
+        .get_validator(cluster.get_leader(0))
+        .stored_blocks
+        .values();
+    blocks
+        .filter(|header| header.child_setting == VoteSetting::Narrow)
+        .count()
+}
+
 #[test]
 fn every_rule_finalizes_without_a_wait_when_all_are_up() {
     for rule in ALL_RULES {
@@ -194,17 +204,27 @@ fn echoing_to_the_leader_alone_does_not_keep_the_wide_setting() {
         }
         Some(Duration::ZERO)
     });
-    cluster.run_for(milliseconds(500));
-    assert!(
-        cluster.measure_latency(milliseconds(1_000)) <= LATENCY_WITHOUT_WAIT + milliseconds(52)
-    );
-    let tip = cluster
-        .get_validator(leader)
-        .stored_blocks
-        .values()
-        .next_back()
-        .unwrap();
-    assert_eq!(tip.child_setting, VoteSetting::Narrow);
+    cluster.run_for(milliseconds(20_000));
+    assert!(count_narrow_blocks(&cluster) * 10 > cluster.chain.len() * 9);
+}
+
+#[test]
+fn occasional_stalls_of_the_network_do_not_select_the_narrow_setting() {
+    let mut cluster = Cluster::start_loaded(7, CommitRule::Adaptive);
+    let narrow_count = count_narrow_blocks(&cluster);
+    for _ in 0..10 {
+        cluster.filter = Box::new(|_, _, message| {
+            Some(milliseconds(if matches!(message, Message::Vote { .. }) {
+                110
+            } else {
+                0
+            }))
+        });
+        cluster.run_for(milliseconds(30));
+        cluster.filter = Box::new(|_, _, _| Some(Duration::ZERO));
+        cluster.run_for(milliseconds(400));
+    }
+    assert_eq!(count_narrow_blocks(&cluster), narrow_count);
 }
 
 #[test]
