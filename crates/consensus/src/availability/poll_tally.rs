@@ -113,7 +113,7 @@ impl PollTally {
     /// answers rarely give every candidate q bits, so the rest get time even on a slow network.
     pub fn get_deadline(&self, delta: Duration) -> Option<Duration> {
         let quorum_at = self.quorum_at?;
-        let grace_period = ((quorum_at - self.sent_at) / 2).min(delta / 2);
+        let grace_period = ((quorum_at - self.sent_at) / 4).min(delta / 2);
         Some((quorum_at + grace_period).max(self.sent_at + delta / 2))
     }
 
