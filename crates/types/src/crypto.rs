@@ -9,7 +9,10 @@ use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
 use sha2::{Digest as _, Sha256};
 
-use crate::encoding::{DecodeError, encode};
+use crate::{
+    encoding::{DecodeError, encode},
+    short_hash::hash_short_input,
+};
 
 /// Defines a fixed-size byte string whose text form is hexadecimal.
 macro_rules! define_byte_string {
@@ -85,6 +88,9 @@ impl Digest {
     /// Hashes the concatenation of `parts`.
     #[inline]
     pub fn hash_parts(parts: &[&[u8]]) -> Self {
+        if let Some(digest) = hash_short_input(parts) {
+            return Self(digest);
+        }
         let mut hasher = Sha256::new();
         parts.iter().for_each(|part| hasher.update(part));
         Self(hasher.finalize().into())

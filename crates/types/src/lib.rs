@@ -16,6 +16,7 @@ mod genesis;
 pub mod merkle;
 mod receipt;
 mod sequences;
+mod short_hash;
 pub mod testing;
 mod transaction;
 mod validator_set;

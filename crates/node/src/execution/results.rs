@@ -3,7 +3,7 @@
 //! A record holds one byte per transaction and one root per batch, so an old receipt is rebuilt by
 //! reading and hashing one batch.
 
-use std::{borrow::Cow, collections::VecDeque, path::Path, sync::Arc};
+use std::{collections::VecDeque, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,8 +12,8 @@ use tokio::sync::watch;
 use vatrena_ledger::{build_batch_result_tree, build_block_result_tree};
 use vatrena_storage::{HeightStore, StorageError};
 use vatrena_types::{
-    Batch, CertificateError, Committee, Digest, Outcome, ResultCertificate, SettlementProof,
-    StateCertificate, ValidatorIndex, decode, encode,
+    Batch, CertificateError, Committee, Digest, Outcome, ResultCertificate, ResultHeader,
+    SettlementProof, StateCertificate, ValidatorIndex, decode, encode,
     merkle::{MerklePath, MerkleTree},
 };
 
@@ -30,7 +30,7 @@ pub struct BatchResults {
     root: Digest,
     /// With the digest of its batch, since a forked lane has several batches at one height.
     #[borsh(skip)]
-    tree: Option<(Digest, MerkleTree)>,
+    tree: Option<(Digest, Arc<MerkleTree>)>,
 }
 
 impl BatchResults {
@@ -41,7 +41,7 @@ impl BatchResults {
             lane_height: batch.get_id().height,
             outcomes,
             root: tree.get_root(),
-            tree: keeps_tree.then_some((batch.get_id().digest, tree)),
+            tree: keeps_tree.then(|| (batch.get_id().digest, Arc::new(tree))),
         }
     }
 
@@ -121,19 +121,19 @@ impl SettledBlock {
 
     /// Returns a prover for `batch`, or `None` if the block does not order that batch. Unless the
     /// batch is a recent one of the node's own lane, this hashes two nodes per transaction.
-    pub fn create_prover(&self, batch: &Batch) -> Option<BatchProver<'_>> {
+    pub fn create_prover(&self, batch: &Batch) -> Option<BatchProver> {
         let (id, transactions) = (batch.get_id(), batch.get_transactions());
         let mut batches = self.get_batches().iter().enumerate();
         let (batch_index, results) = batches
             .find(|(_, results)| (results.lane, results.lane_height) == (id.lane, id.height))?;
         let tree = match &results.tree {
-            Some((digest, tree)) if *digest == id.digest => Cow::Borrowed(tree),
-            _ => Cow::Owned(build_batch_result_tree(transactions, &results.outcomes)),
+            Some((digest, tree)) if *digest == id.digest => tree.clone(),
+            _ => Arc::new(build_batch_result_tree(transactions, &results.outcomes)),
         };
         (transactions.len() == results.outcomes.len() && tree.get_root() == results.root).then(
             || BatchProver {
-                certificate: &self.certificate,
-                outcomes: &results.outcomes,
+                header: self.certificate.statement,
+                outcomes: results.outcomes.clone(),
                 batch_path: self.results.tree.get_path(batch_index),
                 tree,
             },
@@ -160,16 +160,16 @@ impl SettledBlock {
 
 /// Issues the settlement proofs of one batch.
 #[derive(Debug)]
-pub struct BatchProver<'a> {
-    certificate: &'a ResultCertificate,
-    outcomes: &'a [Outcome],
+pub struct BatchProver {
+    header: ResultHeader,
+    outcomes: Vec<Outcome>,
     batch_path: MerklePath,
-    tree: Cow<'a, MerkleTree>,
+    tree: Arc<MerkleTree>,
 }
 
-impl BatchProver<'_> {
+impl BatchProver {
     pub fn get_outcomes(&self) -> &[Outcome] {
-        self.outcomes
+        &self.outcomes
     }
 
     /// Returns the proof for the transaction at `index`, or `None` if it did not consume its sequence.
@@ -179,7 +179,7 @@ impl BatchProver<'_> {
             outcome,
             result_path: self.tree.get_path(index),
             batch_path: self.batch_path.clone(),
-            header: self.certificate.statement,
+            header: self.header,
         })
     }
 }

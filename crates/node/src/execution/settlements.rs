@@ -1,16 +1,25 @@
 //! The handle through which the API reads certified outcomes and balances.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use vatrena_types::{AccountId, AccountProof, SettlementReceipt};
+use vatrena_types::{AccountId, AccountProof, Batch, SettlementReceipt};
 
 use super::{
     Shared,
     index::{Key, Lookup, Position},
-    results::SettledBlock,
+    results::{BatchProver, SettledBlock},
 };
-use crate::{context::Context, log::LogError};
+use crate::{
+    context::Context,
+    log::{LanePosition, LogError},
+};
+
+/// Clients retry together, so their lookups fall in the same batches. A full batch takes about 2 MiB.
+const MAX_CACHED_PROVERS: usize = 32;
+
+type CachedProver = Arc<(Arc<Batch>, BatchProver)>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LookupError {
@@ -27,11 +36,17 @@ pub enum LookupError {
 pub struct Settlements {
     context: Arc<Context>,
     pub(super) shared: Arc<Shared>,
+    /// The batches of the latest lookups, newest first.
+    provers: Arc<Mutex<VecDeque<(LanePosition, CachedProver)>>>,
 }
 
 impl Settlements {
     pub(super) fn new(context: Arc<Context>, shared: Arc<Shared>) -> Self {
-        Self { context, shared }
+        Self {
+            context,
+            shared,
+            provers: Arc::default(),
+        }
     }
 
     /// Returns the height up to which the results of every block are certified.
@@ -79,18 +94,9 @@ impl Settlements {
         let (results, index) = block
             .locate_transaction(ordinal)
             .ok_or_else(report_mismatch)?;
-        let batch = self
-            .context
-            .log
-            .read_batch(results.lane, results.lane_height)
-            .map_err(|error| match error {
-                LogError::Unavailable { .. } => LookupError::Unavailable("batch"),
-                error => LookupError::Internal(error.into()),
-            })?;
-        let proof = block
-            .create_prover(&batch)
-            .and_then(|prover| prover.prove_outcome(index))
-            .ok_or_else(report_mismatch)?;
+        let cached = self.get_prover(&block, (results.lane, results.lane_height))?;
+        let (batch, prover) = cached.as_deref().ok_or_else(report_mismatch)?;
+        let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
         let transaction = batch.get_transactions()[index].clone();
         if (
             &transaction.get_body().payer,
@@ -130,6 +136,37 @@ impl Settlements {
         tokio::task::spawn_blocking(prove_account)
             .await
             .map_err(|error| LookupError::Internal(error.into()))
+    }
+
+    /// Returns `None` if the stored batch does not match the block's results.
+    fn get_prover(
+        &self,
+        block: &SettledBlock,
+        position: LanePosition,
+    ) -> Result<Option<CachedProver>, LookupError> {
+        if let Some((_, cached)) = self
+            .provers
+            .lock()
+            .iter()
+            .find(|(other, _)| *other == position)
+        {
+            return Ok(Some(cached.clone()));
+        }
+        let batch = self
+            .context
+            .log
+            .read_batch(position.0, position.1)
+            .map_err(|error| match error {
+                LogError::Unavailable { .. } => LookupError::Unavailable("batch"),
+                error => LookupError::Internal(error.into()),
+            })?;
+        Ok(block.create_prover(&batch).map(|prover| {
+            let cached = Arc::new((batch, prover));
+            let mut provers = self.provers.lock();
+            provers.truncate(MAX_CACHED_PROVERS - 1);
+            provers.push_front((position, cached.clone()));
+            cached
+        }))
     }
 
     fn find_position(
