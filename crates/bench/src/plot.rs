@@ -10,6 +10,9 @@ use crate::report::Report;
 
 const SIZE_PIXELS: (u32, u32) = (860, 440);
 
+/// The fraction of the chart's height that one fault's bar takes.
+const INTERVAL_ROW_SHARE: f64 = 0.05;
+
 /// The Okabe-Ito palette, which stays distinguishable with color vision deficiency.
 const COLORS: [RGBColor; 6] = [
     RGBColor(0, 114, 178),
@@ -36,7 +39,7 @@ struct Chart {
     title: String,
     x_label: &'static str,
     series: BTreeMap<String, Vec<(f64, f64)>>,
-    /// Shaded x ranges, with labels.
+    /// Labelled x ranges, drawn as bars above the curves.
     intervals: Vec<(f64, f64, String)>,
     /// Positions of vertical lines.
     view_changes: Vec<f64>,
@@ -117,14 +120,19 @@ fn build_timeline_chart(report: &Report) -> Chart {
         chart.add_point("settle p99".into(), x, entry.settle_p99_ms);
     }
     for fault in &report.faults.faults {
-        let name = fault.behavior.map_or_else(
-            || format!("{:?}", fault.kind),
-            |behavior| format!("{behavior:?}"),
-        );
+        let name = fault
+            .behavior
+            .map_or_else(|| format_name(fault.kind), format_name);
         let label = format!("{name} x {}", fault.validators.as_ref().map_or(0, Vec::len));
         chart.intervals.push((fault.start_s, fault.end_s, label));
     }
     chart
+}
+
+/// Returns an enum variant's name as a workload file spells it.
+fn format_name(variant: impl serde::Serialize) -> String {
+    let value = serde_json::to_value(variant).unwrap_or_default();
+    value.as_str().unwrap_or_default().into()
 }
 
 fn render_chart(chart: &Chart, path: &Path) -> Result<()> {
@@ -136,7 +144,8 @@ fn render_chart(chart: &Chart, path: &Path) -> Result<()> {
         max_y > 0.0,
         "the reports have no finite latency after the warm-up"
     );
-    let (max_x, max_y) = (max_x * 1.04, max_y * 1.25);
+    let interval_share = (INTERVAL_ROW_SHARE * chart.intervals.len() as f64).min(0.6);
+    let (max_x, max_y) = (max_x * 1.04, max_y * 1.1 / (1.0 - interval_share));
 
     let area = SVGBackend::new(path, SIZE_PIXELS).into_drawing_area();
     area.fill(&WHITE)?;
@@ -156,9 +165,13 @@ fn render_chart(chart: &Chart, path: &Path) -> Result<()> {
         .draw()?;
 
     for (row, (start_x, end_x, label)) in chart.intervals.iter().enumerate() {
-        let corners = [(*start_x, 0.0), (end_x.min(max_x), max_y)];
-        context.draw_series([Rectangle::new(corners, BLACK.mix(0.05).filled())])?;
-        let position = (*start_x, max_y * (0.99 - 0.045 * row as f64));
+        let get_y = |row: f64| max_y * (1.0 - interval_share * row / chart.intervals.len() as f64);
+        let corners = [
+            (*start_x, get_y(row as f64)),
+            (end_x.min(max_x), get_y(row as f64 + 0.9)),
+        ];
+        context.draw_series([Rectangle::new(corners, BLACK.mix(0.12).filled())])?;
+        let position = (*start_x, get_y(row as f64 + 0.15));
         context.draw_series([Text::new(format!(" {label}"), position, ("sans-serif", 14))])?;
     }
     let view_change_lines = (chart.view_changes.iter())

@@ -33,7 +33,7 @@ pub struct HostResult {
     pub is_restart: bool,
     /// Unset if the validators ran in the `vatrena` binary.
     pub uses_hooks: bool,
-    /// With the `"leader"` targets that this host resolved.
+    /// With the roles that this host resolved.
     pub schedule: FaultSchedule,
     pub validators: Vec<ValidatorResult>,
     pub logs: LogInspection,

@@ -1,6 +1,6 @@
 //! The fault schedule: when each fault begins and ends, and which validators it affects.
 //!
-//! Every host computes the same schedule. Only a `"leader"` target stays open until it begins.
+//! Every host computes the same schedule. Only a target that is a role stays open until it begins.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::random::{Stream, create_generator};
-use crate::workload::{Behavior, FaultKind, FaultTarget, Workload};
+use crate::workload::{Behavior, FaultKind, FaultTarget, Role, Workload};
 
 /// Minimum age of the disk image that `rollback_disk` restores, at the time the fault begins.
 const ROLLBACK_AGE_S: f64 = 5.0;
@@ -26,7 +26,9 @@ pub struct ScheduledFault {
     pub except_byzantine: bool,
     pub start_s: f64,
     pub end_s: f64,
-    /// `None` for a `"leader"` target that is not resolved yet.
+    #[serde(default)]
+    pub role: Option<Role>,
+    /// `None` until `role` is resolved.
     pub validators: Option<Vec<usize>>,
 }
 
@@ -82,6 +84,10 @@ impl FaultSchedule {
                 // A fault that ends when it begins, such as an immediate restart, must begin first.
                 end_s: (fault.duration_s.map_or(run_end_s, |d| fault.at_s + d))
                     .max(fault.at_s.next_up()),
+                role: match fault.validators {
+                    FaultTarget::Role(role) => Some(role),
+                    _ => None,
+                },
                 validators: match &fault.validators {
                     FaultTarget::List(indexes) => Some(indexes.clone()),
                     _ => None,
@@ -108,6 +114,25 @@ impl FaultSchedule {
         }
         faults.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
         Self { faults }
+    }
+
+    /// Resolves the role of the fault at `fault_index`, which begins now under `leader`.
+    pub fn resolve_role(&mut self, fault_index: usize, leader: Option<usize>) {
+        let (earlier, [fault, ..]) = self.faults.split_at_mut(fault_index) else {
+            return;
+        };
+        match fault.role {
+            None => {}
+            Some(Role::Leader) => fault.validators = leader.map(|leader| vec![leader]),
+            Some(Role::Byzantine) => {
+                let byzantine_faults = earlier
+                    .iter()
+                    .filter(|fault| fault.kind == FaultKind::Byzantine);
+                let validators =
+                    byzantine_faults.flat_map(|fault| fault.validators.iter().flatten());
+                fault.validators = Some(validators.copied().collect());
+            }
+        }
     }
 
     /// Returns all events in the order in which they run.
@@ -207,6 +232,17 @@ mod tests {
         let expected = [Transition::SnapshotDisk, Transition::Begin, Transition::End];
         assert_eq!(transitions, expected);
         assert_eq!(events[0].time_s, -3.0);
+    }
+
+    #[test]
+    fn byzantine_role_includes_a_resolved_leader() {
+        let mut schedule = build_schedule(&[
+            "at_s = 1; kind = 'byzantine'; behavior = 'flood'; validators = [1]",
+            "at_s = 2; kind = 'byzantine'; behavior = 'silent'; validators = 'leader'",
+            "at_s = 3; kind = 'kill'; validators = 'byzantine'",
+        ]);
+        (0..3).for_each(|fault_index| schedule.resolve_role(fault_index, Some(6)));
+        assert_eq!(schedule.faults[2].validators, Some(vec![1, 6]));
     }
 
     #[test]

@@ -257,7 +257,11 @@ impl Host {
     fn handle_event(&self, event: &FaultEvent) {
         let fault_index = event.fault_index;
         if event.transition == Transition::Begin {
-            self.resolve_leader(fault_index);
+            let leader = self.find_leader();
+            self.state
+                .schedule
+                .write()
+                .resolve_role(fault_index, leader);
         }
         let fault = self.state.schedule.read().faults[fault_index].clone();
         for supervisor in &self.supervisors {
@@ -280,15 +284,12 @@ impl Host {
         }
     }
 
-    /// Resolves a `"leader"` target from the highest view among the local validators. A host
-    /// without a running validator leaves it unresolved.
-    fn resolve_leader(&self, fault_index: usize) {
+    /// Returns the leader of the highest view among the running local validators.
+    fn find_leader(&self) -> Option<usize> {
         let reports =
             (self.supervisors.iter()).filter_map(|supervisor| supervisor.get_state().status);
-        let leader = (reports.map(|status| status.view).max())
-            .map(|view| vec![usize::from(self.committee.get_leader(view))]);
-        let fault = &mut self.state.schedule.write().faults[fault_index];
-        fault.validators = fault.validators.take().or(leader);
+        let view = reports.map(|status| status.view).max()?;
+        Some(self.committee.get_leader(view).into())
     }
 
     fn apply_active_faults(&self, time_s: f64) {

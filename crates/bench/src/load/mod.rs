@@ -29,7 +29,7 @@ use self::signing::PaymentSigner;
 use crate::clock::RunClock;
 use crate::history::{ClientHistory, ClientRecorder};
 use crate::plan::{Plan, RunDirectory};
-use crate::system::{ResourceUsage, UsageMeter};
+use crate::system::{ResourceUsage, UsageMeter, raise_session_priority};
 
 /// A payment without a receipt this long after the last phase is unresolved.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -110,6 +110,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         .block_on(wait_for_clock(&start))
         .context("no start time on standard input")?;
 
+    raise_session_priority();
     let mut records = Records::default();
     records
         .statistics

@@ -9,6 +9,8 @@ use crate::histogram::Percentiles;
 /// The timeline is summarized in at most this many columns.
 const TIMELINE_COLUMN_COUNT: usize = 40;
 
+const CATCH_UP_ENTRY_COUNT: usize = 4;
+
 impl Display for Percentiles {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         let [p50, p99, p999, max] =
@@ -110,16 +112,8 @@ impl Display for Report {
         if workload.traffic.log_readers > 0 {
             write_row("log lag", load.log_read_lag_ms.to_string())?;
         }
-        let catch_up_times: Vec<_> = (self.validators.iter())
-            .filter_map(|validator| {
-                Some(format!(
-                    "{}: {:.1} s",
-                    validator.index, validator.catch_up_s?
-                ))
-            })
-            .collect();
-        if !catch_up_times.is_empty() {
-            write_row("catch-up", catch_up_times.join(", "))?;
+        if let Some(text) = self.format_catch_up() {
+            write_row("catch-up", text)?;
         }
         for validator in self
             .validators
@@ -160,6 +154,22 @@ impl Report {
             })
             .collect();
         format!("per {interval_s} s: {}", columns.join(" "))
+    }
+
+    /// Lists the validators that took longest to catch up.
+    fn format_catch_up(&self) -> Option<String> {
+        let mut times: Vec<_> = (self.validators.iter())
+            .filter_map(|validator| {
+                Some((validator.catch_up_s?, validator.rejoin_s?, validator.index))
+            })
+            .collect();
+        times.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let entries: Vec<_> = (times.iter().take(CATCH_UP_ENTRY_COUNT))
+            .map(|(catch_up_s, rejoin_s, index)| {
+                format!("{index}: {catch_up_s:.1} s (header {rejoin_s:.1} s)")
+            })
+            .collect();
+        (!times.is_empty()).then(|| format!("slowest of {}: {}", times.len(), entries.join(", ")))
     }
 
     fn format_resources(&self) -> String {

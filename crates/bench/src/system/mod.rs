@@ -35,3 +35,10 @@ pub fn isolate_child(command: &mut Command) {
         });
     }
 }
+
+/// Gives this process's session about nine times the default CPU weight, if it is privileged to.
+/// Otherwise a load process on a saturated host gets no more CPU time than one of many validators.
+pub fn raise_session_priority() {
+    // The report's run queue time and scheduling lag show when this was needed and not possible.
+    _ = std::fs::write("/proc/self/autogroup", "-10");
+}

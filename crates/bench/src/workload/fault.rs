@@ -24,7 +24,7 @@ pub struct Fault {
 #[serde(
     untagged,
     deny_unknown_fields,
-    expecting = "expected a list of validator indexes, \"leader\" or { random = K }"
+    expecting = "expected a list of validator indexes, \"leader\", \"byzantine\" or { random = K }"
 )]
 pub enum FaultTarget {
     List(Vec<usize>),
@@ -32,11 +32,13 @@ pub enum FaultTarget {
     Random { random: usize },
 }
 
-/// A validator identified by its role when the fault begins.
+/// Validators identified by their role when the fault begins.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Leader,
+    /// Every validator that has been Byzantine so far.
+    Byzantine,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Behavior, Fault, FaultKind, FaultTarget};
+pub use fault::{Behavior, Fault, FaultKind, FaultTarget, Role};
 pub use overrides::{Overrides, merge_tables};
 
 /// One benchmark run. `docs/benchmark.md` describes every key.

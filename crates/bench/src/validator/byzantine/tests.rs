@@ -32,6 +32,7 @@ impl LeaderFixture {
             behavior: Some(behavior),
             delay_ms: None,
             except_byzantine: false,
+            role: None,
             start_s: 0.0,
             end_s: 1.0,
             validators: Some(members.into()),
