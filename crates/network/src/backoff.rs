@@ -1,21 +1,33 @@
 //! Reduction of the bulk rates when control messages meet a standing queue.
 //!
 //! Pacing alone protects control messages only if the configured link rate is right. When the link
-//! is slower, or shared with other traffic, a queue builds in front of it and delays every control
-//! connection in that direction. The signal is therefore the median over the peers, which neither
-//! one slow peer nor a lying minority can move.
+//! is slower, a queue builds in front of it and delays every probe of every control connection in
+//! that direction. So the signal is the median over the peers, which a lying minority cannot move,
+//! of each peer's minimum over an update interval, which scheduling noise does not raise.
+//!
+//! A queue of bulk data drains once the rate is below what the link was carrying. A delay that
+//! survives such reductions has another cause, so they are undone.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::mesh::Mesh;
 
 /// Leaves room for packet headers, acknowledgements and control messages.
 const MAX_PERCENT: u64 = 85;
 const MIN_PERCENT: u64 = 10;
-/// After a reduction, probes need this many updates to show its effect.
+const REDUCTION_FACTOR: f64 = 0.75;
+/// Once the queue is gone, the rate resumes at this multiple of what the link carried.
+const RESUMPTION_FACTOR: f64 = 0.9;
+/// Reductions that must lower the delay to be kept.
+const TRIAL_REDUCTION_COUNT: u32 = 3;
+/// After a reduction, probes need this many updates to show its effect, plus twice the delay.
 const SETTLING_UPDATE_COUNT: u32 = 2;
 /// Updates without a queue after which the rate rises quickly, since the cause has probably ended.
 const RECOVERY_UPDATE_COUNT: u32 = 40;
+/// Updates for which a delay with another cause is ignored.
+const IGNORING_UPDATE_COUNT: u32 = 480;
+/// The used rate is the highest of this many update intervals.
+const USAGE_WINDOW: usize = 4;
 
 /// The shares of the configured link rate that the bulk plane may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,42 +54,103 @@ impl BulkShares {
     }
 }
 
+/// The totals of the bulk mesh.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BulkUsage {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// Consecutive reductions.
+#[derive(Clone, Copy)]
+struct Trial {
+    initial_percent: f64,
+    /// What the link carried when the queue appeared.
+    carried_percent: f64,
+    reduction_count: u32,
+    peak_delay: Duration,
+}
+
 /// The share of one direction: it falls quickly under a queue and rises slowly without one.
 struct ShareController {
+    threshold: Duration,
     percent: f64,
+    used_percents: [f64; USAGE_WINDOW],
     updates_since_reduction: u32,
+    trial: Option<Trial>,
+    /// The part of the delay that reductions did not remove.
+    ignored_delay: Duration,
 }
 
 impl ShareController {
-    fn new() -> Self {
+    fn new(threshold: Duration) -> Self {
         Self {
+            threshold,
             percent: MAX_PERCENT as f64,
+            used_percents: [0.0; USAGE_WINDOW],
             updates_since_reduction: u32::MAX,
+            trial: None,
+            ignored_delay: Duration::ZERO,
         }
     }
 
-    fn update_share(&mut self, mut delays: Vec<Duration>, threshold: Duration) -> u64 {
-        delays.sort_unstable();
-        let lower_median = delays
-            .get(delays.len().saturating_sub(1) / 4)
-            .copied()
-            .unwrap_or_default();
+    fn update_share(&mut self, delay: Duration, used_percent: f64) -> u64 {
+        self.used_percents.rotate_right(1);
+        self.used_percents[0] = used_percent;
         self.updates_since_reduction = self.updates_since_reduction.saturating_add(1);
-        if lower_median > threshold && self.updates_since_reduction > SETTLING_UPDATE_COUNT {
-            self.percent *= 0.75;
-            self.updates_since_reduction = 0;
-        } else if lower_median <= threshold / 2 {
+        self.ignored_delay = match self.updates_since_reduction > IGNORING_UPDATE_COUNT {
+            true => Duration::ZERO,
+            false => self.ignored_delay.min(delay),
+        };
+        let excess = delay - self.ignored_delay;
+        let delay_updates = 2.0 * delay.div_duration_f64(BulkBackoff::UPDATE_INTERVAL);
+        let settling_updates = SETTLING_UPDATE_COUNT.saturating_add(delay_updates as u32);
+        if excess > self.threshold && self.updates_since_reduction > settling_updates {
+            self.reduce_share(delay);
+        } else if excess <= self.threshold / 2 {
+            if let Some(trial) = self.trial.take() {
+                self.percent = self.percent.max(RESUMPTION_FACTOR * trial.carried_percent);
+            }
             let is_recovering = self.updates_since_reduction > RECOVERY_UPDATE_COUNT;
             self.percent *= if is_recovering { 1.03 } else { 1.005 };
         }
         self.percent = self.percent.clamp(MIN_PERCENT as f64, MAX_PERCENT as f64);
         self.percent as u64
     }
+
+    fn reduce_share(&mut self, delay: Duration) {
+        self.updates_since_reduction = 0;
+        let used_percent = self
+            .used_percents
+            .into_iter()
+            .fold(0.0, f64::max)
+            .min(self.percent);
+        let trial = self.trial.get_or_insert(Trial {
+            initial_percent: self.percent,
+            carried_percent: used_percent,
+            reduction_count: 0,
+            peak_delay: delay,
+        });
+        trial.peak_delay = trial.peak_delay.max(delay);
+        trial.reduction_count += 1;
+        if trial.reduction_count == 1 {
+            // This spares traffic that is well below the share, in case the delay is transient.
+            self.percent *= REDUCTION_FACTOR;
+        } else if trial.reduction_count <= TRIAL_REDUCTION_COUNT
+            || trial.peak_delay - delay >= self.threshold
+        {
+            self.percent = REDUCTION_FACTOR * used_percent;
+        } else {
+            (self.percent, self.ignored_delay) = (trial.initial_percent, delay);
+            self.trial = None;
+        }
+    }
 }
 
 /// Derives the [`BulkShares`] from the probes of the control mesh.
 pub struct BulkBackoff {
-    threshold: Duration,
+    link_mbit_s: u64,
+    last_update: (Instant, BulkUsage),
     egress: ShareController,
     ingress: ShareController,
 }
@@ -86,50 +159,100 @@ impl BulkBackoff {
     /// The period at which [`BulkBackoff::update_shares`] expects to be called.
     pub const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
-    /// Backs off when the queueing delay exceeds half of `delta`.
-    pub fn new(delta: Duration) -> Self {
+    /// Backs off when a standing queue exceeds half of `delta`.
+    pub fn new(delta: Duration, link_mbit_s: u64) -> Self {
         Self {
-            threshold: delta / 2,
-            egress: ShareController::new(),
-            ingress: ShareController::new(),
+            link_mbit_s,
+            last_update: (Instant::now(), BulkUsage::default()),
+            egress: ShareController::new(delta / 2),
+            ingress: ShareController::new(delta / 2),
         }
     }
 
-    pub fn update_shares(&mut self, control_mesh: &mut Mesh) -> BulkShares {
+    pub fn update_shares(&mut self, control_mesh: &mut Mesh, usage: BulkUsage) -> BulkShares {
         let (outbound, inbound) = (0..control_mesh.get_peer_count())
             .filter_map(|peer| control_mesh.take_queueing_delay(peer))
             .map(|delay| (delay.outbound, delay.inbound))
             .unzip();
+        let (updated_at, previous) =
+            std::mem::replace(&mut self.last_update, (Instant::now(), usage));
+        let capacity_bytes =
+            updated_at.elapsed().as_secs_f64() * self.link_mbit_s as f64 * 1e6 / 8.0;
+        let get_percent = |total: u64, previous_total| {
+            100.0 * total.saturating_sub(previous_total) as f64 / capacity_bytes
+        };
+        let sent_percent = get_percent(usage.sent_bytes, previous.sent_bytes);
+        let received_percent = get_percent(usage.received_bytes, previous.received_bytes);
         BulkShares {
-            egress_percent: self.egress.update_share(outbound, self.threshold),
-            ingress_percent: self.ingress.update_share(inbound, self.threshold),
+            egress_percent: self
+                .egress
+                .update_share(find_lower_median(outbound), sent_percent),
+            ingress_percent: self
+                .ingress
+                .update_share(find_lower_median(inbound), received_percent),
         }
     }
+}
+
+fn find_lower_median(mut delays: Vec<Duration>) -> Duration {
+    delays.sort_unstable();
+    delays
+        .get(delays.len().saturating_sub(1) / 2)
+        .copied()
+        .unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn run_updates(controller: &mut ShareController, delays_ms: &[u64], update_count: u32) -> u64 {
-        let delays: Vec<_> = delays_ms
-            .iter()
-            .copied()
-            .map(Duration::from_millis)
-            .collect();
-        let threshold = Duration::from_millis(12);
-        (0..update_count).fold(0, |_, _| controller.update_share(delays.clone(), threshold))
+    const THRESHOLD: Duration = Duration::from_millis(25);
+
+    #[test]
+    fn half_of_the_peers_cannot_raise_the_signal() {
+        let find_median = |delays_ms: &[u64]| {
+            find_lower_median(
+                delays_ms
+                    .iter()
+                    .copied()
+                    .map(Duration::from_millis)
+                    .collect(),
+            )
+            .as_millis()
+        };
+        assert_eq!(
+            [
+                find_median(&[]),
+                find_median(&[900, 1, 900, 1]),
+                find_median(&[0, 20, 20])
+            ],
+            [0, 1, 20]
+        );
     }
 
     #[test]
-    fn only_a_majority_of_delayed_peers_reduces_the_share() {
-        let mut controller = ShareController::new();
-        assert_eq!(run_updates(&mut controller, &[], 10), MAX_PERCENT);
-        assert_eq!(
-            run_updates(&mut controller, &[900, 900, 1, 1], 10),
-            MAX_PERCENT
-        );
-        assert_eq!(run_updates(&mut controller, &[0, 20, 20], 100), MIN_PERCENT);
-        assert_eq!(run_updates(&mut controller, &[1, 1, 1], 120), MAX_PERCENT);
+    fn share_stays_near_the_capacity_of_a_slower_link() {
+        let (mut controller, capacity_percent) = (ShareController::new(THRESHOLD), 30.0);
+        let (mut percent, mut queue_ms) = (MAX_PERCENT as f64, 0.0_f64);
+        for update in 0..1_000 {
+            queue_ms = (queue_ms + 250.0 * (percent / capacity_percent - 1.0)).clamp(0.0, 200.0);
+            let delay = Duration::from_secs_f64(queue_ms / 1e3);
+            percent = controller.update_share(delay, percent.min(capacity_percent)) as f64;
+            assert!(
+                update < 12 || (queue_ms < 50.0 && percent > 15.0),
+                "update {update}: {queue_ms} ms at {percent}%"
+            );
+        }
+    }
+
+    #[test]
+    fn reductions_that_do_not_lower_the_delay_are_undone() {
+        let mut controller = ShareController::new(THRESHOLD);
+        let percents: Vec<_> = (0..400)
+            .map(|_| controller.update_share(Duration::from_millis(40), 40.0))
+            .collect();
+        assert_eq!([percents[0], percents[3], percents[6]], [63, 30, 22]);
+        assert!(percents[10..].iter().all(|&percent| percent == MAX_PERCENT));
+        assert_eq!(controller.update_share(Duration::from_millis(80), 40.0), 63);
     }
 }

@@ -36,7 +36,7 @@ mod socket;
 pub mod tls;
 mod token_bucket;
 
-pub use backoff::{BulkBackoff, BulkShares};
+pub use backoff::{BulkBackoff, BulkShares, BulkUsage};
 pub use config::{MeshConfig, PeerConfig, Plane, ReceiveLimit};
 pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};

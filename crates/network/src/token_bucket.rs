@@ -62,6 +62,10 @@ impl TokenBucket {
         self.tokens as usize
     }
 
+    pub(crate) fn get_capacity(&self) -> usize {
+        self.capacity as usize
+    }
+
     pub(crate) fn consume_tokens(&mut self, token_count: usize) {
         self.tokens -= token_count as f64;
     }

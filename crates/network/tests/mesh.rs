@@ -283,6 +283,37 @@ fn peer_that_stops_reading_is_disconnected() {
 }
 
 #[test]
+fn flush_closes_a_full_socket_and_spares_the_others() {
+    let mut nodes = start_connected_nodes(3, |_, _, _| {});
+    let frame = create_frame(0, 1 << 20);
+    while nodes[0].mesh.send(1, Priority::Live, frame.clone()).is_ok() {}
+    nodes[0]
+        .mesh
+        .send(2, Priority::Live, create_frame(0, 10))
+        .unwrap();
+    nodes[0].mesh.flush_or_disconnect();
+    assert!(nodes[0].has_error(1, "stayed full") && !nodes[0].mesh.is_connected(1));
+    // The frame is in the kernel, so it arrives without another poll of its sender.
+    poll_until(&mut nodes[2..], |nodes| {
+        nodes[0].list_messages(0).len() == 1
+    });
+}
+
+#[test]
+fn probe_is_overdue_after_silence_and_without_a_connection() {
+    let start = Instant::now();
+    let nodes = start_connected_nodes(2, |_, _, _| {});
+    let is_overdue = |peer, time| {
+        nodes[0]
+            .mesh
+            .is_probe_overdue(peer, time, Duration::from_millis(100))
+    };
+    assert!(!is_overdue(1, start));
+    assert!(is_overdue(1, Instant::now() + Duration::from_secs(3)));
+    assert!(is_overdue(2, start));
+}
+
+#[test]
 fn lazy_frame_waits_for_other_output_or_its_deadline() {
     let mut nodes = start_connected_nodes(2, |_, config, _| config.probe_interval = TEST_TIMEOUT);
     poll_for(&mut nodes, Duration::from_millis(50));

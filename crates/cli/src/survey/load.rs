@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use vatrena_network::{BulkShares, Event, Mesh, Priority};
+use vatrena_network::{BulkShares, BulkUsage, Event, Mesh, Priority};
 
 use super::Protection;
 
@@ -18,7 +18,8 @@ pub(super) struct LoadState {
     pub is_connected: Vec<AtomicBool>,
     pub is_sending: AtomicBool,
     pub is_stopping: AtomicBool,
-    pub received_bytes: AtomicU64,
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
     egress_percent: AtomicU64,
     ingress_percent: AtomicU64,
 }
@@ -33,9 +34,17 @@ impl LoadState {
             is_connected: (0..member_count).map(|_| AtomicBool::new(false)).collect(),
             is_sending: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            sent_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
             egress_percent: egress_percent.into(),
             ingress_percent: ingress_percent.into(),
+        }
+    }
+
+    pub fn get_usage(&self) -> BulkUsage {
+        BulkUsage {
+            sent_bytes: self.sent_bytes.load(Relaxed),
+            received_bytes: self.received_bytes.load(Relaxed),
         }
     }
 
@@ -72,6 +81,7 @@ pub(super) fn run_load(
         let is_batch_due = now >= next_batch_at;
         if is_batch_due {
             next_batch_at = now + BATCH_INTERVAL;
+            state.sent_bytes.store(mesh.get_sent_bytes(), Relaxed);
             apply_protection(&mut mesh, link_mbit_s, protection, state.get_shares());
         }
         // A frame that does not fit is load that the link cannot carry, so errors are ignored.

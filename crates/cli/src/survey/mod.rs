@@ -178,7 +178,7 @@ impl Session<'_> {
 
         print_diagnostic(format_args!("measuring for {} s", duration.as_secs()));
         self.measure_under_load()?;
-        let received_bits = 8 * self.load.received_bytes.load(Ordering::Relaxed);
+        let received_bits = 8 * self.load.get_usage().received_bytes;
         ensure!(!self.delays_us.is_empty(), "no control message arrived");
         let get_quantile = |quantile| {
             self.delays_us
@@ -205,7 +205,7 @@ impl Session<'_> {
     }
 
     fn measure_under_load(&mut self) -> Result<()> {
-        let mut backoff = BulkBackoff::new(BACKOFF_DELTA);
+        let mut backoff = BulkBackoff::new(BACKOFF_DELTA, self.survey.config.bulk_mbit_s);
         let started_at = Instant::now();
         let mut shares_updated_at = started_at;
         self.load.is_sending.store(true, Ordering::Relaxed);
@@ -218,7 +218,8 @@ impl Session<'_> {
                 && now >= shares_updated_at + BulkBackoff::UPDATE_INTERVAL
             {
                 shares_updated_at = now;
-                self.load.set_shares(backoff.update_shares(&mut self.mesh));
+                self.load
+                    .set_shares(backoff.update_shares(&mut self.mesh, self.load.get_usage()));
             }
             self.poll_until(now + MESSAGE_INTERVAL)?;
         }

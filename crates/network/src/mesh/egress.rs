@@ -10,7 +10,6 @@ use crate::token_bucket::TokenBucket;
 
 /// Bytes written to one peer before the next peer is served.
 const WRITE_QUANTUM_BYTES: usize = 256 << 10;
-const PACED_WRITE_QUANTUM_BYTES: usize = 64 << 10;
 
 impl Mesh {
     /// Queues `frame` for the next [`Mesh::flush`]. Peers are served in the order of their first
@@ -143,6 +142,7 @@ impl Mesh {
                 if budget.refill_tokens(now) == 0 {
                     return;
                 }
+                let quantum_bytes = budget.get_capacity().min(WRITE_QUANTUM_BYTES);
                 let peers = &self.peers;
                 let is_eligible = |peer: usize| {
                     let connection = peers[peer].connection.as_ref();
@@ -152,7 +152,7 @@ impl Mesh {
                 let Some(peer) = self.write_queue.remove_first(is_eligible) else {
                     break;
                 };
-                self.write_to_peer(peer, now, priority, PACED_WRITE_QUANTUM_BYTES);
+                self.write_to_peer(peer, now, priority, quantum_bytes);
             }
         }
     }

@@ -13,7 +13,7 @@ use tracing::{error, info, warn};
 use vatrena_consensus::{
     Action, Config, Consensus, Event, FlushToken, Input, Message, Now, WalRecord,
 };
-use vatrena_network::{BulkBackoff, BulkShares, Event as MeshEvent, Mesh};
+use vatrena_network::{BulkBackoff, BulkShares, BulkUsage, Event as MeshEvent, Mesh};
 use vatrena_types::{FinalizedBlock, Signer, ValidatorIndex, ValidatorSet};
 
 use super::{
@@ -88,6 +88,7 @@ impl Driver {
         let mut driver = Self {
             consensus: Consensus::new(config, signer, records, rand::random(), now),
             links: Links::new(mesh, parameters, config.lazy_delay),
+            backoff: BulkBackoff::new(delta, context.config.bulk_mbit_s),
             context,
             wal,
             delta,
@@ -99,7 +100,7 @@ impl Driver {
             timely_peers: ValidatorSet::default(),
             links_checked_at: origin,
             dropped_heights: None,
-            backoff: BulkBackoff::new(delta),
+
             bulk_shares: BulkShares::default(),
             reported_at: origin,
             stall_count: 0,
@@ -272,32 +273,41 @@ impl Driver {
         }
         if is_report_due {
             self.reported_at = now;
-            let shares = self.backoff.update_shares(&mut self.links.mesh);
-            let BulkShares {
-                egress_percent,
-                ingress_percent,
-            } = shares;
-            if egress_percent < self.bulk_shares.egress_percent
-                || ingress_percent < self.bulk_shares.ingress_percent
-            {
-                info!(
-                    egress_percent,
-                    ingress_percent, "control messages are queueing; reducing the bulk rate"
-                );
-            }
-            if shares != self.bulk_shares
-                && self
-                    .context
-                    .queues
-                    .bulk
-                    .try_push(BulkInput::SetShares(shares), 0)
-                    .is_ok()
-            {
-                self.bulk_shares = shares;
-            }
+            self.update_bulk_shares();
             self.publish_report();
         }
         Ok(())
+    }
+
+    fn update_bulk_shares(&mut self) {
+        let status = &self.context.status;
+        let usage = BulkUsage {
+            sent_bytes: status.bulk_bytes_sent.get(),
+            received_bytes: status.bulk_bytes_received.get(),
+        };
+        let shares = self.backoff.update_shares(&mut self.links.mesh, usage);
+        let BulkShares {
+            egress_percent,
+            ingress_percent,
+        } = shares;
+        if egress_percent < self.bulk_shares.egress_percent
+            || ingress_percent < self.bulk_shares.ingress_percent
+        {
+            info!(
+                egress_percent,
+                ingress_percent, "control messages are queueing; reducing the bulk rate"
+            );
+        }
+        if shares != self.bulk_shares
+            && self
+                .context
+                .queues
+                .bulk
+                .try_push(BulkInput::SetShares(shares), 0)
+                .is_ok()
+        {
+            self.bulk_shares = shares;
+        }
     }
 
     /// Starts the pending disk writes, and writes the pending messages with one call per peer.

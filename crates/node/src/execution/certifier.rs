@@ -368,7 +368,7 @@ impl Certifier {
             .context
             .queues
             .control
-            .try_push(ControlInput::BroadcastExecution(payload), heap_bytes);
+            .try_push_without_waking(ControlInput::BroadcastExecution(payload), heap_bytes);
     }
 
     fn publish_certified_blocks(&mut self) {
