@@ -128,21 +128,21 @@ impl Consensus {
             return Some(BlameReason::NoProgress);
         }
         let activated_at = self.view.activated_at?;
-        if self.is_proposal_overdue(activated_at) {
+        // Until round 0, which has its own timeout, the leader cannot order anything.
+        let first_proposal_due_at = activated_at + self.settings.get_first_proposal_timeout();
+        let ordering_since = (self.view.first_proposed_at.unwrap_or(first_proposal_due_at))
+            .clamp(activated_at, first_proposal_due_at);
+        if self.is_proposal_overdue(activated_at, ordering_since) {
             return Some(BlameReason::NoProposal);
         }
         if self.is_commit_overdue(activated_at) {
             return Some(BlameReason::NoProgress);
         }
-        // Until round 0, which has its own timeout, the leader cannot order a complaint.
-        let first_proposal_due_at = activated_at + self.settings.get_first_proposal_timeout();
-        let ordering_since = (self.view.first_proposed_at.unwrap_or(first_proposal_due_at))
-            .clamp(activated_at, first_proposal_due_at);
         self.find_overdue_complaint(ordering_since)
             .map(BlameReason::Censorship)
     }
 
-    fn is_proposal_overdue(&mut self, activated_at: Duration) -> bool {
+    fn is_proposal_overdue(&mut self, activated_at: Duration, ordering_since: Duration) -> bool {
         if self.view.last_proposed_round.is_none() && self.view.certified.is_none() {
             return self.has_timed_out(activated_at, self.settings.get_first_proposal_timeout());
         }
@@ -156,7 +156,7 @@ impl Consensus {
                 .proposal_awaited_since
                 .is_some_and(|since| {
                     self.has_timed_out(
-                        since.max(activated_at),
+                        since.max(ordering_since),
                         self.settings.get_proposal_timeout(),
                     )
                 })

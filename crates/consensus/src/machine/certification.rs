@@ -75,6 +75,26 @@ impl Consensus {
         }
     }
 
+    /// Spreads a new certificate of the current view that did not come from the leader. Where votes
+    /// are broadcast, liars can complete one for a single validator, which then withholds the vote
+    /// that the others need, or for the leader, which then never assembles it.
+    pub(super) fn share_certificate(
+        &mut self,
+        sender: ValidatorIndex,
+        block: BlockRef,
+        last_signed: Option<BlockRef>,
+        message: Message,
+    ) {
+        if block.view != self.view.number || sender == self.view.leader {
+            return;
+        }
+        if self.view.leader == self.index {
+            self.broadcast_message(message);
+        } else if last_signed < Some(block) {
+            self.send_message(self.view.leader, message);
+        }
+    }
+
     pub(super) fn send_vote(&mut self, block: BlockRef) {
         self.route_vote(
             self.build_vote(block),

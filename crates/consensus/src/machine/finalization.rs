@@ -7,7 +7,7 @@ use vatrena_types::{
 };
 
 use super::{Consensus, Verdict};
-use crate::{Action, LeaderStage};
+use crate::{Action, LeaderStage, Message};
 
 /// Bounds the certificates that await headers. Beyond it, the lowest is dropped.
 const MAX_PENDING_CERTIFICATES: usize = 64;
@@ -92,6 +92,8 @@ impl Consensus {
             return Ok(());
         }
         self.verify_certificate(sender, &certificate)?;
+        let message = Message::CommitCertificate(certificate.clone());
+        self.share_certificate(sender, block, self.view.last_commit_voted, message);
         self.finality
             .insert_certificate(certificate, self.clock.now);
         self.finality.last_sender = Some(sender);

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use vatrena_types::{BlockRef, CommitRule, QuorumCertificate, ValidatorIndex};
 
 use super::{Consensus, Verdict, get_rank};
-use crate::{LeaderStage, SyncToken, WalRecord};
+use crate::{LeaderStage, Message, SyncToken, WalRecord};
 
 /// A block of the current view that has been locked but not commit-voted.
 #[derive(Debug, Clone, Copy)]
@@ -29,6 +29,8 @@ impl Consensus {
             return Ok(());
         }
         self.verify_certificate(sender, &certificate)?;
+        let message = Message::QuorumCertificate(certificate.clone());
+        self.share_certificate(sender, block, self.view.last_voted, message);
         self.set_lock(certificate);
         if let Some(state) = self.view.rounds.get_mut(&block.round)
             && state.proposal.block == block
