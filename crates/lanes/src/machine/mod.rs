@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use vatrena_types::{BlockHeader, Committee, LaneEntry, ValidatorIndex};
+use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex};
 
 use crate::{
     Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
@@ -64,6 +64,7 @@ pub struct Lanes<L> {
     resumption: Option<Resumption>,
     /// The own lane in the newest finalized block.
     own_entry: LaneEntry,
+    last_sealed: Option<BatchId>,
     /// When the own lane last had nothing unfinalized, advanced, or was sent again.
     own_progress_at: Duration,
     /// The finalized blocks after the assembled one, without gaps.
@@ -98,6 +99,7 @@ impl<L: Copy> Lanes<L> {
             ),
             resumption: config.own_lane.map(|_| Resumption::default()),
             own_entry: LaneEntry::default(),
+            last_sealed: None,
             own_progress_at: Duration::ZERO,
             blocks: VecDeque::new(),
             assembled_height: recovered.assembled_height,
@@ -169,9 +171,8 @@ impl<L: Copy> Lanes<L> {
         self.resend_stuck_lane(now);
         self.request_absent_parents(now);
         self.report_deliveries(now);
-        let get_gap = |id: vatrena_types::BatchId, first_height| {
-            self.lanes[usize::from(id.lane)].get_gap(id, first_height)
-        };
+        let get_gap =
+            |id: BatchId, first_height| self.lanes[usize::from(id.lane)].get_gap(id, first_height);
         let requests =
             self.fetcher
                 .issue_requests(now, &self.peers, self.live_rate.get_rate(now), get_gap);

@@ -30,6 +30,7 @@ impl<L: Copy> Lanes<L> {
         if id.height == lane.progress.finalized_height + 1 {
             self.own_progress_at = now;
         }
+        self.last_sealed = Some(id);
         lane.insert_entry(
             &id,
             Entry {
@@ -103,11 +104,19 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.own_progress_at = now;
-        if let Some(tip) = self.get_own_tip() {
+        if let Some(held_tip) = self.get_own_tip() {
+            // After a lost disk the tip may have a rival, and acknowledged heights do not tell which
+            // of the two a peer holds.
+            let is_forked = self.lanes[usize::from(held_tip.lane)]
+                .find_rival(&held_tip)
+                .is_some();
+            let tip = (self.last_sealed)
+                .filter(|id| id.height == held_tip.height)
+                .unwrap_or(held_tip);
             for peer in self
                 .peers
                 .iter_sources()
-                .filter(|&peer| !self.disseminator.has_acknowledged(peer, tip.height))
+                .filter(|&peer| is_forked || !self.disseminator.has_acknowledged(peer, tip.height))
             {
                 self.server.add_range(
                     peer,
