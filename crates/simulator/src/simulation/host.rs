@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatrena_consensus::{Config, Consensus, Input, Now, VoteRouting};
+use vatrena_consensus::{Config, Consensus, Input, Now};
 use vatrena_lanes::{Lanes, Recovered};
 use vatrena_types::{BatchId, BlockHeader, Signer, ValidatorIndex};
 
@@ -129,11 +129,7 @@ impl Host {
         let config = Config {
             checkpoint_record_count: scenario.checkpoint_record_count,
             removed_rule: scenario.removed_rule,
-            vote_routing: match scenario.seed % 4 {
-                0 => VoteRouting::BroadcastCommitVotes,
-                1 => VoteRouting::BroadcastAll,
-                _ => VoteRouting::Leader,
-            },
+            vote_routing: scenario.vote_routing,
             ..Config::new(scenario.parameters)
         };
         let records: Vec<_> = iter_wal_records(self.disk.wal.iter_entries()).collect();

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::RemovedRule;
+use vatrena_consensus::{RemovedRule, VoteRouting};
 use vatrena_lanes::Dissemination;
 use vatrena_types::{CommitRule, Parameters};
 
@@ -120,6 +120,7 @@ pub struct Scenario {
     pub liar_count: usize,
     pub parameters: Parameters,
     pub checkpoint_record_count: usize,
+    pub vote_routing: VoteRouting,
     pub dissemination: Dissemination,
     /// What the lanes assume. Links have no capacity in the simulation.
     pub link_bytes_per_second: f64,
@@ -278,6 +279,12 @@ impl Scenario {
             liar_count,
             parameters,
             checkpoint_record_count: random.choose_item(&[4, 32, 2_048]),
+            vote_routing: random.choose_item(&[
+                VoteRouting::Leader,
+                VoteRouting::Leader,
+                VoteRouting::BroadcastCommitVotes,
+                VoteRouting::BroadcastAll,
+            ]),
             dissemination: random.choose_item(&[Dissemination::Direct, Dissemination::Relay]),
             link_bytes_per_second: if has_narrow_links { 2e5 } else { 1e8 },
             transactions_per_batch: if has_narrow_links { 16 } else { 1 },

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use vatrena_consensus::{Event, Message};
+use vatrena_consensus::{Event, Message, VoteRouting};
 use vatrena_types::{BlockRef, ValidatorSet};
 
 use crate::simulation::{Lie, Mark, World, host::HostIndex};
@@ -60,6 +60,10 @@ impl World {
     pub(in crate::simulation) fn react_to_vote_quorum(&mut self, block: BlockRef) {
         if let Some(plan) = self.get_forging_plan(block.view) {
             self.reveal_quorum_certificate(block, self.honest, plan.reveal_percent);
+        } else if self.scenario.vote_routing == VoteRouting::BroadcastAll
+            && self.times_certificates(block.view)
+        {
+            self.reveal_quorum_certificate(block, self.honest, 30);
         }
     }
 
@@ -67,6 +71,10 @@ impl World {
         if let Some(plan) = self.get_forging_plan(block.view) {
             self.coverage.add_mark(Mark::ForgedBlockCommitted);
             self.reveal_commit_certificate(block, plan.reveal_percent / 2);
+        } else if self.scenario.vote_routing != VoteRouting::Leader
+            && self.times_certificates(block.view)
+        {
+            self.reveal_commit_certificate(block, 30);
         }
     }
 

@@ -2,7 +2,7 @@
 //! one coordinator holds all their keys, sees the state of every honest validator, and sends any
 //! message that those keys and the honest signatures so far make possible.
 //!
-//! Its one blind spot is the votes sent to an honest leader, until that leader's view has ended.
+//! Its one blind spot is the votes sent only to an honest leader, until that leader's view has ended.
 
 mod certificates;
 mod filter;
