@@ -118,9 +118,13 @@ fn smoke_workload_resolves_every_payment_and_can_be_plotted() {
 #[test]
 fn fork_outside_the_fault_model_is_reported() {
     let fixture = Fixture::new();
-    let mut workload = format!(
-        "{SMALL_WORKLOAD}\n[[fault]]\nat_s = 0\nkind = 'byzantine'\nvalidators = 'leader'\nbehavior = 'equivocate'\n"
-    );
+    // The leader is Byzantine from the start, but equivocates only once every partition is in force.
+    let mut workload = SMALL_WORKLOAD.to_owned();
+    for (at_s, role, behavior) in [(0, "leader", "stale_read"), (1, "byzantine", "equivocate")] {
+        workload += &format!(
+            "[[fault]]\nat_s = {at_s}\nkind = 'byzantine'\nvalidators = '{role}'\nbehavior = '{behavior}'\n"
+        );
+    }
     for validator in 0..3 {
         workload += &format!(
             "[[fault]]\nat_s = 0\nkind = 'partition'\nvalidators = [{validator}]\nexcept_byzantine = true\n"
@@ -128,7 +132,7 @@ fn fork_outside_the_fault_model_is_reported() {
     }
     fixture.write_file("fork.toml", &workload);
     let output = fixture.run_command(
-        "run fork.toml --dir run --report report.json --catch-up-timeout-s 0",
+        "run fork.toml --dir run --report report.json --catch-up-timeout-s 0 --duration-s 4",
         EXIT_VIOLATION,
     );
     assert!(output.contains("finalized different blocks"), "{output}");

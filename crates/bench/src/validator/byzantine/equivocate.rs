@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use vatrena_consensus::{Message, SignedProposal};
 use vatrena_types::{
     Batch, BlockFields, BlockHeader, BlockRef, Certificate, CommitVote, Digest, Proposal,
@@ -20,6 +22,12 @@ use super::wire::{BulkMessage, ControlMessage, LanesMessage};
 /// Several proposal windows.
 const MAX_RIVAL_COUNT: usize = 256;
 
+/// Tells a member that the leader's next proposal has a rival. No envelope starts with this byte.
+const RIVAL_NOTICE: Bytes = Bytes::from_static(&[u8::MAX]);
+
+/// The leader waits until every member has switched to this behavior.
+pub(super) const START_DELAY: Duration = Duration::from_millis(100);
+
 struct Rival {
     header: BlockHeader,
     signature: Signature,
@@ -31,6 +39,8 @@ struct Rival {
 pub struct Proposals {
     /// By the block that the honest node proposed or received.
     rivals: BTreeMap<BlockRef, Rival>,
+    /// The sender of a [`RIVAL_NOTICE`] whose proposal has not arrived yet.
+    notifying_leader: Option<usize>,
 }
 
 impl Proposals {
@@ -57,6 +67,13 @@ impl Proposals {
                 header,
             }
         })
+    }
+
+    /// Returns whether `peer` is shown a rival of `block`, in a view that has not ended.
+    fn hides_block(&self, block: &BlockRef, peer: usize, coalition: &Coalition) -> bool {
+        coalition.is_victim(peer)
+            && block.view == coalition.get_view()
+            && self.rivals.contains_key(block)
     }
 
     fn find_rival(&mut self, block: &BlockRef) -> Option<&mut Rival> {
@@ -102,14 +119,31 @@ impl Strategy<ControlMessage> for Proposals {
         };
         match message {
             Message::Proposal { header, .. }
-                if coalition.is_victim(peer) && coalition.controls_view(header.view) =>
+                if coalition.controls_view(header.view) && coalition.get_age() >= START_DELAY =>
             {
                 let rival = self.derive_rival(header, coalition);
                 let (header, signature) = (rival.header.clone(), rival.signature);
-                return Disposition::Replace(
-                    "rival_proposals",
-                    Message::Proposal { header, signature }.into(),
-                );
+                if coalition.is_victim(peer) {
+                    let message = Message::Proposal { header, signature };
+                    return Disposition::Replace("rival_proposals", message.into());
+                }
+                if coalition.is_member(peer) {
+                    outbox.send_lie(
+                        "rival_notices",
+                        [peer],
+                        ControlMessage::Opaque(RIVAL_NOTICE),
+                    );
+                }
+            }
+            Message::QuorumCertificate(certificate)
+                if self.hides_block(&certificate.statement.0, peer, coalition) =>
+            {
+                return Disposition::Discard("withheld_certificates");
+            }
+            Message::CommitCertificate(certificate)
+                if self.hides_block(&certificate.statement.0, peer, coalition) =>
+            {
+                return Disposition::Discard("withheld_certificates");
             }
             &Message::Echo {
                 proposal,
@@ -161,14 +195,23 @@ impl Strategy<ControlMessage> for Proposals {
         outbox: &mut Outbox<ControlMessage>,
     ) -> Disposition<ControlMessage> {
         let coalition = outbox.coalition;
-        let ControlMessage::Consensus(message) = message else {
-            return Disposition::Forward;
-        };
         // The own node must not learn of the rival, or it would stop voting for the original.
         let hide_message = Disposition::Discard("ignored_rival_messages");
+        let message = match message {
+            ControlMessage::Consensus(message) => message,
+            ControlMessage::Opaque(frame) if *frame == RIVAL_NOTICE => {
+                self.notifying_leader = Some(peer);
+                return hide_message;
+            }
+            ControlMessage::Opaque(_) => return Disposition::Forward,
+        };
         match message {
             Message::Proposal { header, .. }
-                if coalition.is_member(peer) && coalition.controls_view(header.view) =>
+                if self
+                    .notifying_leader
+                    .take_if(|leader| *leader == peer)
+                    .is_some()
+                    && coalition.controls_view(header.view) =>
             {
                 self.derive_rival(header, coalition);
             }

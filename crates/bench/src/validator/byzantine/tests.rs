@@ -98,6 +98,7 @@ fn get_signed_proposal(messages: &[Message]) -> SignedProposal {
 fn equivocating_leader_certifies_a_rival_with_the_victims_votes() {
     let mut fixture = LeaderFixture::new(Behavior::Equivocate);
     let (coalition, proposal) = (fixture.coalition.clone(), fixture.build_proposal());
+    std::thread::sleep(equivocate::START_DELAY);
     let [first, second] = [0, 1].map(|position| {
         get_signed_proposal(&fixture.send_message(
             Instant::now(),
