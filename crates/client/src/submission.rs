@@ -24,7 +24,7 @@ use crate::{
 /// This many failed copies are replaced at once. Later ones wait for an exponential back-off.
 const IMMEDIATE_RETRY_COUNT: u32 = 3;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-/// The back-off grows to this, or to a quarter of the submission's age if that is more.
+/// The back-off grows to this, or to an eighth of the submission's age if that is more.
 const BACKOFF_LIMIT: Duration = Duration::from_millis(250);
 
 /// A transaction on its way. Both waits are cancel-safe, and can be repeated after
@@ -374,7 +374,7 @@ impl Submission {
             None => Duration::ZERO,
             Some(exponent) => INITIAL_BACKOFF.saturating_mul(2u32.saturating_pow(exponent)),
         };
-        let limit = BACKOFF_LIMIT.max((now - self.started_at) / 4);
+        let limit = BACKOFF_LIMIT.max((now - self.started_at) / 8);
         self.retry_at = Some(now + backoff.min(limit).mul_f32(rand::random_range(0.5..1.0)));
     }
 

@@ -1,7 +1,7 @@
 //! Admission control: whether to accept a transaction now, and if not, why.
 //!
-//! The signal is delay, not queue length: how long the oldest own batch has waited for finality, or
-//! for its outcomes. That finds the bottleneck wherever it is, in any validator's CPU, link or disk.
+//! Overload is met by the [window](super::window) and by fair shares of it. Beyond that, a validator
+//! that cannot make progress refuses everything, so that its clients leave at once.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -18,19 +18,21 @@ use super::{
     session::{Session, SessionTotals, Ticket},
 };
 
-/// The memory of all admitted transactions until their final answers.
-const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
 /// What a transaction occupies beyond its encoding: its parsed form, tree nodes and ticket.
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
 /// Under congestion, a stream may have this multiple of the mean over the active streams in flight.
 const FAIR_SHARE_MULTIPLE: usize = 2;
-/// The delay limit in units of Δ, before the bulk round trip is added. Half of it, where congestion
-/// begins, exceeds a view change.
-const DELAY_LIMIT_DELTAS: u32 = 30;
+/// The target delay in units of Δ, before block intervals and bulk round trips are added. Three
+/// quarters of it, where fair sharing begins, exceed a view change.
+const TARGET_DELAY_DELTAS: u32 = 16;
+/// Keeps a small Δ from making a scheduling delay look like overload.
+const MIN_TARGET_DELAY: Duration = Duration::from_millis(800);
+/// A lane or execution that is behind by this many target delays is stuck.
+const STUCK_TARGET_DELAYS: u32 = 3;
 /// An idle leader proposes a block at this interval.
 const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// Execution that is behind by this many delay limits is catching up, not merely overloaded.
-const CATCH_UP_DELAY_LIMITS: u32 = 4;
+/// Execution that is behind by this many target delays is catching up, not merely overloaded.
+const CATCH_UP_TARGET_DELAYS: u32 = 6;
 const OVERLOAD_RETRY_AFTER: Duration = Duration::from_millis(100);
 const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -77,14 +79,6 @@ pub(super) struct NodeLoad {
     oldest_unsettled_age: Duration,
 }
 
-#[derive(Debug, Clone, PartialEq)]
-pub(super) enum Verdict {
-    Open,
-    /// Streams are held to their fair share.
-    Congested,
-    Closed(Refusal),
-}
-
 impl NodeLoad {
     pub fn measure_load(api: &ApiState) -> Self {
         let (context, status) = (&api.context, &api.context.status);
@@ -111,62 +105,66 @@ impl NodeLoad {
         }
     }
 
-    pub fn compute_verdict(&self, parameters: &Parameters) -> Verdict {
-        let block_interval = Duration::from_millis(parameters.block_interval_ms);
-        let control_limit =
-            DELAY_LIMIT_DELTAS * Duration::from_millis(parameters.delta_ms) + 2 * block_interval;
-        let control_limit = control_limit.max(IDLE_BLOCK_INTERVAL);
-        let delay_limit = control_limit + 2 * self.bulk_round_trip;
-        let max_unexecuted_count =
-            (CATCH_UP_DELAY_LIMITS * delay_limit).as_millis() / block_interval.as_millis();
-        let close_as_unavailable =
-            |message: String| Verdict::Closed(refuse_as_unavailable(message));
-        let close_as_overloaded = |message: String| Verdict::Closed(refuse_as_overloaded(message));
+    /// Returns the time from admission to settlement that the window allows under overload.
+    pub fn get_target_delay(&self, parameters: &Parameters) -> Duration {
+        get_control_delay(parameters) + 3 * self.bulk_round_trip
+    }
 
+    /// Returns why the validator should refuse every transaction, if it should.
+    pub fn find_refusal(&self, parameters: &Parameters) -> Option<Refusal> {
+        let target_delay = self.get_target_delay(parameters);
+        let max_unexecuted_count = (CATCH_UP_TARGET_DELAYS * target_delay).as_millis()
+            / u128::from(parameters.block_interval_ms);
         let Some(time_since_finality) = self.time_since_finality.filter(|_| self.is_lane_ready)
         else {
-            return close_as_unavailable(STARTING_MESSAGE.to_owned());
+            return Some(refuse_as_unavailable(STARTING_MESSAGE));
         };
-        if self.connected_count < self.quorum {
-            close_as_unavailable(format!(
+        Some(if self.connected_count < self.quorum {
+            refuse_as_unavailable(format!(
                 "the validator is connected to {} validators, and a quorum is {}",
                 self.connected_count, self.quorum
             ))
-        } else if time_since_finality > IDLE_BLOCK_INTERVAL + control_limit {
-            close_as_unavailable(format!(
+        } else if time_since_finality > IDLE_BLOCK_INTERVAL + 2 * get_control_delay(parameters) {
+            refuse_as_unavailable(format!(
                 "the validator has finalized no block for {time_since_finality:.1?}"
             ))
         } else if u128::from(self.unexecuted_block_count) > max_unexecuted_count {
-            close_as_unavailable(format!(
+            refuse_as_unavailable(format!(
                 "the validator is catching up, {} blocks behind",
                 self.unexecuted_block_count
             ))
         } else if self.unfinalized_bytes > OWN_LANE_QUOTA_BYTES / 8 * 7
-            || self.oldest_unfinalized_age > delay_limit
+            || self.oldest_unfinalized_age > STUCK_TARGET_DELAYS * target_delay
         {
-            close_as_overloaded(format!(
+            refuse_as_overloaded(format!(
                 "the lane is full: {} bytes have waited up to {:.1?} for finality",
                 self.unfinalized_bytes, self.oldest_unfinalized_age
             ))
-        } else if self.oldest_unsettled_age > delay_limit {
-            close_as_overloaded(format!(
+        } else if self.oldest_unsettled_age > STUCK_TARGET_DELAYS * target_delay {
+            refuse_as_overloaded(format!(
                 "execution is {:.1?} behind finality",
                 self.oldest_unsettled_age
             ))
-        } else if self.unfinalized_bytes > OWN_LANE_QUOTA_BYTES / 2
-            || self.oldest_unfinalized_age.max(self.oldest_unsettled_age) > delay_limit / 2
-        {
-            Verdict::Congested
         } else {
-            Verdict::Open
-        }
+            return None;
+        })
     }
+}
+
+fn get_control_delay(parameters: &Parameters) -> Duration {
+    let deltas = TARGET_DELAY_DELTAS * Duration::from_millis(parameters.delta_ms);
+    deltas.max(MIN_TARGET_DELAY) + 3 * Duration::from_millis(parameters.block_interval_ms)
 }
 
 pub(super) struct Admission {
     /// The ingress thread renews it on every iteration.
-    verdict: RwLock<Verdict>,
+    limits: RwLock<Limits>,
     pub totals: Arc<SessionTotals>,
+}
+
+struct Limits {
+    refusal: Option<Refusal>,
+    window_bytes: usize,
 }
 
 impl Admission {
@@ -176,22 +174,26 @@ impl Admission {
         } else {
             "the node is a follower; submit to a validator"
         };
+        let limits = Limits {
+            refusal: Some(refuse_as_unavailable(reason)),
+            window_bytes: 0,
+        };
         Self {
-            verdict: RwLock::new(Verdict::Closed(refuse_as_unavailable(reason))),
+            limits: RwLock::new(limits),
             totals: Arc::default(),
         }
     }
 
-    pub fn set_verdict(&self, verdict: Verdict) {
-        *self.verdict.write() = verdict;
+    pub fn set_limits(&self, refusal: Option<Refusal>, window_bytes: usize) {
+        *self.limits.write() = Limits {
+            refusal,
+            window_bytes,
+        };
     }
 
     /// Returns the refusal that every transaction gets now, if there is one.
     pub fn get_refusal(&self) -> Option<Refusal> {
-        match &*self.verdict.read() {
-            Verdict::Closed(refusal) => Some(refusal.clone()),
-            Verdict::Open | Verdict::Congested => None,
-        }
+        self.limits.read().refusal.clone()
     }
 
     /// `is_ingress_congested` extends fair sharing to the queue of unverified transactions.
@@ -202,18 +204,20 @@ impl Admission {
         transaction: &Transaction,
         is_ingress_congested: bool,
     ) -> Result<Ticket, Refusal> {
-        let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
-        let is_congested = match &*self.verdict.read() {
-            Verdict::Closed(refusal) => return Err(refusal.clone()),
-            Verdict::Congested => true,
-            Verdict::Open => is_ingress_congested || total_bytes > MAX_IN_FLIGHT_BYTES / 2,
+        let window_bytes = match &*self.limits.read() {
+            Limits {
+                refusal: Some(refusal),
+                ..
+            } => return Err(refusal.clone()),
+            limits => limits.window_bytes,
         };
-        if total_bytes > MAX_IN_FLIGHT_BYTES {
+        let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
+        if total_bytes > window_bytes {
             return Err(refuse_as_overloaded(format!(
-                "{total_bytes} bytes of transactions are in flight, the maximum is {MAX_IN_FLIGHT_BYTES}"
+                "{total_bytes} bytes of transactions are in flight, and the window is {window_bytes}"
             )));
         }
-        if is_congested {
+        if is_ingress_congested || total_bytes > window_bytes / 4 * 3 {
             // The divisor exceeds the active streams, so that even a single one leaves room for others.
             let fair_share_bytes = FAIR_SHARE_MULTIPLE * total_bytes
                 / (self.totals.active_count.load(Relaxed) + FAIR_SHARE_MULTIPLE);
@@ -238,7 +242,7 @@ mod tests {
 
     use super::*;
 
-    fn compute_verdict_with(change_load: impl FnOnce(&mut NodeLoad)) -> Verdict {
+    fn find_refusal_with(change_load: impl FnOnce(&mut NodeLoad)) -> Option<Refusal> {
         let mut load = NodeLoad {
             is_lane_ready: true,
             connected_count: 3,
@@ -248,14 +252,12 @@ mod tests {
             ..NodeLoad::default()
         };
         change_load(&mut load);
-        load.compute_verdict(&Parameters::recommend_for_delta(50))
+        load.find_refusal(&Parameters::recommend_for_delta(50))
     }
 
     #[track_caller]
-    fn assert_closed(verdict: Verdict, expected_cause: RefusalCause, expected_text: &str) {
-        let Verdict::Closed(refusal) = verdict else {
-            panic!("{verdict:?} is not a refusal")
-        };
+    fn assert_refusal(refusal: Option<Refusal>, expected_cause: RefusalCause, expected_text: &str) {
+        let refusal = refusal.expect("the validator refuses");
         assert_eq!(refusal.cause(), expected_cause);
         assert!(
             refusal.message.contains(expected_text) && refusal.retry_after_ms > 0,
@@ -266,39 +268,39 @@ mod tests {
     #[test]
     fn names_the_cause_of_each_refusal() {
         use RefusalCause::{Overloaded, Unavailable};
-        let delay = Duration::from_secs(3);
-        assert_closed(
-            compute_verdict_with(|load| load.is_lane_ready = false),
+        let delay = Duration::from_secs(4);
+        assert_refusal(
+            find_refusal_with(|load| load.is_lane_ready = false),
             Unavailable,
             "starting",
         );
-        assert_closed(
-            compute_verdict_with(|load| load.connected_count = 2),
+        assert_refusal(
+            find_refusal_with(|load| load.connected_count = 2),
             Unavailable,
             "quorum is 3",
         );
-        assert_closed(
-            compute_verdict_with(|load| load.time_since_finality = Some(delay)),
+        assert_refusal(
+            find_refusal_with(|load| load.time_since_finality = Some(delay)),
             Unavailable,
-            "no block for 3.0s",
+            "no block for 4.0s",
         );
-        assert_closed(
-            compute_verdict_with(|load| load.unexecuted_block_count = 999),
+        assert_refusal(
+            find_refusal_with(|load| load.unexecuted_block_count = 999),
             Unavailable,
             "999 blocks",
         );
-        assert_closed(
-            compute_verdict_with(|load| load.oldest_unfinalized_age = delay),
+        assert_refusal(
+            find_refusal_with(|load| load.oldest_unfinalized_age = delay),
             Overloaded,
             "lane is full",
         );
-        assert_closed(
-            compute_verdict_with(|load| load.unfinalized_bytes = OWN_LANE_QUOTA_BYTES),
+        assert_refusal(
+            find_refusal_with(|load| load.unfinalized_bytes = OWN_LANE_QUOTA_BYTES),
             Overloaded,
             "lane is full",
         );
-        assert_closed(
-            compute_verdict_with(|load| load.oldest_unsettled_age = delay),
+        assert_refusal(
+            find_refusal_with(|load| load.oldest_unsettled_age = delay),
             Overloaded,
             "execution",
         );
@@ -307,18 +309,18 @@ mod tests {
     #[test]
     fn stays_open_during_a_view_change_and_on_slow_links() {
         assert_eq!(
-            compute_verdict_with(|load| load.oldest_unfinalized_age = Duration::from_millis(700)),
-            Verdict::Open
+            find_refusal_with(|load| load.oldest_unfinalized_age = Duration::from_millis(700)),
+            None
         );
         let apply_slow_links = |load: &mut NodeLoad| {
             load.bulk_round_trip = Duration::from_secs(6);
             load.oldest_unfinalized_age = Duration::from_secs(4);
         };
-        assert_eq!(compute_verdict_with(apply_slow_links), Verdict::Open);
+        assert_eq!(find_refusal_with(apply_slow_links), None);
     }
 
     #[test]
-    fn refuses_only_the_heavy_stream_under_congestion() {
+    fn refuses_the_heavy_stream_before_the_window_is_full() {
         let (admission, transaction) = (
             Admission::new(true),
             TestNetwork::new(1).sign_payment("alice", 1, "bob", 1),
@@ -326,12 +328,14 @@ mod tests {
         let [heavy, light] =
             [(); 2].map(|()| Arc::new(Session::new(0, Arc::default(), admission.totals.clone())));
         let admit_on = |session| admission.admit_transaction(session, 0, &transaction, false);
-        admission.set_verdict(Verdict::Open);
-        let tickets: Vec<_> = (0..100).map(|_| admit_on(&heavy).unwrap()).collect();
-
-        admission.set_verdict(Verdict::Congested);
+        admission.set_limits(None, 100_000);
+        let tickets: Vec<_> = std::iter::from_fn(|| admit_on(&heavy).ok()).collect();
         assert!(admit_on(&heavy).is_err_and(|refusal| refusal.message.contains("fair share")));
         assert!(admit_on(&light).is_ok());
+        admission.set_limits(None, 50_000);
+        assert!(
+            admit_on(&light).is_err_and(|refusal| refusal.message.contains("the window is 50000"))
+        );
         drop(tickets);
         assert!(admit_on(&heavy).is_ok());
         assert_eq!(admission.totals.in_flight_bytes.load(Relaxed), 0);

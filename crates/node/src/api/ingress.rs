@@ -14,6 +14,7 @@ use super::{
     ApiState,
     admission::{NodeLoad, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently},
     session::{Deliveries, Ticket},
+    window::WindowEstimator,
 };
 use crate::{
     bulk::{AppendError, TARGET_BATCH_BYTES},
@@ -28,7 +29,7 @@ const MAX_VERIFICATION_THREADS: usize = 3;
 /// About 100 ms of verification, and a bound in bytes for large transactions.
 const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// How often an idle thread renews the admission verdict.
+/// How often an idle thread renews the admission limits.
 const IDLE_WAKE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Admitted transactions whose signatures are not verified yet.
@@ -132,10 +133,9 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
         first_admitted_at: None,
     };
     let mut entries = Vec::new();
+    let mut window = WindowEstimator::new(Instant::now());
     while !api.context.is_stopping() {
-        api.admission.set_verdict(
-            NodeLoad::measure_load(api).compute_verdict(&api.context.genesis.parameters),
-        );
+        renew_admission(api, &mut window);
         let admitted_at = api.ingress_queue.take_entries(
             &mut entries,
             sealer.seal_at,
@@ -156,6 +156,18 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
         sealer.deliveries.flush_answers();
     }
     Ok(())
+}
+
+fn renew_admission(api: &ApiState, window: &mut WindowEstimator) {
+    let (load, parameters) = (NodeLoad::measure_load(api), &api.context.genesis.parameters);
+    window.record_total(
+        api.admission.totals.settled_bytes.load(Relaxed),
+        Instant::now(),
+    );
+    api.admission.set_limits(
+        load.find_refusal(parameters),
+        window.get_window_bytes(load.get_target_delay(parameters)),
+    );
 }
 
 /// Returns the ascending indexes of the invalid signatures. Several groups accumulate only when one

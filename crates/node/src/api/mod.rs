@@ -21,6 +21,7 @@ mod session;
 mod settlements;
 mod submit_stream;
 mod tls;
+mod window;
 
 use std::sync::Arc;
 

@@ -78,6 +78,8 @@ pub(super) struct SessionTotals {
     pub in_flight_bytes: AtomicUsize,
     /// The sessions that have a ticket.
     pub active_count: AtomicUsize,
+    /// The charges of the tickets whose block has settled, since the process started.
+    pub settled_bytes: AtomicU64,
     unread_bytes: AtomicUsize,
 }
 
@@ -182,7 +184,7 @@ impl Session {
 pub(super) struct Ticket {
     pub session: Arc<Session>,
     tag: u64,
-    charged_bytes: usize,
+    pub charged_bytes: usize,
 }
 
 impl Ticket {

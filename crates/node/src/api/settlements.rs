@@ -4,6 +4,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -83,7 +84,13 @@ pub(super) fn run_settlement_thread(api: &ApiState) -> Result<()> {
         else {
             break;
         };
+        let tickets = block.batches.iter().flat_map(|own| &own.tickets);
+        let settled_bytes = tickets.map(|ticket| ticket.charged_bytes as u64).sum();
         answer_block(api, block);
+        api.admission
+            .totals
+            .settled_bytes
+            .fetch_add(settled_bytes, Relaxed);
     }
     Ok(())
 }
