@@ -3,7 +3,9 @@
 use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vatrena_types::{Account, AccountId, CurrencyCode, Digest, PublicKey, Role, SequenceSet};
+use vatrena_types::{
+    Account, AccountId, CurrencyCode, Digest, PublicKey, Role, SequenceSet, merkle,
+};
 
 /// An account's position in order of creation, and its leaf index in the state tree.
 pub type AccountIndex = u32;
@@ -44,6 +46,21 @@ impl AccountState {
 
     /// Returns the form that clients see.
     pub fn summarize_account(&self) -> Account {
+        self.attach_digest(self.sequences.compute_digest())
+    }
+
+    /// Returns the state tree's leaf of each account.
+    pub(crate) fn hash_leaves<'a>(accounts: impl Iterator<Item = &'a Self> + Clone) -> Vec<Digest> {
+        let digests =
+            SequenceSet::compute_digests(accounts.clone().map(|account| &account.sequences));
+        merkle::hash_leaves(
+            accounts
+                .zip(digests)
+                .map(|(account, digest)| account.attach_digest(digest)),
+        )
+    }
+
+    fn attach_digest(&self, sequences_digest: Digest) -> Account {
         Account {
             id: self.id,
             role: self.role,
@@ -51,7 +68,7 @@ impl AccountState {
             balance: self.balance,
             credit_limit: self.credit_limit,
             is_frozen: self.is_frozen,
-            sequences_digest: self.sequences.compute_digest(),
+            sequences_digest,
         }
     }
 
@@ -71,9 +88,5 @@ impl AccountState {
     #[inline]
     pub(crate) fn prefetch_sequences(&self) {
         black_box(self.sequences.get_lowest_range());
-    }
-
-    pub fn hash_leaf(&self) -> Digest {
-        self.summarize_account().hash_leaf()
     }
 }

@@ -3,15 +3,16 @@
 use vatrena_types::merkle::MerkleTree;
 use vatrena_types::{
     BlockHeader, Digest, Outcome, ResultHeader, StateHeader, Transaction, hash_batch_results,
-    hash_result,
+    hash_results,
 };
 
 /// Builds the tree over the outcomes of one batch's transactions.
 pub fn build_batch_result_tree(transactions: &[Transaction], outcomes: &[Outcome]) -> MerkleTree {
-    let results = transactions.iter().zip(outcomes);
-    MerkleTree::new(
-        results.map(|(transaction, &outcome)| hash_result(&transaction.get_id(), outcome)),
-    )
+    let results = transactions
+        .iter()
+        .map(Transaction::get_id)
+        .zip(outcomes.iter().copied());
+    MerkleTree::new(hash_results(results))
 }
 
 /// Builds the tree over the result roots of a block's batches, given in execution order.

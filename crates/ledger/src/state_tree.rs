@@ -8,6 +8,9 @@ use vatrena_types::merkle::{self, MerklePath};
 
 use crate::{AccountIndex, AccountState};
 
+/// Hashing passes over each account three times, so it takes as many accounts as stay in the L2 cache.
+const GROUP_ACCOUNT_COUNT: usize = 512;
+
 /// Takes 64 bytes per account.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct StateTree {
@@ -24,9 +27,13 @@ pub struct TreeUpdate {
 
 impl StateTree {
     pub fn new(accounts: &[AccountState]) -> Self {
-        let mut levels: Vec<Vec<_>> = vec![accounts.iter().map(AccountState::hash_leaf).collect()];
+        let mut leaves = Vec::with_capacity(accounts.len());
+        for group in accounts.chunks(GROUP_ACCOUNT_COUNT) {
+            leaves.extend(AccountState::hash_leaves(group.iter()));
+        }
+        let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(level.chunks(2).map(merkle::hash_children).collect());
+            levels.push(merkle::hash_level(level));
         }
         Self { levels }
     }
@@ -50,10 +57,11 @@ impl StateTree {
     /// Rehashes the accounts returned by [`Ledger::take_changes`](crate::Ledger::take_changes).
     pub fn update_accounts(&mut self, changes: &[(AccountIndex, AccountState)]) -> TreeUpdate {
         let mut update = TreeUpdate::default();
-        let mut nodes: Vec<_> = changes
-            .iter()
-            .map(|(index, account)| (*index, account.hash_leaf()))
-            .collect();
+        let mut nodes = Vec::with_capacity(changes.len());
+        for group in changes.chunks(GROUP_ACCOUNT_COUNT) {
+            let leaves = AccountState::hash_leaves(group.iter().map(|(_, account)| account));
+            nodes.extend(group.iter().map(|(index, _)| *index).zip(leaves));
+        }
         while !nodes.is_empty() {
             let level = self.write_nodes(update.levels.len(), &nodes);
             let parents = if level.len() > 1 {
@@ -95,12 +103,17 @@ impl StateTree {
 }
 
 fn hash_parents(level: &[Digest], changed: &[(u32, Digest)]) -> Vec<(u32, Digest)> {
-    let mut parents = Vec::with_capacity(changed.len());
-    for siblings in changed.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
-        let parent_index = siblings[0].0 / 2;
-        let first_child = 2 * parent_index as usize;
-        let children = &level[first_child..level.len().min(first_child + 2)];
-        parents.push((parent_index, merkle::hash_children(children)));
-    }
-    parents
+    let mut indexes: Vec<_> = changed.iter().map(|(index, _)| index / 2).collect();
+    indexes.dedup();
+    let (pairs, unpaired) = level.as_chunks();
+    let digests = merkle::hash_nodes(
+        indexes
+            .iter()
+            .filter_map(|&index| pairs.get(index as usize)),
+    );
+    // Only the last index can be that of the unpaired node.
+    indexes
+        .into_iter()
+        .zip(digests.into_iter().chain(unpaired.iter().copied()))
+        .collect()
 }

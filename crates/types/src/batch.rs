@@ -144,9 +144,7 @@ impl Batch {
             lane: signer.get_index(),
             height,
             parent,
-            transactions_root: merkle::compute_root(
-                transactions.iter().map(Transaction::hash_leaf),
-            ),
+            transactions_root: merkle::compute_root(Transaction::hash_leaves(&transactions)),
             transaction_count: transactions.len() as u32,
             size_bytes: size_bytes as u32,
         };
@@ -198,7 +196,7 @@ impl Batch {
         }
         if !remainder.is_empty()
             || transactions.len() != header.transaction_count as usize
-            || merkle::compute_root(transactions.iter().map(Transaction::hash_leaf))
+            || merkle::compute_root(Transaction::hash_leaves(&transactions))
                 != header.transactions_root
         {
             return Err(BatchError::BodyMismatch);
@@ -238,6 +236,6 @@ impl Batch {
 
     /// Builds the tree from which commit proofs take their paths.
     pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.transactions.iter().map(Transaction::hash_leaf))
+        MerkleTree::new(Transaction::hash_leaves(&self.transactions))
     }
 }

@@ -11,6 +11,7 @@ use sha2::{Digest as _, Sha256};
 
 use crate::{
     encoding::{DecodeError, encode},
+    parallel_hash::hash_encodings,
     short_hash::hash_short_input,
 };
 
@@ -105,6 +106,15 @@ impl Digest {
     /// Hashes the canonical encoding of `value` under `domain`.
     pub fn hash_value(domain: &str, value: &impl BorshSerialize) -> Self {
         Self::hash_bytes(domain, &encode(value))
+    }
+
+    /// Returns [`Self::hash_value`] of each value.
+    pub(crate) fn hash_values<T: BorshSerialize>(
+        domain: &str,
+        values: impl IntoIterator<Item = T>,
+    ) -> Vec<Self> {
+        let domain_length = u8::try_from(domain.len()).expect("a domain is a short constant");
+        hash_encodings(&[&[domain_length], domain.as_bytes()].concat(), values)
     }
 }
 

@@ -76,6 +76,11 @@ pub fn hash_result(transaction_id: &Digest, outcome: Outcome) -> Digest {
     merkle::hash_leaf(&transaction_id.0, &[outcome as u8])
 }
 
+/// Returns [`hash_result`] of each (transaction id, outcome).
+pub fn hash_results(results: impl IntoIterator<Item = (Digest, Outcome)>) -> Vec<Digest> {
+    merkle::hash_leaves(results)
+}
+
 /// Returns a batch's leaf in the result tree of its block.
 pub fn hash_batch_results(batch_results_root: &Digest) -> Digest {
     merkle::hash_leaf(&batch_results_root.0, &[])

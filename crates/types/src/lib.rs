@@ -14,6 +14,7 @@ mod encoding;
 mod execution;
 mod genesis;
 pub mod merkle;
+mod parallel_hash;
 mod receipt;
 mod sequences;
 mod short_hash;
@@ -37,7 +38,7 @@ pub use crypto::{
 pub use encoding::{DecodeError, decode, encode};
 pub use execution::{
     Outcome, ResultCertificate, ResultHeader, StateCertificate, StateHeader, hash_batch_results,
-    hash_result,
+    hash_result, hash_results,
 };
 pub use genesis::{
     CommitRule, Currency, GENESIS_VERSION, Genesis, GenesisError, Parameters, Validator,

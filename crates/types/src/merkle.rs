@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Digest;
+use crate::{Digest, parallel_hash::hash_encodings};
 
 const LEAF_PREFIX: u8 = 0;
 const NODE_PREFIX: u8 = 1;
@@ -23,12 +23,22 @@ pub fn hash_root(leaf_count: u32, top_node: &Digest) -> Digest {
     Digest::hash_parts(&[&[ROOT_PREFIX], &leaf_count.to_le_bytes(), &top_node.0])
 }
 
-/// Returns the parent of one or two adjacent nodes; a node without a sibling is promoted unchanged.
-pub fn hash_children(children: &[Digest]) -> Digest {
-    match children {
-        [left, right] => hash_node(left, right),
-        _ => children[0],
-    }
+/// Hashes many leaves, each of which is the canonical encoding of a value.
+pub fn hash_leaves<T: BorshSerialize>(values: impl IntoIterator<Item = T>) -> Vec<Digest> {
+    hash_encodings(&[LEAF_PREFIX], values)
+}
+
+/// Hashes many inner nodes, given their left and right children.
+pub fn hash_nodes<'a>(children: impl IntoIterator<Item = &'a [Digest; 2]>) -> Vec<Digest> {
+    hash_encodings(&[NODE_PREFIX], children)
+}
+
+/// Returns the level above `level`. A node without a sibling is promoted unchanged.
+pub fn hash_level(level: &[Digest]) -> Vec<Digest> {
+    let (pairs, unpaired) = level.as_chunks();
+    let mut parents = hash_nodes(pairs);
+    parents.extend(unpaired);
+    parents
 }
 
 /// Returns the root over leaf hashes.
@@ -53,9 +63,7 @@ impl MerkleTree {
         let leaf_count = u32::try_from(nodes.len()).expect("a tree has fewer than 2^32 leaves");
         let mut level = 0..nodes.len();
         while level.len() > 1 {
-            for left in level.clone().step_by(2) {
-                nodes.push(hash_children(&nodes[left..level.end.min(left + 2)]));
-            }
+            nodes.extend(hash_level(&nodes[level.clone()]));
             level = level.end..nodes.len();
         }
         Self { nodes, leaf_count }

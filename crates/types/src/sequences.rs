@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, encode};
+use crate::Digest;
 
 /// Beyond this count, the lowest gap is retired.
 pub const MAX_SEQUENCE_RANGES: u32 = 65_536;
@@ -43,12 +43,6 @@ impl Page {
             ranges,
             digest: OnceLock::new(),
         })
-    }
-
-    fn get_digest(&self) -> Digest {
-        *self
-            .digest
-            .get_or_init(|| Digest::hash_value("vatrena/1/sequence-page", &self.ranges))
     }
 
     /// Returns the ranges of an unshared copy of the page, and clears its cached digest.
@@ -160,14 +154,34 @@ impl SequenceSet {
     /// Returns the value of [`Account::sequences_digest`](crate::Account::sequences_digest): the hash
     /// of the set's encoding with each page replaced by its digest.
     pub fn compute_digest(&self) -> Digest {
-        let page_digests: Vec<_> = self.pages.iter().map(|page| page.get_digest()).collect();
-        let fields = (
-            self.retired_below,
-            self.paged_range_count,
-            self.highest,
-            page_digests,
+        Self::compute_digests([self].into_iter())[0]
+    }
+
+    /// Returns [`Self::compute_digest`] of each set.
+    pub fn compute_digests<'a>(sets: impl Iterator<Item = &'a Self> + Clone) -> Vec<Digest> {
+        let pages = sets.clone().flat_map(|set| &set.pages);
+        let changed_pages: Vec<_> = pages.filter(|page| page.digest.get().is_none()).collect();
+        let page_digests = Digest::hash_values(
+            "vatrena/1/sequence-page",
+            changed_pages.iter().map(|page| &page.ranges),
         );
-        Digest::hash_bytes("vatrena/1/sequences", &encode(&fields))
+        for (page, digest) in changed_pages.into_iter().zip(page_digests) {
+            page.digest.get_or_init(|| digest);
+        }
+        let list_fields = |set: &'a Self| {
+            let page_digests: Vec<_> = set
+                .pages
+                .iter()
+                .map(|page| page.digest.get().expect("it was set above"))
+                .collect();
+            (
+                set.retired_below,
+                set.paged_range_count,
+                set.highest,
+                page_digests,
+            )
+        };
+        Digest::hash_values("vatrena/1/sequences", sets.map(list_fields))
     }
 
     /// Joins the two lowest ranges.
@@ -252,7 +266,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::decode;
+    use crate::{decode, encode};
 
     fn assert_well_formed(set: &SequenceSet) {
         let ranges: Vec<_> = set.iter_ranges().collect();

@@ -168,6 +168,15 @@ impl Transaction {
         merkle::hash_leaf(&self.id.0, &self.signature.0)
     }
 
+    /// Returns [`Self::hash_leaf`] of each transaction.
+    pub(crate) fn hash_leaves(transactions: &[Self]) -> Vec<Digest> {
+        merkle::hash_leaves(
+            transactions
+                .iter()
+                .map(|transaction| (&transaction.id, &transaction.signature)),
+        )
+    }
+
     /// Returns the input for batch verification.
     pub fn get_signature_check(&self) -> SignatureCheck<'_> {
         SignatureCheck {

@@ -180,7 +180,7 @@ proptest! {
             }
             replica_tree.apply_update(&tree.update_accounts(&ledger.take_changes()));
             prop_assert_eq!(&replica_tree, &tree);
-            let expected = MerkleTree::new(restarted.get_accounts().iter().map(AccountState::hash_leaf));
+            let expected = MerkleTree::new(restarted.get_accounts().iter().map(|account| account.summarize_account().hash_leaf()));
             prop_assert_eq!(tree.get_root(), expected.get_root());
             for index in 0..ledger.get_accounts().len() {
                 prop_assert_eq!(tree.get_path(index as u32), expected.get_path(index));
