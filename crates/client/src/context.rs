@@ -14,6 +14,7 @@ use vatrena_types::{
 
 use crate::{
     NodeError,
+    backlog::Backlog,
     certificates::CertificateCache,
     failover::{HedgePolicy, Scoreboard},
     transport::Endpoint,
@@ -27,6 +28,7 @@ pub(crate) struct GroupContext {
     pub state_certificates: CertificateCache<StateHeader>,
     pub scoreboard: Mutex<Scoreboard>,
     pub hedge_policy: Mutex<HedgePolicy>,
+    pub backlog: Backlog,
     pub counters: Counters,
 }
 
@@ -57,6 +59,7 @@ impl GroupContext {
             state_certificates: CertificateCache::new(committee.clone()),
             scoreboard: Mutex::new(Scoreboard::new(endpoints.len())),
             hedge_policy: Mutex::new(hedge_policy),
+            backlog: Backlog::default(),
             counters: Counters::default(),
             committee,
             endpoints,

@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod backlog;
 mod certificates;
 mod client;
 mod connection;

@@ -9,11 +9,15 @@ use std::{
 };
 
 use futures_util::future::{BoxFuture, OptionFuture};
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until},
+};
 use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
 
 use crate::{
     Client, Committed, NodeError, ReadError, Settled, SubmitError,
+    backlog::join_backlog,
     connection::{Connection, Event, Inbox, TransactionCopy},
     context::GroupContext,
     failover::{Hedge, HedgeTimer, Stage},
@@ -39,6 +43,8 @@ pub struct Submission {
     hedge_timer: HedgeTimer,
     /// When to replace a failed copy.
     retry_at: Option<Instant>,
+    /// Set while the submission waits in the group's backlog.
+    backlog_release: Option<oneshot::Receiver<()>>,
     failure_count: u32,
     last_error: (ValidatorIndex, NodeError),
     invalidity: Option<TransactionError>,
@@ -72,6 +78,7 @@ impl Submission {
             copies: Vec::with_capacity(1),
             hedge_timer,
             retry_at: None,
+            backlog_release: None,
             failure_count: 0,
             last_error: (client.get_preferred_validator(), NodeError::NoAnswer),
             committed: None,
@@ -79,11 +86,13 @@ impl Submission {
             reported_outcome: None,
             client,
         };
-        if submission.invalidity.is_none() {
-            match submission.client.select_connection(now) {
-                Some(connection) => submission.send_copy(connection, now),
-                None => submission.schedule_retry(now),
-            }
+        match (
+            &submission.invalidity,
+            submission.get_context().backlog.is_active(),
+        ) {
+            (Some(_), _) => {}
+            (None, true) => submission.wait_in_backlog(),
+            (None, false) => submission.send_first_copy(now),
         }
         submission
     }
@@ -152,6 +161,7 @@ impl Submission {
             tokio::select! {
                 biased;
                 (validator_index, event) = self.inbox.receive_event() => self.handle_event(validator_index, event),
+                Some(_) = OptionFuture::from(self.backlog_release.as_mut()) => self.handle_release(),
                 Some(result) = OptionFuture::from(lookup.as_mut()) => {
                     lookup = None;
                     self.handle_lookup(result)?;
@@ -218,8 +228,27 @@ impl Submission {
             }
         }
         self.copies.remove(copy_index);
-        if self.committed.is_none() && self.invalidity.is_none() && self.retry_at.is_none() {
-            self.schedule_retry(now);
+        let is_retry_pending = self.retry_at.is_some() || self.backlog_release.is_some();
+        if self.committed.is_some() || self.invalidity.is_some() || is_retry_pending {
+            return;
+        }
+        match (
+            self.get_context().backlog.is_active(),
+            self.copies.is_empty(),
+        ) {
+            (true, true) => self.wait_in_backlog(),
+            // Under overload, a failed hedge is not replaced.
+            (true, false) => {}
+            (false, _) => self.schedule_retry(now),
+        }
+    }
+
+    fn handle_release(&mut self) {
+        self.backlog_release = None;
+        if self.copies.is_empty() {
+            let now = Instant::now();
+            self.restart_hedge_timer(Stage::Commit, now);
+            self.send_first_copy(now);
         }
     }
 
@@ -240,13 +269,8 @@ impl Submission {
         }
         self.client.raise_high_water_mark(committed.get_height());
         self.committed = Some(committed);
-        self.retry_at = None;
-        let hedge_timer = self
-            .get_context()
-            .hedge_policy
-            .lock()
-            .start_timer(Stage::Settlement, now);
-        self.hedge_timer = hedge_timer;
+        (self.retry_at, self.backlog_release) = (None, None);
+        self.restart_hedge_timer(Stage::Settlement, now);
     }
 
     /// A refusal is final only if the client can confirm its cause.
@@ -348,24 +372,42 @@ impl Submission {
             .fetch_add(sent_count as u64, Ordering::Relaxed);
     }
 
+    fn send_first_copy(&mut self, now: Instant) {
+        match self.client.select_connection(now) {
+            Some(connection) => self.send_copy(connection, now),
+            None => self.wait_in_backlog(),
+        }
+    }
+
     fn replace_failed_copy(&mut self, now: Instant) {
-        let was_last_copy = self.copies.is_empty();
+        if self.copies.is_empty() {
+            self.restart_hedge_timer(Stage::Commit, now);
+        }
         if self.send_to_unused_validator(now) {
             self.get_context()
                 .counters
                 .retries
                 .fetch_add(1, Ordering::Relaxed);
-        } else if was_last_copy {
-            self.schedule_retry(now);
+        } else if self.copies.is_empty() {
+            self.wait_in_backlog();
         }
-        if was_last_copy {
-            let hedge_timer = self
-                .get_context()
-                .hedge_policy
-                .lock()
-                .start_timer(Stage::Commit, now);
-            self.hedge_timer = hedge_timer;
-        }
+    }
+
+    fn wait_in_backlog(&mut self) {
+        self.backlog_release = Some(join_backlog(
+            &self.client.get_group().context,
+            self.started_at,
+        ));
+    }
+
+    fn restart_hedge_timer(&mut self, stage: Stage, now: Instant) {
+        self.hedge_timer = self
+            .client
+            .get_group()
+            .context
+            .hedge_policy
+            .lock()
+            .start_timer(stage, now);
     }
 
     fn schedule_retry(&mut self, now: Instant) {

@@ -58,6 +58,7 @@ pub(crate) struct HedgeTimer {
 struct Progress {
     typical_latency: Duration,
     has_measurement: bool,
+    completions_per_second: f64,
     interval_end: Instant,
     latency_sum: Duration,
     sample_count: u32,
@@ -78,6 +79,7 @@ impl HedgePolicy {
         let progress = Progress {
             typical_latency: block_interval + 3 * delta,
             has_measurement: false,
+            completions_per_second: 0.0,
             interval_end: now,
             latency_sum: Duration::ZERO,
             sample_count: 0,
@@ -96,6 +98,11 @@ impl HedgePolicy {
     /// The longest time that a correct validator is expected to take for `stage`.
     pub fn get_latency_limit(&self, stage: Stage) -> Duration {
         self.get_overdue_delay(stage) + self.grace_period
+    }
+
+    /// Returns the recent number of commits per second.
+    pub fn get_commit_rate(&self) -> f64 {
+        self.progress[Stage::Commit as usize].completions_per_second
     }
 
     pub fn get_typical_latency(&self, stage: Stage) -> Duration {
@@ -132,6 +139,9 @@ impl HedgePolicy {
             false => (typical + mean) / 2,
         };
         progress.has_measurement = true;
+        let interval = now - progress.interval_end + SAMPLE_INTERVAL;
+        let rate = f64::from(progress.sample_count) / interval.as_secs_f64();
+        progress.completions_per_second += (rate - progress.completions_per_second) / 4.0;
         progress.interval_end = now + SAMPLE_INTERVAL;
         (progress.latency_sum, progress.sample_count) = (Duration::ZERO, 0);
         self.earned_hedges *= EARNED_HEDGE_DECAY;

@@ -28,7 +28,8 @@ const MIN_REQUIRED_PROBES: u32 = 3;
 const MAX_REQUIRED_PROBES: u32 = 96;
 /// A demotion after this long in good health counts as a first one.
 const DEMOTION_MEMORY: Duration = Duration::from_secs(30);
-/// Upper bound on a validator's retry hint.
+/// Bounds on a validator's retry hint.
+const MIN_RETRY_AFTER: Duration = Duration::from_millis(20);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// A client group's judgment of one validator, from best to worst.
@@ -180,7 +181,7 @@ impl Scoreboard {
         now: Instant,
     ) {
         self.scores[usize::from(validator_index)].busy_until =
-            Some(now + retry_after.min(MAX_RETRY_AFTER));
+            Some(now + retry_after.clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER));
     }
 
     pub fn record_connection_failure(&mut self, validator_index: ValidatorIndex, now: Instant) {

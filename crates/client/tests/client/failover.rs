@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, interval, sleep_until};
-use vatrena_client::{ClientGroup, ClientOptions, GroupStatistics};
+use tokio::time::{Instant, interval, sleep, sleep_until};
+use vatrena_client::{ClientGroup, ClientOptions, GroupStatistics, proto::RefusalCause};
 
 use crate::mock::{Behavior, MockNetwork};
 
@@ -195,6 +195,25 @@ async fn delay_of_all_bulk_traffic_causes_no_retry_storm() {
     let result = measure_fault("all slow", 5, delay_all).await;
     assert!(get_maximum(&result.settlement_ms) <= 3_300);
     assert!(result.statistics.hedge_count <= 5 * PAYMENTS_PER_SECOND as u64 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn payments_refused_by_every_validator_resume_in_order() {
+    let result = measure_fault("all overloaded", 2, |mock| {
+        let behaviors = mock.behaviors.clone();
+        behaviors
+            .iter()
+            .for_each(|behavior| *behavior.lock() = Behavior::Refuse(RefusalCause::Overloaded));
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(1)).await;
+            behaviors
+                .iter()
+                .for_each(|behavior| *behavior.lock() = Behavior::Honest);
+        });
+    })
+    .await;
+    assert!(get_maximum(&result.commit_ms) <= 1_400);
+    assert!(result.statistics.refusal_count <= 2 * PAYMENTS_PER_SECOND as u64);
 }
 
 #[tokio::test(start_paused = true)]

@@ -65,7 +65,7 @@ pub struct MockNetwork {
     pub network: TestNetwork,
     pub ledger: Arc<Mutex<MockLedger>>,
     pub pipeline: Arc<Pipeline>,
-    behaviors: Vec<Arc<Mutex<Behavior>>>,
+    pub behaviors: Vec<Arc<Mutex<Behavior>>>,
     servers: Vec<AbortHandle>,
 }
 

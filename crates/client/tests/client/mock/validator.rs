@@ -57,7 +57,7 @@ impl MockValidator {
                 return vec![Event::Refusal(Refusal {
                     cause: cause.into(),
                     message: "mock refusal".to_owned(),
-                    retry_after_ms: 10,
+                    retry_after_ms: 100,
                 })];
             }
             _ => {}
