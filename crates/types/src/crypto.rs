@@ -1,12 +1,10 @@
-//! SHA-256 and Ed25519. Single and batch verification both follow ZIP-215.
+//! SHA-256 and Ed25519. Verification follows ZIP-215.
 
 use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
-use commonware_parallel::Sequential;
 use sha2::{Digest as _, Sha256};
 
 use crate::{
@@ -214,79 +212,8 @@ impl PublicKey {
     }
 }
 
-/// One signature to verify as part of a batch.
-#[derive(Clone, Copy)]
-pub struct SignatureCheck<'a> {
-    pub key: &'a PublicKey,
-    pub domain: &'static str,
-    pub message: &'a [u8],
-    pub signature: &'a Signature,
-}
-
-/// Below this count, verifying signatures one by one is faster than verifying them as a batch.
-const MIN_BATCH_SIGNATURES: usize = 5;
-/// A failed batch is split into this many parts, which bounds the total cost of isolating any
-/// number of invalid signatures at a small multiple of verifying all of them one by one.
-const SPLIT_PART_COUNT: usize = 4;
-
-/// Returns whether every signature is valid.
-#[must_use]
-pub fn verify_signatures(checks: &[SignatureCheck<'_>]) -> bool {
-    if checks.len() < MIN_BATCH_SIGNATURES {
-        return checks.iter().all(|check| {
-            check
-                .key
-                .verify_message(check.domain, check.message, check.signature)
-        });
-    }
-    let entries: Vec<(signing::VerifyingKey, signing::Signature)> = checks
-        .iter()
-        .map(|check| {
-            (
-                convert_bytes(&check.key.0),
-                convert_bytes(&check.signature.0),
-            )
-        })
-        .collect();
-    signing::VerifyingKey::verify_batch(
-        &mut rand::rng(),
-        &entries,
-        |index, (public_key, signature)| BatchEntry {
-            namespace: checks[index].domain.as_bytes(),
-            message: checks[index].message,
-            public_key,
-            signature,
-        },
-        &Sequential,
-    )
-}
-
-/// Returns the indexes of the invalid signatures in ascending order.
-pub fn find_invalid_signatures(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
-    if verify_signatures(checks) {
-        return Vec::new();
-    }
-    if checks.len() == 1 {
-        return vec![0];
-    }
-    let part_length = match checks.len().div_ceil(SPLIT_PART_COUNT) {
-        length if length < MIN_BATCH_SIGNATURES => 1,
-        length => length,
-    };
-    let mut invalid_indexes = Vec::new();
-    for (part_index, part) in checks.chunks(part_length).enumerate() {
-        let offset = part_index * part_length;
-        invalid_indexes.extend(
-            find_invalid_signatures(part)
-                .iter()
-                .map(|index| offset + index),
-        );
-    }
-    invalid_indexes
-}
-
 /// Converts bytes to a library type that accepts every byte string of that length.
-fn convert_bytes<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
+pub(crate) fn convert_bytes<T: commonware_codec::Read<Cfg = ()>>(bytes: &[u8]) -> T {
     T::decode(Copying(bytes)).expect("the length is fixed and no validation happens here")
 }
 

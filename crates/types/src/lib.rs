@@ -18,6 +18,7 @@ mod parallel_hash;
 mod receipt;
 mod sequences;
 mod short_hash;
+mod signature_batch;
 pub mod testing;
 mod transaction;
 mod validator_set;
@@ -31,10 +32,7 @@ pub use block::{
 };
 pub use certificate::{Certificate, CertificateError, SignatureCollector};
 pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, ValidatorIndex};
-pub use crypto::{
-    Digest, PublicKey, SecretKey, Signature, SignatureCheck, find_invalid_signatures,
-    verify_signatures,
-};
+pub use crypto::{Digest, PublicKey, SecretKey, Signature};
 pub use encoding::{DecodeError, decode, encode};
 pub use execution::{
     Outcome, ResultCertificate, ResultHeader, StateCertificate, StateHeader, hash_batch_results,
@@ -48,6 +46,9 @@ pub use receipt::{
     SettlementReceipt,
 };
 pub use sequences::{MAX_SEQUENCE_RANGES, SequenceRange, SequenceSet};
+pub use signature_batch::{
+    BatchBackend, SignatureCheck, find_invalid_signatures, verify_signatures,
+};
 pub use transaction::{
     MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError,
 };

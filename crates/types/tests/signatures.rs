@@ -2,8 +2,8 @@
 
 use proptest::prelude::*;
 use vatrena_types::{
-    BlockHeader, Certificate, CertificateError, CommitVote, PublicKey, Signature, SignatureCheck,
-    SignatureCollector, Vote, find_invalid_signatures,
+    BatchBackend, BlockHeader, Certificate, CertificateError, CommitVote, PublicKey, Signature,
+    SignatureCheck, SignatureCollector, Vote, find_invalid_signatures,
     testing::{TestNetwork, derive_key},
 };
 
@@ -40,7 +40,7 @@ fn verify_with_zebra(key: &PublicKey, signature: &Signature) -> bool {
     })
 }
 
-/// Returns the invalid indexes, after checking that single, batch and Zebra's verification agree.
+/// Returns the invalid indexes, after checking that both libraries agree, singly and in batches.
 fn find_invalid_everywhere(cases: &[(PublicKey, Signature)]) -> Vec<usize> {
     let checks: Vec<_> = cases
         .iter()
@@ -52,6 +52,16 @@ fn find_invalid_everywhere(cases: &[(PublicKey, Signature)]) -> Vec<usize> {
         })
         .collect();
     let invalid_indexes = find_invalid_signatures(&checks);
+    let signer = derive_key("alice");
+    let (key, signature) = (
+        signer.get_public_key(),
+        signer.sign_message(DOMAIN, b"message"),
+    );
+    let valid_checks = [SignatureCheck {
+        key: &key,
+        signature: &signature,
+        ..checks[0]
+    }; 4];
     for (index, (key, signature)) in cases.iter().enumerate() {
         let is_valid = !invalid_indexes.contains(&index);
         assert_eq!(
@@ -64,6 +74,14 @@ fn find_invalid_everywhere(cases: &[(PublicKey, Signature)]) -> Vec<usize> {
             is_valid,
             "Zebra, case {index}"
         );
+        for backend in [BatchBackend::Commonware, BatchBackend::Zebra] {
+            let batch = [&valid_checks[..], &[checks[index]]].concat();
+            assert_eq!(
+                backend.verify_signatures(&batch),
+                is_valid,
+                "{backend:?}, case {index}"
+            );
+        }
     }
     invalid_indexes
 }
