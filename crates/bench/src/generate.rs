@@ -1,6 +1,6 @@
 //! Writes the network of a plan. The files depend on nothing but the plan.
 
-use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_node::config::NodeConfig;
-use vatrena_node::setup::{PortBlock, write_node_directory};
+use vatrena_node::setup::write_node_directory;
 use vatrena_storage::write_atomically;
 use vatrena_types::{AccountId, Currency, Digest, GENESIS_VERSION, Genesis, Parameters};
 
@@ -23,10 +23,6 @@ const CURRENCY_DECIMALS: u8 = 2;
 
 /// The link rate that a validator is configured with when the workload has no cap.
 const UNCAPPED_MBIT_S: u64 = 100_000;
-
-/// Below Linux's ephemeral ports, which outgoing connections could take first.
-const FREE_PORT_SEARCH_RANGE: std::ops::Range<u16> = 16_000..20_000;
-const FREE_PORT_ATTEMPTS: usize = 100;
 
 /// Writes the genesis file and the validator directories of host `only_host`, or of all hosts.
 pub fn generate_network(
@@ -75,17 +71,6 @@ pub fn generate_network(
                 &key,
             )
         })
-}
-
-/// Returns a base port for which all ports of `validator_count` validators are free on loopback.
-pub fn find_free_ports(validator_count: usize) -> Result<u16> {
-    let port_count = validator_count as u16 * PortBlock::PORT_COUNT;
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let base_ports = FREE_PORT_SEARCH_RANGE.start..FREE_PORT_SEARCH_RANGE.end - port_count;
-    (0..FREE_PORT_ATTEMPTS)
-        .map(|_| rand::random_range(base_ports.clone()))
-        .find(|&base_port| (base_port..base_port + port_count).all(is_free))
-        .with_context(|| format!("no {port_count} consecutive ports are free in {FREE_PORT_SEARCH_RANGE:?}; pass --base-port"))
 }
 
 /// Creates the directory, or removes an earlier run from it. Any other network in it is an error.

@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
-use vatrena_bench::generate::{find_free_ports, generate_network};
+use vatrena_bench::generate::generate_network;
 use vatrena_bench::host::{HostOptions, run_host};
 use vatrena_bench::plan::{HostEntry, Plan, RunDirectory, parse_host_list};
 use vatrena_bench::plot::{ChartKind, draw_chart};
+use vatrena_bench::ports::PortReservation;
 use vatrena_bench::report::{Report, merge_results};
 use vatrena_bench::result::HostResult;
 use vatrena_bench::workload::{Overrides, Workload};
@@ -184,9 +185,14 @@ fn run_command(command: Command) -> Result<ExitCode> {
 
 fn run_on_one_host(arguments: RunArguments) -> Result<ExitCode> {
     let workload = Workload::read_file(&arguments.workload, &arguments.overrides)?;
-    let base_port = arguments
-        .base_port
-        .map_or_else(|| find_free_ports(workload.validators), Ok)?;
+    let reservation;
+    let base_port = match arguments.base_port {
+        Some(base_port) => base_port,
+        None => {
+            reservation = PortReservation::reserve_ports(workload.validators)?;
+            reservation.base_port
+        }
+    };
     let host = HostEntry {
         name: LOOPBACK_HOST.into(),
         runs_validators: true,

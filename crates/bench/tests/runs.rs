@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 use std::sync::Mutex;
 use std::time::SystemTime;
 
-use vatrena_bench::generate::find_free_ports;
+use vatrena_bench::ports::PortReservation;
 use vatrena_bench::report::Report;
 
 /// One network at a time, so that two cores suffice.
@@ -148,7 +148,8 @@ fn hosts_run_their_shares_and_their_results_merge() {
     );
     let fault = "[[fault]]\nat_s = 1\nduration_s = 0.5\nkind = 'wipe_disk'\nvalidators = [2]";
     fixture.write_file("small.toml", &format!("{SMALL_WORKLOAD}\n{fault}"));
-    let base_port = find_free_ports(3).unwrap();
+    let reservation = PortReservation::reserve_ports(3).unwrap();
+    let base_port = reservation.base_port;
     for name in names {
         fixture.run_command(&format!("generate small.toml --hosts hosts --name {name} --dir {name} --base-port {base_port}"), 0);
     }
