@@ -19,7 +19,7 @@ use crate::{ClientGroup, LogContent, LogReader, Submission, connection::Connecti
 /// moves its own. A short displacement thus costs no handshake, and a mass failure causes no burst.
 const MIGRATION_DELAY_MS: Range<u64> = 5_000..20_000;
 /// The same, for a move back to the preferred validator.
-const RETURN_DELAY_MS: Range<u64> = 0..3_000;
+const RETURN_DELAY_MS: Range<u64> = 1..3_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -139,6 +139,10 @@ impl Client {
                 MIGRATION_DELAY_MS
             };
             let draw_time = || now + Duration::from_millis(rand::random_range(delays_ms));
+            // Handshakes can wait until an overload has passed.
+            route
+                .migrate_at
+                .take_if(|_| group.context.backlog.is_active());
             if now < *route.migrate_at.get_or_insert_with(draw_time) {
                 group
                     .context

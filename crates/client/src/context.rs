@@ -74,6 +74,11 @@ impl GroupContext {
         Ok(transaction)
     }
 
+    /// Whether the whole network seems to be beyond its capacity.
+    pub fn is_overloaded(&self) -> bool {
+        self.backlog.is_active() || self.scoreboard.lock().is_lateness_widespread()
+    }
+
     /// Demotes the validator if `error` shows that it is faulty.
     pub fn record_error(&self, validator_index: ValidatorIndex, error: &NodeError) {
         if error.is_protocol_violation() {

@@ -190,10 +190,11 @@ impl Submission {
         if self.retry_at.take_if(|time| *time <= now).is_some() {
             self.replace_failed_copy(now);
         } else if hedge_at.is_some_and(|time| time <= now) {
-            let hedge = self
-                .client
-                .get_group()
-                .context
+            let context = &self.client.get_group().context;
+            if context.is_overloaded() && self.hedge_timer.postpone_for_overload(now) {
+                return Ok(false);
+            }
+            let hedge = context
                 .hedge_policy
                 .lock()
                 .poll_hedge(&mut self.hedge_timer, now);

@@ -156,14 +156,18 @@ impl Scoreboard {
                 .min(1.0 / WINDOW_RECEIPT_COUNT);
         score.late_weight = score.late_weight * decay + f32::from(is_late);
         score.total_weight = score.total_weight * decay + 1.0;
-        // Lateness is relative, and after a network-wide delay it shows at every validator. Leaving
-        // 3/8 of the committee healthy keeps that from concentrating the load on a few.
         if is_late
             && score.late_weight > MAX_LATE_FRACTION * score.total_weight
-            && 8 * self.count_healthy() >= 3 * self.scores.len() + 8
+            && !self.is_lateness_widespread()
         {
             self.record_fault(validator_index, now);
         }
+    }
+
+    /// Whether one more demotion would leave less than 3/8 of the committee healthy. Faults cannot
+    /// explain that, and demoting further late validators would concentrate the load on a few.
+    pub fn is_lateness_widespread(&self) -> bool {
+        8 * self.count_healthy() < 3 * self.scores.len() + 8
     }
 
     /// Records an invalid answer or a report of being unavailable.
