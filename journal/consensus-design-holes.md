@@ -69,7 +69,7 @@ an honest leader under slow bulk data and false acknowledgements. Every poll now
 
 **The leader's echo count does not tell whether wide is fast.** Liars can echo to the leader alone; it then
 selects wide, and everyone else waits 2Δ for every block. The leader now also watches how long its certificates take,
-and stays narrow for 5 s after a slow wide round.
+and selects narrow after repeated slow wide rounds (`ordering-latency.md` has the first, wrong, penalty).
 
 **An owner's complaint can name a batch that nobody can attest.** Under false acknowledgements the latest announced
 tip is not held yet, and after a fork the oldest is on a dead branch. The owner alternates between them.

@@ -32,7 +32,7 @@ pub struct Config {
 ///
 /// Each broadcast saves one message delay per block, once a quorum uses it, and costs every validator
 /// n - 1 more messages each way per block. It pays off in a small committee or on long links; with
-/// many validators the added packets slow every other message. See `journal/commit-rule.md`.
+/// many validators the added packets slow every other message. See `journal/ordering-latency.md`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VoteRouting {
