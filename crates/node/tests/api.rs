@@ -34,7 +34,7 @@ struct Cluster {
     network: TestNetwork,
     nodes: Vec<Node>,
     client: Client,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Cluster {
@@ -77,7 +77,7 @@ impl Cluster {
             network,
             nodes,
             client,
-            _directory: directory,
+            directory,
         };
 
         for (sequence, name) in [(1, "alice"), (2, "bob")] {
@@ -140,27 +140,40 @@ impl Cluster {
             .balance
     }
 
-    /// Connects to validator 0 once it accepts transactions.
-    async fn connect_directly(&self) -> RpcClient {
-        while self.client.get_status(0).await.unwrap().refusal.is_some() {
+    /// Connects to the validator at `index` once it accepts transactions.
+    async fn connect_directly(&self, index: u16) -> RpcClient {
+        while !(self.client.get_status(index).await).is_ok_and(|status| status.refusal.is_none()) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        let validator = &self.network.genesis.validators[0];
+        let validator = &self.network.genesis.validators[usize::from(index)];
         Endpoint::new(validator.key, &validator.api_address)
             .connect()
             .await
             .unwrap()
     }
-}
 
-impl Drop for Cluster {
-    fn drop(&mut self) {
+    fn restart_nodes(&mut self) {
+        self.stop_nodes();
+        let start_node = |index| {
+            let node_directory = self.directory.path().join(format!("validator-{index}"));
+            Node::start_threads(&node_directory, Hooks::default()).unwrap()
+        };
+        self.nodes = (0..VALIDATOR_COUNT).map(start_node).collect();
+    }
+
+    fn stop_nodes(&mut self) {
         self.nodes
             .iter()
             .for_each(|node| node.get_context().request_stop());
         self.nodes
             .drain(..)
             .for_each(|node| node.stop_threads().unwrap());
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop_nodes();
     }
 }
 
@@ -255,6 +268,39 @@ async fn each_kind_of_payment_gets_its_outcome_once() {
 }
 
 #[tokio::test]
+async fn one_payment_sent_to_every_validator_before_and_after_a_restart_is_debited_once() {
+    let mut cluster = Cluster::start().await;
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 7);
+    let submit_everywhere = async |cluster: &Cluster| {
+        let submit_directly = async |index| {
+            let request = SubmitRequest {
+                tag: 0,
+                transaction: payment.get_bytes().clone(),
+            };
+            let mut rpc_client = cluster.connect_directly(index).await;
+            let mut responses = rpc_client
+                .submit(stream::iter([request]))
+                .await
+                .unwrap()
+                .into_inner();
+            loop {
+                match responses.message().await.unwrap().unwrap().event.unwrap() {
+                    Event::Settlement(settlement) => return settlement.proof,
+                    Event::Refusal(refusal) => panic!("validator {index} answered {refusal:?}"),
+                    _ => {}
+                }
+            }
+        };
+        join_all((0..VALIDATOR_COUNT as u16).map(submit_directly)).await
+    };
+    let mut proofs = submit_everywhere(&cluster).await;
+    cluster.restart_nodes();
+    proofs.extend(submit_everywhere(&cluster).await);
+    assert!(proofs.iter().all(|proof| *proof == proofs[0]));
+    assert_eq!(cluster.get_balance("bob").await, 7);
+}
+
+#[tokio::test]
 async fn log_holds_every_payment_while_other_readers_stall() {
     const PAYMENT_COUNT: u64 = 600;
     let cluster = Cluster::start().await;
@@ -266,7 +312,7 @@ async fn log_holds_every_payment_while_other_readers_stall() {
         };
         stalled_readers.push(
             cluster
-                .connect_directly()
+                .connect_directly(0)
                 .await
                 .read_log(request)
                 .await
@@ -312,7 +358,7 @@ async fn log_holds_every_payment_while_other_readers_stall() {
 #[tokio::test]
 async fn bad_input_is_refused_by_name_and_spares_the_rest_of_the_stream() {
     let cluster = Cluster::start().await;
-    let mut rpc_client = cluster.connect_directly().await;
+    let mut rpc_client = cluster.connect_directly(0).await;
     let sign_payment = |sequence| {
         cluster
             .network
