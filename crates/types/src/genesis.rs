@@ -171,7 +171,12 @@ impl Genesis {
             (
                 "availability_ttl_ms",
                 parameters.availability_ttl_ms,
-                32 * parameters.delta_ms,
+                // With less, every complaint against a censoring leader is too old on arrival.
+                (parameters
+                    .block_interval_ms
+                    .saturating_add(parameters.max_clock_skew_ms))
+                .saturating_mul(2)
+                .saturating_add(32 * parameters.delta_ms),
             ),
         ] {
             check_range(name, value, minimum, MAX_DURATION_MS)?;

@@ -11,7 +11,8 @@ use crate::{Attestation, Complaint, Message, Poll, Violation, peers::Work};
 struct MonitoredComplaint {
     complaint: Arc<Complaint>,
     tip: BatchId,
-    /// When it was last sent to the leader.
+    /// The view whose leader has it, and since when.
+    view: u64,
     forwarded_at: Duration,
 }
 
@@ -35,6 +36,7 @@ impl Complaints {
 impl Consensus {
     /// Polls all validators for an own tip that the leader has not proposed in time.
     pub(super) fn poll_for_complaint(&mut self) {
+        self.drop_expired_complaints();
         let (Some(activated_at), Some((awaited_tip, since))) =
             (self.view.activated_at, self.view.own_lane.awaited_tip)
         else {
@@ -139,6 +141,7 @@ impl Consensus {
             let entry = MonitoredComplaint {
                 complaint,
                 tip,
+                view: self.view.number,
                 forwarded_at: self.clock.now,
             };
             self.complaints.monitored.insert(tip.lane, entry);
@@ -160,23 +163,31 @@ impl Consensus {
         self.get_remaining_validity(complaint) >= 2 * self.settings.get_complaint_timeout() + skew
     }
 
-    /// Sends the fresh complaints to a new or reconnected leader, and drops the others.
+    /// Sends the complaints to a new or reconnected leader. A new one gets only those that it has time
+    /// to order; a reconnection must not let a leader shed one or restart its timer.
     pub(super) fn forward_complaints(&mut self) {
         for (lane, mut entry) in std::mem::take(&mut self.complaints.monitored) {
-            if self.is_fresh(&entry.complaint) {
+            if entry.view == self.view.number || self.is_fresh(&entry.complaint) {
                 self.send_message(
                     self.view.leader,
                     Message::Complaint(entry.complaint.clone()),
                 );
-                // Reconnections must not let a leader restart the timer.
+                entry.view = self.view.number;
                 entry.forwarded_at = entry.forwarded_at.max(self.view.entered_at);
                 self.complaints.monitored.insert(lane, entry);
             }
         }
     }
 
-    /// Returns the lane of a complaint that the leader failed to get finalized. One that is about to
-    /// expire proves nothing and is dropped, so that its owner can make another.
+    /// A complaint that is about to expire proves nothing, and keeps its owner from making another.
+    fn drop_expired_complaints(&mut self) {
+        let skew = Duration::from_millis(self.settings.max_clock_skew_ms);
+        let mut monitored = std::mem::take(&mut self.complaints.monitored);
+        monitored.retain(|_, entry| self.get_remaining_validity(&entry.complaint) > skew);
+        self.complaints.monitored = monitored;
+    }
+
+    /// Returns the lane of a complaint that the leader failed to get finalized.
     pub(super) fn find_overdue_complaint(
         &mut self,
         ordering_since: Duration,
@@ -190,13 +201,6 @@ impl Consensus {
             oldest.forwarded_at.max(ordering_since),
             self.settings.get_complaint_timeout(),
         ) {
-            return None;
-        }
-        let entry = &self.complaints.monitored[&lane];
-        if self.get_remaining_validity(&entry.complaint)
-            <= Duration::from_millis(self.settings.max_clock_skew_ms)
-        {
-            self.complaints.monitored.remove(&lane);
             return None;
         }
         (self.view.leader != self.index).then_some(lane)
