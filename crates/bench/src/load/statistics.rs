@@ -102,6 +102,22 @@ impl LoadStatistics {
         }
     }
 
+    /// Returns the time of the last settlement receipt, at most 1 s late; infinity if one is missing.
+    pub fn get_end_s(&self) -> f64 {
+        let get_end_s = |(latencies, end_second): (&PaymentLatencies, u32)| {
+            let max_ms = latencies
+                .settle
+                .get_quantile_ms(1.0)
+                .unwrap_or(f64::INFINITY);
+            f64::from(end_second) + max_ms / 1e3
+        };
+        self.seconds
+            .iter()
+            .zip(1..)
+            .map(get_end_s)
+            .fold(0.0, f64::max)
+    }
+
     pub fn merge_from(&mut self, other: &Self) {
         self.total.merge_from(&other.total);
         self.steady.merge_from(&other.steady);

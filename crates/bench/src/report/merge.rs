@@ -25,9 +25,8 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         .filter_map(|host| host.load.clone())
         .reduce(LoadResult::merge_with);
     let load = load.context("no result file has a load result")?;
-    let mut validators: Vec<_> = hosts.iter().flat_map(|host| &host.validators).collect();
-    validators.sort_by_key(|validator| validator.index);
-    let honest: Vec<_> = (validators.iter().copied())
+    let validators = list_validators(hosts, load.statistics.get_end_s().max(duration_s));
+    let honest: Vec<_> = (validators.iter())
         .filter(|validator| !schedule.is_byzantine(validator.index))
         .collect();
 
@@ -114,6 +113,28 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
     Ok(report)
 }
 
+/// Returns the validators' results without the views and control delays after `end_s`. A host cannot
+/// know when the load ended, and may have seen other hosts exit.
+fn list_validators(hosts: &[HostResult], end_s: f64) -> Vec<ValidatorResult> {
+    let mut validators: Vec<_> = hosts
+        .iter()
+        .flat_map(|host| host.validators.clone())
+        .collect();
+    validators.sort_by_key(|validator| validator.index);
+    for observations in validators
+        .iter_mut()
+        .map(|validator| &mut validator.observations)
+    {
+        observations
+            .view_times_s
+            .retain(|_, time_s| *time_s <= end_s);
+        observations
+            .control_delays
+            .retain(|&second, _| (second as f64) < end_s);
+    }
+    validators
+}
+
 /// Returns the plan, if every one of its hosts has exactly one result for it.
 fn check_plans(hosts: &[HostResult]) -> Result<&Plan> {
     let first = hosts.first().context("there is no result file")?;
@@ -188,7 +209,7 @@ fn check_leader_stability(report: &Report, violations: &mut Violations) {
     }
 }
 
-fn sum_lie_counts(validators: &[&ValidatorResult]) -> Counters {
+fn sum_lie_counts(validators: &[ValidatorResult]) -> Counters {
     let mut totals = Counters::default();
     validators
         .iter()
