@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_WINDOW_S: f64 = 4.0;
 
 /// More bulk traffic than this between two status reports is data, not probes.
-const IDLE_BULK_BYTES: u64 = 64 << 10;
+const IDLE_BULK_BYTES: u64 = 16 << 10;
 
 /// Time for a validator that restarts on another host to begin fetching from this one.
 const RESTART_ALLOWANCE_S: f64 = 10.0;
@@ -76,8 +76,13 @@ pub fn wait_for_drain(
                     last_serve_s = time_s;
                 }
             }
-            // An idle leader proposes a block each second, so a later block always follows.
-            if clock.convert_timestamp(status.executed.timestamp_ms) < last_order_s {
+            // An idle leader proposes a block each second, so a later block follows unless other
+            // hosts have exited and taken the quorum with them.
+            let executed_s = clock.convert_timestamp(status.executed.timestamp_ms);
+            let has_executed_all = idle_window_s > 0.0
+                && executed_s >= run_end_s
+                && status.executed.height == status.finalized.height;
+            if executed_s < last_order_s && !has_executed_all {
                 is_caught_up = false;
                 if status.executed.timestamp_ms != previous.executed.timestamp_ms {
                     last_progress_s = time_s;
