@@ -1,4 +1,4 @@
-//! The submissions that wait because every healthy validator has asked for a pause.
+//! The submissions that wait because no validator is reachable, or every healthy one is busy.
 //!
 //! With individual back-offs, new submissions would overtake old ones indefinitely, and a large
 //! backlog would spend the client's CPU on polling. So they wait here, and are released oldest first.
@@ -80,20 +80,20 @@ async fn release_backlog(context: Arc<GroupContext>) {
     loop {
         let slept_at = Instant::now();
         sleep(RELEASE_INTERVAL).await;
-        let has_capacity = context
-            .scoreboard
-            .lock()
-            .choose_validator(Instant::now(), |_| false)
-            .is_some();
-        let rate = (RELEASE_RATE_GAIN * context.hedge_policy.lock().get_commit_rate())
-            .max(MIN_RELEASES_PER_SECOND);
-        let count = if has_capacity {
-            (rate * slept_at.elapsed().as_secs_f64()) as usize
-        } else {
-            0
-        };
+        let count = count_releases(&context, slept_at.elapsed());
         if !context.backlog.release_oldest(count) {
             return;
         }
+    }
+}
+
+fn count_releases(context: &GroupContext, interval: Duration) -> usize {
+    let rate = RELEASE_RATE_GAIN * context.hedge_policy.lock().get_commit_rate();
+    let scoreboard = context.scoreboard.lock();
+    match scoreboard.choose_validator(Instant::now(), |_| false) {
+        None => 0,
+        // One submission at a time finds out whether the network is back.
+        Some(_) if scoreboard.count_healthy() == 0 => 1,
+        Some(_) => (rate.max(MIN_RELEASES_PER_SECOND) * interval.as_secs_f64()) as usize,
     }
 }

@@ -21,7 +21,8 @@ use crate::{
 
 /// The most consecutive headers without a certificate: 50 MB at 64 validators.
 const MAX_UNCERTIFIED_HEADERS: usize = 16_384;
-/// An idle network finalizes a block each second, so a node that is silent for longer is left.
+/// An idle network finalizes a block each second, so a node that is silent for longer is left. So
+/// is one that falls this far behind the pace of the block timestamps.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -59,6 +60,9 @@ struct Source {
     stream: Streaming<ReadLogResponse>,
     /// Verified headers whose content comes next on the stream.
     headers: VecDeque<BlockHeader>,
+    last_timestamp_ms: Option<u64>,
+    /// By how much the time spent waiting for blocks has exceeded the time between them.
+    accumulated_delay: Duration,
 }
 
 impl LogReader {
@@ -122,6 +126,7 @@ impl LogReader {
                 .await
                 .map_err(|_| NodeError::NoAnswer)??,
         };
+        let started_at = Instant::now();
         let block = source
             .read_block(
                 &self.client.get_group().context,
@@ -129,7 +134,15 @@ impl LogReader {
                 self.content,
             )
             .await?;
-        self.source = Some(source);
+        let timestamp_ms = block.header.timestamp_ms;
+        let previous_ms = source
+            .last_timestamp_ms
+            .replace(timestamp_ms)
+            .unwrap_or(timestamp_ms);
+        let block_interval = Duration::from_millis(timestamp_ms.saturating_sub(previous_ms));
+        source.accumulated_delay =
+            (source.accumulated_delay + started_at.elapsed()).saturating_sub(block_interval);
+        self.source = Some(source).filter(|source| source.accumulated_delay < STALL_TIMEOUT);
         Ok(block)
     }
 
@@ -163,6 +176,8 @@ impl LogReader {
             connection,
             stream,
             headers: VecDeque::new(),
+            last_timestamp_ms: None,
+            accumulated_delay: Duration::ZERO,
         })
     }
 }

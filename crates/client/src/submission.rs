@@ -21,6 +21,7 @@ use crate::{
     connection::{Connection, Event, Inbox, TransactionCopy},
     context::GroupContext,
     failover::{Hedge, HedgeTimer, Stage},
+    probe::start_due_probe,
     proto::{Refusal, RefusalCause},
     reads::Answer,
 };
@@ -233,10 +234,10 @@ impl Submission {
         if self.committed.is_some() || self.invalidity.is_some() || is_retry_pending {
             return;
         }
-        match (
-            self.get_context().backlog.is_active(),
-            self.copies.is_empty(),
-        ) {
+        let context = self.get_context();
+        let must_wait =
+            context.backlog.is_active() || context.scoreboard.lock().count_healthy() == 0;
+        match (must_wait, self.copies.is_empty()) {
             (true, true) => self.wait_in_backlog(),
             // Under overload, a failed hedge is not replaced.
             (true, false) => {}
@@ -248,6 +249,7 @@ impl Submission {
         self.backlog_release = None;
         if self.copies.is_empty() {
             let now = Instant::now();
+            start_due_probe(self.client.get_group(), self.get_transaction(), now);
             self.restart_hedge_timer(Stage::Commit, now);
             self.send_first_copy(now);
         }

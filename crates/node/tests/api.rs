@@ -434,6 +434,22 @@ async fn bad_input_is_refused_by_name_and_spares_the_rest_of_the_stream() {
     };
     let status = rpc_client.get_account(request).await.unwrap_err();
     assert_eq!(status.code(), Code::InvalidArgument, "{status}");
+    let request = GetAccountRequest {
+        name: "a".repeat(2_000),
+        ..GetAccountRequest::default()
+    };
+    let status = rpc_client.get_account(request).await.unwrap_err();
+    assert_eq!(status.code(), Code::OutOfRange, "{status}");
+
+    let mut open_streams = Vec::new();
+    let status = loop {
+        match rpc_client.submit(stream::pending()).await {
+            Ok(responses) => open_streams.push(responses),
+            Err(status) => break status,
+        }
+        assert!(open_streams.len() <= 4);
+    };
+    assert_eq!(status.code(), Code::ResourceExhausted, "{status}");
 }
 
 #[tokio::test]

@@ -243,7 +243,7 @@ impl Scoreboard {
         }
     }
 
-    fn count_healthy(&self) -> usize {
+    pub fn count_healthy(&self) -> usize {
         self.scores
             .iter()
             .filter(|score| score.health == ValidatorHealth::Healthy)

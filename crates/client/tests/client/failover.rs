@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, interval, sleep, sleep_until};
-use vatrena_client::{ClientGroup, ClientOptions, GroupStatistics, proto::RefusalCause};
+use vatrena_client::{
+    ClientGroup, ClientOptions, GroupStatistics, LogContent, proto::RefusalCause,
+};
 
 use crate::mock::{Behavior, MockNetwork};
 
@@ -236,4 +238,19 @@ async fn new_client_alone_gets_past_the_censors() {
         latencies_ms[50], latencies_ms[99]
     );
     assert!(latencies_ms[99] <= 3_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_reader_leaves_a_validator_that_trickles_blocks() {
+    let mock = start_network().await;
+    mock.append_payments(40);
+    mock.set_behavior(0, Behavior::Slow(Duration::from_secs(1)));
+    let (mut reader, started_at) = (
+        mock.create_client().read_log(1, LogContent::Headers),
+        Instant::now(),
+    );
+    while reader.get_next_height() <= 40 {
+        reader.read_block().await.unwrap();
+    }
+    assert!(started_at.elapsed() < Duration::from_secs(6));
 }

@@ -3,11 +3,8 @@
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
-use hyper::server::conn::http2;
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    service::TowerToHyperService,
-};
+use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -15,6 +12,7 @@ use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
 };
+use tonic::codegen::Service;
 use vatrena_client::{proto::ledger_server::LedgerServer, transport::configure_socket};
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
@@ -32,7 +30,10 @@ const SEND_BUFFER_BYTES: usize = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
-const MAX_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+/// Unfinished requests are buffered, so the many streams for reads get a small limit.
+const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
+const SUBMIT_PATH: &str = "/vatrena.v1.Ledger/Submit";
 
 pub(super) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
     let create_runtime = |_| {
@@ -155,11 +156,18 @@ async fn serve_connection(
     configure_socket(&stream)?;
     // The handshake's state is large, and would otherwise stay allocated as part of this task.
     let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(acceptor.accept_stream(stream))).await??;
-    let service = LedgerServer::new(LedgerService {
-        api: api.clone(),
-        shard_index,
-    })
-    .max_decoding_message_size(MAX_REQUEST_BYTES);
+    let server = LedgerServer::new(LedgerService::new(api.clone(), shard_index));
+    let service = service_fn(move |request: Request<Incoming>| {
+        let limit_bytes = if request.uri().path() == SUBMIT_PATH {
+            MAX_SUBMIT_REQUEST_BYTES
+        } else {
+            MAX_READ_REQUEST_BYTES
+        };
+        server
+            .clone()
+            .max_decoding_message_size(limit_bytes)
+            .call(request)
+    });
     let connection = http2::Builder::new(TokioExecutor::new())
         .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
         .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
@@ -169,6 +177,6 @@ async fn serve_connection(
         .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(MAX_HEADER_BYTES)
         .auto_date_header(false)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+        .serve_connection(TokioIo::new(stream), service);
     Ok(connection.await?)
 }

@@ -4,7 +4,10 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{self, ledger_server::Ledger};
 use vatrena_types::{AccountId, encode};
@@ -17,13 +20,25 @@ use super::{
 /// How long a read waits for its `minimum_height`.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Per connection, since each stream has a fair share and buffers of its own.
+const MAX_SUBMIT_STREAMS: usize = 4;
+
 /// The service of one connection.
 pub(super) struct LedgerService {
-    pub api: Arc<ApiState>,
-    pub shard_index: usize,
+    api: Arc<ApiState>,
+    shard_index: usize,
+    submit_permits: Arc<Semaphore>,
 }
 
 impl LedgerService {
+    pub fn new(api: Arc<ApiState>, shard_index: usize) -> Self {
+        Self {
+            api,
+            shard_index,
+            submit_permits: Semaphore::new(MAX_SUBMIT_STREAMS).into(),
+        }
+    }
+
     fn filter_result<T>(
         &self,
         mut result: Result<T, Status>,
@@ -45,6 +60,16 @@ impl Ledger for LedgerService {
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Result<Response<SubmitStream>, Status> {
+        let describe_limit = |_| {
+            Status::resource_exhausted(format!(
+                "the connection already has {MAX_SUBMIT_STREAMS} Submit streams"
+            ))
+        };
+        let permit = self
+            .submit_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(describe_limit)?;
         let certificate_group = match request.metadata().get_bin(proto::CERTIFICATE_GROUP_KEY) {
             None => Arc::default(),
             Some(value) => {
@@ -72,6 +97,7 @@ impl Ledger for LedgerService {
             self.api.clone(),
             session,
             request.into_inner(),
+            permit,
         )))
     }
 

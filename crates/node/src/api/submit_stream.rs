@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures_util::{Stream, StreamExt};
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Status, Streaming};
 use vatrena_client::proto::{
     Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
@@ -38,10 +39,16 @@ pub(super) struct SubmitStream {
     announced_delay_ms: u32,
     /// When the stream's penalties for invalid signatures will have expired.
     penalized_until: Option<Instant>,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl SubmitStream {
-    pub fn new(api: Arc<ApiState>, session: Session, requests: Streaming<SubmitRequest>) -> Self {
+    pub fn new(
+        api: Arc<ApiState>,
+        session: Session,
+        requests: Streaming<SubmitRequest>,
+        permit: OwnedSemaphorePermit,
+    ) -> Self {
         let announced_delay_ms = api.get_expected_delay_ms();
         session.push_response(0, Event::ExpectedDelayMs(announced_delay_ms));
         Self {
@@ -50,6 +57,7 @@ impl SubmitStream {
             requests: Some(requests),
             announced_delay_ms,
             penalized_until: None,
+            _permit: permit,
         }
     }
 

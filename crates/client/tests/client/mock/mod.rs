@@ -42,7 +42,7 @@ pub enum Behavior {
     /// Refuses as overloaded, just before the client would hedge.
     RefuseLate,
     AdvertiseSlowLinks,
-    /// Delays each transaction, and does not advertise that.
+    /// Delays each transaction and each item of the log, and does not advertise that.
     Slow(Duration),
     OmitCertificates,
     ForgeCertificates,

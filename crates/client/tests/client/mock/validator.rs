@@ -301,7 +301,12 @@ impl Ledger for MockValidator {
             corrupted[byte_index % bytes.len()] ^= 1;
             *bytes = corrupted.into();
         }
-        let responses = stream::iter(items).map(|item| Ok(ReadLogResponse { item: Some(item) }));
+        let responses = stream::iter(items).then(move |item| async move {
+            if let Behavior::Slow(delay) = behavior {
+                sleep(delay).await;
+            }
+            Ok(ReadLogResponse { item: Some(item) })
+        });
         Ok(Response::new(responses.chain(stream::pending()).boxed()))
     }
 
