@@ -41,7 +41,7 @@ Delaying bytes in the sender needs no extra read path, but SIGSTOP or SIGKILL wo
 
 **Wrong guess:** a lock convoy on the statistics mutex. **Cause:** Linux's autogroup scheduling divides CPU time between sessions first. The whole network was one session, with the weight of one compiler job, and `nice` has no effect between sessions. Late clients then hedged (420,076 hedges for 599,968 payments), which added load.
 
-Each child process now has its own session, and the report shows the time that threads waited for a core. With 64 validators on the saturated machine the load process then got the share of one validator: 0.57 cores, with 3.88 threads waiting and a lag of p50 129 ms. It now raises its session's weight where that is permitted.
+Each child process now has its own session, and the report shows the time that threads waited for a core. With 64 validators on the saturated machine the load process then got the share of one validator: 0.57 cores, with 3.88 threads waiting and a lag of p50 129 ms. It now raises its session's weight where that is permitted. In one run each of `withheld-bodies`, that took the lag's p99 from 31.8 to 4.9 ms.
 
 ## One runtime, or one per thread
 
