@@ -33,7 +33,7 @@ pub struct Execution {
     pub consumer: Option<AccountIndex>,
 }
 
-/// All accounts. Takes about 170 bytes per account.
+/// All accounts. Takes about 180 bytes per account.
 #[derive(Debug, Clone, Default)]
 pub struct Ledger {
     accounts: Vec<AccountState>,

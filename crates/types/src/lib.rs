@@ -16,6 +16,7 @@ mod genesis;
 pub mod merkle;
 mod parallel_hash;
 mod receipt;
+mod sequence_pages;
 mod sequences;
 mod short_hash;
 mod signature_batch;

@@ -1,14 +1,11 @@
 //! The sequences that an account can no longer use, as a bounded set of ranges.
 //!
-//! The highest range is stored inline, so the usual account needs no allocation. The lower ranges are
-//! stored in shared pages with cached digests, so cloning or hashing a set after one insertion does
-//! not copy or hash all of its ranges again.
-
-use std::sync::{Arc, OnceLock};
+//! The highest range is stored inline, so an account that counts its sequences up needs no allocation.
+//! The lower ranges are stored in [`Pages`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Digest;
+use crate::{Digest, sequence_pages::Pages};
 
 /// Beyond this count, the lowest gap is retired.
 pub const MAX_SEQUENCE_RANGES: u32 = 65_536;
@@ -22,37 +19,6 @@ pub struct SequenceRange {
     pub last: u64,
 }
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-struct Page {
-    ranges: Vec<SequenceRange>,
-    #[borsh(skip)]
-    digest: OnceLock<Digest>,
-}
-
-impl PartialEq for Page {
-    fn eq(&self, other: &Self) -> bool {
-        self.ranges == other.ranges
-    }
-}
-
-impl Eq for Page {}
-
-impl Page {
-    fn create_shared(ranges: Vec<SequenceRange>) -> Arc<Self> {
-        Arc::new(Self {
-            ranges,
-            digest: OnceLock::new(),
-        })
-    }
-
-    /// Returns the ranges of an unshared copy of the page, and clears its cached digest.
-    fn edit_ranges(self: &mut Arc<Self>) -> &mut Vec<SequenceRange> {
-        let page = Arc::make_mut(self);
-        page.digest.take();
-        &mut page.ranges
-    }
-}
-
 /// Disjoint, non-adjacent ranges of sequences that were consumed or retired. The set only grows.
 ///
 /// A decoded set is trustworthy only after its digest has been compared with a proven account's.
@@ -63,7 +29,7 @@ pub struct SequenceSet {
     paged_range_count: u32,
     highest: Option<SequenceRange>,
     /// All other ranges, in ascending order. No page is empty.
-    pages: Vec<Arc<Page>>,
+    pages: Pages,
 }
 
 impl SequenceSet {
@@ -75,8 +41,8 @@ impl SequenceSet {
     #[inline]
     pub fn get_lowest_range(&self) -> Option<SequenceRange> {
         self.pages
-            .first()
-            .map_or(self.highest, |page| page.ranges.first().copied())
+            .get_page(0)
+            .map_or(self.highest, |ranges| ranges.first().copied())
     }
 
     /// Returns whether `sequence` was consumed or retired.
@@ -96,8 +62,9 @@ impl SequenceSet {
     /// Iterates in ascending order.
     pub fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
         self.pages
-            .iter()
-            .flat_map(|page| page.ranges.iter().copied())
+            .iter_pages()
+            .flatten()
+            .copied()
             .chain(self.highest)
     }
 
@@ -159,26 +126,17 @@ impl SequenceSet {
 
     /// Returns [`Self::compute_digest`] of each set.
     pub fn compute_digests<'a>(sets: impl Iterator<Item = &'a Self> + Clone) -> Vec<Digest> {
-        let pages = sets.clone().flat_map(|set| &set.pages);
-        let changed_pages: Vec<_> = pages.filter(|page| page.digest.get().is_none()).collect();
-        let page_digests = Digest::hash_values(
-            "vatrena/1/sequence-page",
-            changed_pages.iter().map(|page| &page.ranges),
-        );
-        for (page, digest) in changed_pages.into_iter().zip(page_digests) {
-            page.digest.get_or_init(|| digest);
-        }
-        let list_fields = |set: &'a Self| {
-            let page_digests: Vec<_> = set
-                .pages
-                .iter()
-                .map(|page| page.digest.get().expect("it was set above"))
-                .collect();
+        let page_digests = Pages::compute_digests(sets.clone().map(|set| &set.pages));
+        let mut remaining = &page_digests[..];
+        let list_fields = |set: &Self| {
+            let own_digests = remaining
+                .split_off(..set.pages.get_count())
+                .expect("each page has a digest");
             (
                 set.retired_below,
                 set.paged_range_count,
                 set.highest,
-                page_digests,
+                own_digests,
             )
         };
         Digest::hash_values("vatrena/1/sequences", sets.map(list_fields))
@@ -186,49 +144,41 @@ impl SequenceSet {
 
     /// Joins the two lowest ranges.
     fn retire_lowest_gap(&mut self) {
-        let lowest = self.pages[0].ranges[0];
+        let lowest = self.pages.edit_page(0)[0];
         self.remove_paged_range(lowest.first);
-        let joined = &mut self.pages[0].edit_ranges()[0];
+        let joined = &mut self.pages.edit_page(0)[0];
         self.retired_below = self.retired_below.max(joined.first);
         joined.first = lowest.first;
     }
 
-    /// Returns the indexes of the page and of the first range in it that do not end below `sequence`.
-    fn find_lower_bound(&self, sequence: u64) -> Option<(usize, usize)> {
+    /// Returns the first paged range that does not end below `sequence`, after its page index and its
+    /// index in that page.
+    fn find_lower_bound(&self, sequence: u64) -> Option<(usize, usize, SequenceRange)> {
         let ends_below = |range: &SequenceRange| range.last < sequence;
-        let page_index = self
-            .pages
-            .partition_point(|page| page.ranges.last().is_some_and(ends_below));
-        Some((
-            page_index,
-            self.pages
-                .get(page_index)?
-                .ranges
-                .partition_point(ends_below),
-        ))
+        let page_index = self.pages.find_partition(ends_below);
+        let ranges = self.pages.get_page(page_index)?;
+        let range_index = ranges.partition_point(ends_below);
+        Some((page_index, range_index, *ranges.get(range_index)?))
     }
 
     fn find_paged_range(&self, sequence: u64) -> Option<(usize, usize)> {
-        let (page_index, range_index) = self.find_lower_bound(sequence)?;
-        let range = self.pages[page_index].ranges.get(range_index)?;
+        let (page_index, range_index, range) = self.find_lower_bound(sequence)?;
         (range.first <= sequence).then_some((page_index, range_index))
     }
 
     fn insert_paged_range(&mut self, range: SequenceRange) {
         self.paged_range_count += 1;
-        let Some(last_page) = self.pages.last() else {
-            self.pages = vec![Page::create_shared(vec![range])];
-            return;
-        };
-        let end = (self.pages.len() - 1, last_page.ranges.len());
-        let (page_index, range_index) = self.find_lower_bound(range.first).unwrap_or(end);
-        let ranges = self.pages[page_index].edit_ranges();
-        ranges.insert(range_index, range);
+        let successor = self.find_lower_bound(range.first);
+        let page_index = successor
+            .map_or(self.pages.get_count().saturating_sub(1), |(index, ..)| {
+                index
+            });
+        let ranges = self.pages.edit_page(page_index);
+        ranges.insert(successor.map_or(ranges.len(), |(_, index, _)| index), range);
         if ranges.len() > MAX_PAGE_RANGES {
             let upper_half = ranges.split_off(MAX_PAGE_RANGES / 2);
             ranges.shrink_to_fit();
-            self.pages
-                .insert(page_index + 1, Page::create_shared(upper_half));
+            self.pages.insert_page_after(page_index, upper_half);
         }
     }
 
@@ -236,10 +186,10 @@ impl SequenceSet {
     fn remove_paged_range(&mut self, sequence: u64) -> Option<SequenceRange> {
         let (page_index, range_index) = self.find_paged_range(sequence)?;
         self.paged_range_count -= 1;
-        let ranges = self.pages[page_index].edit_ranges();
+        let ranges = self.pages.edit_page(page_index);
         let range = ranges.remove(range_index);
         if ranges.is_empty() {
-            self.pages.remove(page_index);
+            self.pages.remove_page(page_index);
         }
         self.join_small_pages(page_index + 1);
         self.join_small_pages(page_index);
@@ -250,11 +200,14 @@ impl SequenceSet {
     /// page count proportional to the range count.
     fn join_small_pages(&mut self, upper_index: usize) {
         if let Some(lower_index) = upper_index.checked_sub(1)
-            && let Some([lower, upper]) = self.pages.get_mut(lower_index..=upper_index)
-            && lower.ranges.len() + upper.ranges.len() <= MAX_PAGE_RANGES / 2
+            && let Some((lower, upper)) = self
+                .pages
+                .get_page(lower_index)
+                .zip(self.pages.get_page(upper_index))
+            && lower.len() + upper.len() <= MAX_PAGE_RANGES / 2
         {
-            lower.edit_ranges().extend_from_slice(&upper.ranges);
-            self.pages.remove(upper_index);
+            *self.pages.edit_page(lower_index) = [lower, upper].concat();
+            self.pages.remove_page(upper_index);
         }
     }
 }
@@ -278,10 +231,10 @@ mod tests {
         );
         assert!(
             set.pages
-                .iter()
-                .all(|page| (1..=MAX_PAGE_RANGES).contains(&page.ranges.len()))
+                .iter_pages()
+                .all(|page| (1..=MAX_PAGE_RANGES).contains(&page.len()))
         );
-        assert!(set.pages.len() <= 1 + 4 * ranges.len() / MAX_PAGE_RANGES);
+        assert!(set.pages.get_count() <= 1 + 4 * ranges.len() / MAX_PAGE_RANGES);
         // A decoded set has no cached digests.
         let decoded: SequenceSet = decode(&encode(set)).unwrap();
         assert_eq!(decoded.compute_digest(), set.compute_digest());
