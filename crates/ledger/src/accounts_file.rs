@@ -21,7 +21,7 @@ use vatrena_types::{
 use crate::operations::transfer_funds;
 use crate::{AccountState, Ledger, LedgerError};
 
-pub const FILE_NAME: &str = "accounts.csv";
+const FILE_NAME: &str = "accounts.csv";
 
 const COLUMNS: [&str; 6] = [
     "account",

@@ -3,7 +3,7 @@
 use vatrena_types::BlockFields;
 
 /// The first block whose timestamp enters a new window of this length is a checkpoint.
-pub const CHECKPOINT_WINDOW_MS: u64 = 500;
+const CHECKPOINT_WINDOW_MS: u64 = 500;
 
 /// A block is also a checkpoint if it brings the transactions since the last checkpoint to between one
 /// and this many. On a quiet network, a balance then reflects a payment as soon as it has settled.

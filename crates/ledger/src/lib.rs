@@ -14,7 +14,7 @@ mod results;
 mod state_tree;
 
 pub use account_state::{AccountIndex, AccountState};
-pub use checkpoint::{CHECKPOINT_WINDOW_MS, CheckpointSchedule};
+pub use checkpoint::CheckpointSchedule;
 pub use ledger::{Execution, Ledger, LedgerError};
 pub use results::{
     build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,

@@ -68,14 +68,6 @@ impl SequenceSet {
             .chain(self.highest)
     }
 
-    /// Returns the lowest usable sequence that is at least `minimum`.
-    pub fn find_unused_sequence(&self, minimum: u64) -> Option<u64> {
-        match self.iter_ranges().find(|range| range.last >= minimum) {
-            Some(range) if range.first <= minimum => range.last.checked_add(1),
-            _ => Some(minimum),
-        }
-    }
-
     /// Adds `sequence`, which must not be in the set.
     pub fn insert_sequence(&mut self, sequence: u64) {
         debug_assert!(
@@ -262,8 +254,6 @@ mod tests {
                 }
             }
             prop_assert!(set.iter_ranges().flat_map(|range| range.first..=range.last).eq(expected.iter().copied()));
-            let expected_unused = (base..=u64::MAX).find(|sequence| !expected.contains(sequence));
-            prop_assert_eq!(set.find_unused_sequence(base), expected_unused);
         }
     }
 

@@ -118,6 +118,8 @@ impl StatusCollector {
             finalized: get_position(&status.finalized_height, &status.finalized_timestamp_ms),
             assembled: get_position(&status.assembled_height, &status.assembled_timestamp_ms),
             executed: get_position(&status.executed_height, &status.executed_timestamp_ms),
+            certified_height: status.certified_height.get(),
+            snapshot_height: status.snapshot_height.get(),
             finality_age_ms,
             assembled_transaction_count: status.assembled_transaction_count.get(),
             assembled_bytes: status.assembled_bytes.get(),

@@ -85,6 +85,8 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("finalized_height", "The newest finalized block", Value::from_integer(report.finalized.height)),
         ("assembled_height", "The block up to which all data is stored", Value::from_integer(report.assembled.height)),
         ("executed_height", "The newest executed block", Value::from_integer(report.executed.height)),
+        ("certified_height", "The block up to which results are certified", Value::from_integer(report.certified_height)),
+        ("snapshot_height", "The block of the newest state snapshot", Value::from_integer(report.snapshot_height)),
         ("finality_age_seconds", "Time since a block was finalized", Value::from_milliseconds(report.finality_age_ms)),
         ("assembly_lag_seconds", "How far stored data trails finality", Value::from_milliseconds(lag_ms)),
         ("execution_lag_seconds", "How far execution trails stored data", Value::from_milliseconds(execution_lag_ms)),

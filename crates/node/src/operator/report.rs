@@ -35,6 +35,10 @@ pub struct StatusReport {
     /// The newest block up to which every body is stored.
     pub assembled: LogPosition,
     pub executed: LogPosition,
+    /// The height up to which the results of every block have a certificate.
+    pub certified_height: u64,
+    /// The height after which execution would resume on a restart.
+    pub snapshot_height: u64,
     /// The time since the finalized height last rose, to within a second.
     pub finality_age_ms: u64,
     /// Counted since the process started.
