@@ -1,6 +1,9 @@
 //! Batch verification of Ed25519 signatures. Under ZIP-215 it agrees with single verification.
 
-use commonware_cryptography::{BatchEntry, BatchVerifier};
+use std::sync::Mutex;
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
 
@@ -20,15 +23,17 @@ const MIN_BATCH_SIGNATURES: usize = 5;
 /// A failed batch is split into this many parts, which bounds the total cost of isolating any
 /// number of invalid signatures at a small multiple of verifying all of them one by one.
 const SPLIT_PART_COUNT: usize = 4;
+/// The cache occupies at most 3.3 MB, and only with [`BatchBackend::Dalek`].
+const KEY_CACHE_SLOT_COUNT: usize = 1 << 14;
 
-/// The library that evaluates the batch equation. Both accept exactly the same signatures, so
-/// validators on different CPUs agree. `journal/signature-pooling.md` has the measurements.
+/// The curve arithmetic that evaluates the batch equation. Both accept exactly the same signatures,
+/// so validators on different CPUs agree. `journal/signature-pooling.md` has the measurements.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BatchBackend {
     /// Vectorized for AVX-512 IFMA and NEON.
     Commonware,
     /// Vectorized for AVX2, where it is twice as fast as Commonware's portable code.
-    Zebra,
+    Dalek,
 }
 
 impl BatchBackend {
@@ -36,7 +41,7 @@ impl BatchBackend {
     pub fn select_for_cpu() -> Self {
         #[cfg(target_arch = "x86_64")]
         if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Zebra;
+            return Self::Dalek;
         }
         Self::Commonware
     }
@@ -46,9 +51,9 @@ impl BatchBackend {
     pub fn verify_signatures(self, checks: &[SignatureCheck<'_>]) -> bool {
         match self {
             Self::Commonware if checks.len() >= MIN_BATCH_SIGNATURES => {
-                verify_with_commonware(checks)
+                verify_batch::<signing::VerifyingKey>(checks, |key| Some(convert_bytes(&key.0)))
             }
-            Self::Zebra if checks.len() > 1 => verify_with_zebra(checks),
+            Self::Dalek if checks.len() > 1 => verify_batch(checks, decompress_key),
             _ => checks.iter().all(|check| {
                 check
                     .key
@@ -58,42 +63,45 @@ impl BatchBackend {
     }
 }
 
-fn verify_with_commonware(checks: &[SignatureCheck<'_>]) -> bool {
-    let entries: Vec<(signing::VerifyingKey, signing::Signature)> = checks
+/// `convert_key` returns `None` for a key that is not a curve point.
+fn verify_batch<Key: BatchVerifier>(
+    checks: &[SignatureCheck<'_>],
+    convert_key: impl Fn(&PublicKey) -> Option<Key>,
+) -> bool {
+    let entries: Option<Vec<(Key, Key::Signature)>> = checks
         .iter()
-        .map(|check| {
-            (
-                convert_bytes(&check.key.0),
-                convert_bytes(&check.signature.0),
-            )
-        })
+        .map(|check| Some((convert_key(check.key)?, convert_bytes(&check.signature.0))))
         .collect();
-    signing::VerifyingKey::verify_batch(
-        &mut rand::rng(),
-        &entries,
-        |index, (public_key, signature)| BatchEntry {
-            namespace: checks[index].domain.as_bytes(),
-            message: checks[index].message,
-            public_key,
-            signature,
-        },
-        &Sequential,
-    )
+    entries.is_some_and(|entries| {
+        Key::verify_batch(
+            &mut rand::rng(),
+            &entries,
+            |index, (public_key, signature)| BatchEntry {
+                namespace: checks[index].domain.as_bytes(),
+                message: checks[index].message,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+    })
 }
 
-fn verify_with_zebra(checks: &[SignatureCheck<'_>]) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    let mut signed_bytes = Vec::new();
-    for check in checks {
-        // Commonware writes the length as a varint, which is one byte below 128.
-        let domain_length = i8::try_from(check.domain.len()).expect("a domain is a short constant");
-        signed_bytes.clear();
-        signed_bytes.push(domain_length.cast_unsigned());
-        signed_bytes.extend_from_slice(check.domain.as_bytes());
-        signed_bytes.extend_from_slice(check.message);
-        verifier.queue((check.key.0.into(), check.signature.0.into(), &signed_bytes));
+/// Decompresses `key` through a direct-mapped cache, which saves a fifth of a verification. A slot
+/// that is locked is bypassed, so the control thread never waits for another.
+fn decompress_key(key: &PublicKey) -> Option<ed25519::PublicKey> {
+    static CACHE: [Mutex<Option<ed25519::PublicKey>>; KEY_CACHE_SLOT_COUNT] =
+        [const { Mutex::new(None) }; KEY_CACHE_SLOT_COUNT];
+
+    let decompress = || ed25519::PublicKey::decode(Copying(&key.0[..])).ok();
+    let slot_index = usize::from(u16::from_le_bytes([key.0[0], key.0[1]])) % KEY_CACHE_SLOT_COUNT;
+    let Ok(mut slot) = CACHE[slot_index].try_lock() else {
+        return decompress();
+    };
+    if slot.as_deref() != Some(&key.0) {
+        *slot = decompress();
     }
-    verifier.verify(rand::rng()).is_ok()
+    slot.clone()
 }
 
 /// Returns whether every signature is valid.

@@ -40,7 +40,8 @@ fn verify_with_zebra(key: &PublicKey, signature: &Signature) -> bool {
     })
 }
 
-/// Returns the invalid indexes, after checking that both libraries agree, singly and in batches.
+/// Returns the invalid indexes, after checking that both batch backends agree with single
+/// verification and with Zebra.
 fn find_invalid_everywhere(cases: &[(PublicKey, Signature)]) -> Vec<usize> {
     let checks: Vec<_> = cases
         .iter()
@@ -74,7 +75,7 @@ fn find_invalid_everywhere(cases: &[(PublicKey, Signature)]) -> Vec<usize> {
             is_valid,
             "Zebra, case {index}"
         );
-        for backend in [BatchBackend::Commonware, BatchBackend::Zebra] {
+        for backend in [BatchBackend::Commonware, BatchBackend::Dalek] {
             let batch = [&valid_checks[..], &[checks[index]]].concat();
             assert_eq!(
                 backend.verify_signatures(&batch),
