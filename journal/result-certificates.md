@@ -44,3 +44,7 @@ bodies arrived first; execution was the last to finish.
 
 On 64 hosts at 150,000/s the certifier takes 0.04 core, and a block is certified a median of 45 ms after it is executed. Up
 to 30 ms of that is the wait for another control message to share a packet with.
+
+Five validators with a snapshot every 10 blocks, at 1,500 payments a second for 40 s: 14 kills with SIGKILL, all five at
+once twice, one old disk and one empty disk. All 60,081 payments got their settlement receipts, the checker found no
+violation, and all five audits passed. Settlement trailed commitment by 25 ms at p99.
