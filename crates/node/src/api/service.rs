@@ -226,14 +226,7 @@ async fn find_settlement(
         {
             return Ok(Settlement(encode_settlement(&receipt)));
         }
-        let timestamp_ms = api
-            .get_block(height)
-            .map_err(to_unavailable)?
-            .map_or(0, |block| block.header.timestamp_ms);
-        Ok(Absence(proto::Absence {
-            height,
-            timestamp_ms,
-        }))
+        build_absence(api, height).map(Absence)
     };
     match run_blocking(api, look_up).await? {
         Absence(absence) if absence.height < request.minimum_height => {
@@ -269,12 +262,18 @@ async fn find_account(
     Ok(
         match proof.map_err(describe_timeout)?.map_err(to_unavailable)? {
             Some(proof) => Proof(encode(&proof).into()),
-            None => Absence(proto::Absence {
-                height,
-                timestamp_ms: 0,
-            }),
+            None => Absence(run_blocking(api, move |api| build_absence(api, height)).await?),
         },
     )
+}
+
+/// May read the disk.
+fn build_absence(api: &ApiState, height: u64) -> Result<proto::Absence, Status> {
+    let block = api.get_block(height).map_err(to_unavailable)?;
+    Ok(proto::Absence {
+        height,
+        timestamp_ms: block.map_or(0, |block| block.header.timestamp_ms),
+    })
 }
 
 fn parse_account(name: &str) -> Result<AccountId, Status> {
