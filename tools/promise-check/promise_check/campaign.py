@@ -1,0 +1,148 @@
+"""Runs a scenario on loopback. `vatrena-bench host` applies the faults and the background load."""
+
+import collections
+import contextlib
+import gzip
+import http.client
+import json
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .check import check_record
+from .history import Findings
+from .record import Expectations, RecordWriter, ValidatorReport, read_record
+from .recorder import RecorderOptions, record_clients
+from .scenarios import Scenario
+
+RECORD_FILE_NAME = "record.jsonl.gz"
+PORTS_PER_VALIDATOR = 4
+_OPERATOR_PORT_OFFSET = 3
+_HOST = "127.0.0.1"
+_START_DELAY_S = 5
+_STATUS_INTERVAL_S = 0.5
+_RECOVERY_TIMEOUT_S = 10
+_LINGER_S = 3
+
+
+@dataclass(frozen=True)
+class CampaignOptions:
+    binary_directory: Path
+    background_rate: float
+    recorded_rate: float
+
+
+class _StatusMonitor(threading.Thread):
+    """Polls each validator's `/status`, whose counters restart with the process."""
+
+    def __init__(self, base_port: int, validator_count: int) -> None:
+        super().__init__(daemon=True)
+        self.phases = ["unknown"] * validator_count
+        self.breach_counts: dict[int, int] = collections.defaultdict(int)
+        self.stop_event = threading.Event()
+        self._base_port = base_port
+
+    def run(self) -> None:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        while not self.stop_event.wait(_STATUS_INTERVAL_S):
+            for validator in range(len(self.phases)):
+                port = self._base_port + PORTS_PER_VALIDATOR * validator + _OPERATOR_PORT_OFFSET
+                with (
+                    contextlib.suppress(OSError, http.client.HTTPException),
+                    opener.open(f"http://{_HOST}:{port}/status", timeout=0.3) as response,
+                ):
+                    self._handle_report(validator, json.load(response)["control"])
+
+    def _handle_report(self, validator: int, report: dict[str, Any]) -> None:
+        self.phases[validator] = report["phase"]
+        count = sum(link["delay"]["breach_count"] for link in report["links"])
+        self.breach_counts[validator] = max(self.breach_counts[validator], count)
+
+
+def run_scenario(
+    scenario: Scenario, directory: Path, base_port: int, options: CampaignOptions
+) -> Findings:
+    """Run `scenario` in the new `directory`, which keeps its workload, record, logs and disks."""
+    directory.mkdir(parents=True)
+    benchmark = options.binary_directory / "vatrena-bench"
+    program = options.binary_directory / "vatrena"
+    workload_path, hosts_path = directory / "workload.toml", directory / "hosts.txt"
+    result_path, record_path = directory / "host.json.gz", directory / RECORD_FILE_NAME
+    workload_path.write_text(scenario.format_workload(options.background_rate))
+    hosts_path.write_text(f"{_HOST} both\n")
+    generate_arguments = [f"--hosts={hosts_path}", f"--dir={directory}", f"--base-port={base_port}"]
+    subprocess.run([benchmark, "generate", workload_path, *generate_arguments], check=True)
+
+    start_s = int(time.time()) + _START_DELAY_S
+    host_command = [
+        *(
+            str(benchmark),
+            "host",
+            f"--dir={directory}",
+            f"--result={result_path}",
+            f"--name={_HOST}",
+        ),
+        *(f"--start-at={start_s}", f"--linger-s={_LINGER_S}", "--catch-up-timeout-s=10"),
+    ]
+    end_s = start_s + scenario.duration_s
+    monitor = _StatusMonitor(base_port, scenario.validator_count)
+    with subprocess.Popen(host_command) as host:
+        monitor.start()
+        # The host would stop its validators soon after the load, so it is suspended from the end
+        # of the load until the recorder has finished.
+        suspension = threading.Timer(end_s - time.time(), host.send_signal, [signal.SIGSTOP])
+        suspension.start()
+        try:
+            rate = options.recorded_rate
+            record_clients(
+                RecorderOptions(directory, program, record_path, end_s, rate, _RECOVERY_TIMEOUT_S)
+            )
+        except BaseException:
+            host.kill()
+            raise
+        finally:
+            monitor.stop_event.set()
+            suspension.cancel()
+            host.send_signal(signal.SIGCONT)
+    if host.returncode != 0:
+        raise RuntimeError(f"vatrena-bench host exited with {host.returncode}")
+
+    result = json.loads(gzip.decompress(result_path.read_bytes()))
+    lying_faults = (fault for fault in result["schedule"] if fault["kind"] == "byzantine")
+    liars = sorted({validator for fault in lying_faults for validator in fault["validators"] or []})
+    stable_since_ms = (start_s + 1) * 1000 if scenario.has_stable_view else None
+    with contextlib.closing(RecordWriter(record_path, "operator")) as writer:
+        writer.write_event(Expectations(liars, [], stable_since_ms, scenario.exceeds_delta))
+        for entry in result["validators"]:
+            writer.write_event(_inspect_validator(program, directory, entry, monitor))
+    findings = check_record(read_record(record_path))
+    findings.counts["faults"] = len(scenario.faults)
+    findings.counts["lies"] = sum(sum(e["lie_counts"].values()) for e in result["validators"])
+    return findings
+
+
+def _inspect_validator(
+    program: Path, directory: Path, entry: dict[str, Any], monitor: _StatusMonitor
+) -> ValidatorReport:
+    index = entry["index"]
+    audit = subprocess.run(
+        [program, "audit", "--json", "--threads=1", "--genesis=genesis.toml", f"validator-{index}"],
+        cwd=directory,
+        capture_output=True,
+        text=True,
+    )
+    summary = json.loads(audit.stdout) if audit.returncode == 0 else {}
+    return ValidatorReport(
+        validator=index,
+        unexpected_exit=entry["unexpected_exit"],
+        last_phase=monitor.phases[index],
+        breach_count=monitor.breach_counts[index],
+        audit_error="" if summary else f"exit code {audit.returncode}: {audit.stderr}",
+        audit_height=summary.get("height", 0),
+        audit_block_hash=bytes.fromhex(summary.get("block_hash", "")),
+    )

@@ -1,0 +1,95 @@
+"""Quorum certificates over blocks, results and states."""
+
+import functools
+from dataclasses import dataclass
+
+from .encoding import (
+    SIGNATURE_BYTES,
+    Reader,
+    decode_value,
+    encode_integer,
+    is_valid_signature,
+    require_condition,
+)
+from .genesis import Genesis
+
+COMMIT_DOMAIN = "vatrena/1/commit-vote"
+RESULT_DOMAIN = "vatrena/1/results"
+STATE_DOMAIN = "vatrena/1/state"
+
+_COMMITTEE_EPOCH = 0
+
+
+@dataclass(frozen=True)
+class BlockRef:
+    view: int
+    round: int
+    height: int
+    hash: bytes
+
+
+@dataclass(frozen=True)
+class ExecutionHeader:
+    """A `ResultHeader` or a `StateHeader`."""
+
+    height: int
+    block_hash: bytes
+    timestamp_ms: int
+    root: bytes
+
+
+def read_execution_header(reader: Reader) -> ExecutionHeader:
+    height, block_hash = reader.read_integer(), reader.read_digest()
+    return ExecutionHeader(height, block_hash, reader.read_integer(), reader.read_digest())
+
+
+def read_commit_certificate(reader: Reader, genesis: Genesis) -> BlockRef:
+    """Return the statement of the certificate at `reader`, after verifying it."""
+    start = reader.offset
+    view, round_number, height = (reader.read_integer() for _ in range(3))
+    statement = BlockRef(view, round_number, height, reader.read_digest())
+    _read_signatures(reader, genesis, COMMIT_DOMAIN, reader.get_bytes_since(start))
+    return statement
+
+
+def read_execution_certificate(reader: Reader, genesis: Genesis, domain: str) -> ExecutionHeader:
+    """Return the statement of the certificate at `reader`, after verifying it."""
+    start = reader.offset
+    statement = read_execution_header(reader)
+    _read_signatures(reader, genesis, domain, reader.get_bytes_since(start))
+    return statement
+
+
+def verify_commit_certificate(data: bytes, genesis: Genesis) -> BlockRef:
+    return decode_value(data, lambda reader: read_commit_certificate(reader, genesis))
+
+
+def verify_result_certificate(data: bytes, genesis: Genesis) -> ExecutionHeader:
+    return decode_value(
+        data, lambda reader: read_execution_certificate(reader, genesis, RESULT_DOMAIN)
+    )
+
+
+def build_signed_message(genesis: Genesis, statement: bytes) -> bytes:
+    return genesis.chain_id + encode_integer(_COMMITTEE_EPOCH) + statement
+
+
+_is_valid_cached_signature = functools.cache(is_valid_signature)
+
+
+def _read_signatures(reader: Reader, genesis: Genesis, domain: str, statement: bytes) -> None:
+    entries = reader.read_list(lambda r: (r.read_integer(2), r.read_bytes(SIGNATURE_BYTES)))
+    signers = [signer for signer, _ in entries]
+    validator_count = len(genesis.validators)
+    require_condition(
+        len(signers) == validator_count // 2 + 1
+        and signers == sorted(set(signers))
+        and signers[-1] < validator_count,
+        f"signers {signers} of a {domain} certificate are not an ascending quorum",
+    )
+    message = build_signed_message(genesis, statement)
+    for signer, signature in entries:
+        require_condition(
+            _is_valid_cached_signature(genesis.validators[signer].key, domain, message, signature),
+            f"invalid {domain} signature of validator {signer}",
+        )

@@ -1,0 +1,76 @@
+"""The genesis file and the chain id."""
+
+import tomllib
+from dataclasses import dataclass
+from typing import Any, Self
+
+from .encoding import encode_integer, encode_name, hash_message
+
+_COMMIT_RULES = ["adaptive", "wide", "narrow", "alter_bft"]
+_INTEGER_PARAMETERS = [
+    "delta_ms",
+    "block_interval_ms",
+    "window_rounds",
+    "startup_timeout_ms",
+    "availability_ttl_ms",
+    "max_clock_skew_ms",
+]
+
+
+@dataclass(frozen=True)
+class Validator:
+    name: str
+    key: bytes
+    admin_key: bytes
+    api_address: str
+
+
+@dataclass(frozen=True)
+class Currency:
+    code: str
+    decimals: int
+    issuer: str
+    issuer_key: bytes
+
+
+@dataclass(frozen=True)
+class Genesis:
+    chain_id: bytes
+    accounts_sha256: bytes
+    """Empty if the network has no opening accounts."""
+    max_clock_skew_ms: int
+    currencies: tuple[Currency, ...]
+    validators: tuple[Validator, ...]
+
+    @classmethod
+    def parse_toml(cls, text: str) -> Self:
+        table = tomllib.loads(text)
+        accounts_sha256 = bytes.fromhex(table.get("accounts_sha256", ""))
+        currencies = tuple(
+            Currency(row["code"], row["decimals"], row["issuer"], bytes.fromhex(row["issuer_key"]))
+            for row in table["currency"]
+        )
+        validators = tuple(_parse_validator(row) for row in table["validator"])
+        name, parameters = table["name"].encode(), table["parameters"]
+        fields = [
+            encode_integer(table["version"], 4),
+            encode_integer(len(name), 4) + name,
+            bytes([bool(accounts_sha256)]) + accounts_sha256,
+            *(encode_integer(parameters[key]) for key in _INTEGER_PARAMETERS),
+            bytes([_COMMIT_RULES.index(parameters["commit_rule"])]),
+            encode_integer(len(currencies), 4),
+            *(
+                row.code.encode() + bytes([row.decimals]) + encode_name(row.issuer) + row.issuer_key
+                for row in currencies
+            ),
+            encode_integer(len(validators), 4),
+            *(encode_name(row.name) + row.key + row.admin_key for row in validators),
+        ]
+        chain_id = hash_message("vatrena/1/genesis", b"".join(fields))
+        skew_ms = parameters["max_clock_skew_ms"]
+        return cls(chain_id, accounts_sha256, skew_ms, currencies, validators)
+
+
+def _parse_validator(row: dict[str, Any]) -> Validator:
+    keys = bytes.fromhex(row["key"]), bytes.fromhex(row["admin_key"])
+    return Validator(row["name"], *keys, row["api_address"])

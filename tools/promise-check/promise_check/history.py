@@ -1,0 +1,139 @@
+"""The final log and its replay, against which every recorded answer is compared."""
+
+import collections
+from dataclasses import dataclass, field
+
+from vatrena.v1 import ledger_pb2
+
+from .certificate import BlockRef, ExecutionHeader
+from .encoding import InvalidDataError
+from .genesis import Genesis
+from .ledger import Ledger
+from .log import Block, compute_result_header, verify_stream
+from .proofs import Settlement
+from .record import Event, Expectations, LogRead, Network
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    message: str
+
+
+@dataclass
+class Findings:
+    violations: list[Violation] = field(default_factory=list)
+    counts: collections.Counter[str] = field(default_factory=collections.Counter)
+    """How much was compared, by kind."""
+
+    def check_condition(self, condition: bool, promise: str, message: str) -> bool:
+        if not condition:
+            self.violations.append(Violation(promise, message))
+        return condition
+
+
+def describe_source(event: Event) -> str:
+    validator = getattr(event, "validator", None)
+    origin = "" if validator is None else f" from validator {validator}"
+    return f"{event.client}{origin} at {event.time_s:.3f}"
+
+
+def verify_log_read(read: LogRead, genesis: Genesis) -> tuple[list[Block], str]:
+    """Return the blocks that `read` proves, and the defect at which it ended, if any."""
+    blocks: list[Block] = []
+    try:
+        blocks.extend(verify_stream(read.items, read.from_height, read.content, genesis))
+    except InvalidDataError as error:
+        return blocks, str(error)
+    return blocks, ""
+
+
+class History:
+    """The longest whole log that any validator served after the load."""
+
+    def __init__(self, network: Network, final_reads: list[LogRead], expectations: Expectations):
+        self.genesis = Genesis.parse_toml(network.genesis_toml)
+        self.liars = set(expectations.liars)
+        self.findings = Findings()
+        self.ledger = Ledger(self.genesis, network.accounts_file)
+        self.blocks: list[Block] = []
+        self.log_end_ms: dict[int, int] = collections.defaultdict(int)
+        """By validator, the last timestamp of its whole log."""
+        self._result_headers: dict[int, ExecutionHeader] = {}
+        self._state_roots: dict[int, bytes] = {}
+        for read in final_reads:
+            assert (read.from_height, read.content) == (1, ledger_pb2.LOG_CONTENT_OUTCOMES)
+            if blocks := verify_log_read(read, self.genesis)[0]:
+                end_ms = max(self.log_end_ms[read.validator], blocks[-1].header.timestamp_ms)
+                self.log_end_ms[read.validator] = end_ms
+                self.blocks = max(self.blocks, blocks, key=len)
+        for block in self.blocks:
+            self._replay_block(block)
+
+    def get_block(self, height: int) -> Block | None:
+        return self.blocks[height - 1] if 0 < height <= len(self.blocks) else None
+
+    def check_block_hash(self, height: int, block_hash: bytes, event: Event) -> bool:
+        """Check that a certified block is in the final log."""
+        source, block = describe_source(event), self.get_block(height)
+        if block is None:
+            message = f"{source}: block {height} is lost; the final log has {len(self.blocks)}"
+            return self.findings.check_condition(False, "P1", message)
+        return self.findings.check_condition(
+            block.header.ref.hash == block_hash,
+            "P2",
+            f"{source}: block {height} is {block_hash.hex()}, "
+            f"but {block.header.ref.hash.hex()} in the final log",
+        )
+
+    def check_block_ref(self, ref: BlockRef, event: Event) -> bool:
+        return self.check_block_hash(ref.height, ref.hash, event)
+
+    def check_state_header(self, header: ExecutionHeader, event: Event) -> bool:
+        self.findings.check_condition(
+            self._state_roots.setdefault(header.height, header.root) == header.root,
+            "P6",
+            f"{describe_source(event)}: a second certified state root at height {header.height}",
+        )
+        return header.height == 0 or self.check_block_hash(header.height, header.block_hash, event)
+
+    def check_settlement(self, settlement: Settlement, event: Event) -> None:
+        """Check that a valid settlement receipt is the replay's one for its payer and sequence."""
+        header, transaction = settlement.header, settlement.transaction
+        self.findings.counts["settlement receipts"] += 1
+        if not self.check_block_hash(header.height, header.block_hash, event):
+            return
+        consumer = self.ledger.find_consumer(transaction.payer, transaction.sequence)
+        expected = consumer and (consumer.transaction.id.hex(), consumer.height, consumer.outcome)
+        actual = (transaction.id.hex(), header.height, settlement.outcome)
+        self.findings.check_condition(
+            actual == expected and header == self._result_headers[header.height],
+            "P6",
+            f"{describe_source(event)}: the receipt of {transaction.get_idempotency_key()} has id, "
+            f"height and outcome {actual}, expected {expected}",
+        )
+
+    def _replay_block(self, block: Block) -> None:
+        height, timestamp_ms = block.header.ref.height, block.header.timestamp_ms
+        outcomes = bytearray()
+        for batch in block.batches:
+            for item in batch.transactions:
+                self.findings.check_condition(
+                    item.chain_id == self.genesis.chain_id and item.has_valid_signature(),
+                    "P6",
+                    f"block {height} has unauthorized transaction {item.id.hex()}",
+                )
+                lane = batch.header.lane
+                outcome = self.ledger.execute_transaction(item, height, timestamp_ms, lane)
+                self.findings.counts[f"outcome {outcome.name.lower()}"] += 1
+                outcomes.append(outcome)
+        self.findings.check_condition(
+            outcomes == block.outcomes,
+            "P6",
+            f"block {height} has certified outcomes {block.outcomes.hex()}, "
+            f"but the replay gives {outcomes.hex()}",
+        )
+        header = compute_result_header(block.header, block.batches, bytes(outcomes))
+        self._result_headers[height] = header
+        self.findings.counts["blocks"] += 1
+        self.findings.counts["transactions"] += len(outcomes)

@@ -1,0 +1,198 @@
+"""A reference ledger that remembers every past state.
+
+It omits two rules that no recorded client reaches: retired sequences and keys of small order.
+"""
+
+import bisect
+import collections
+import csv
+import enum
+import hashlib
+from dataclasses import dataclass, replace
+from decimal import Decimal
+
+from .encoding import require_condition
+from .genesis import Genesis
+from .transaction import Kind, Operation, Outcome, Transaction
+
+_MAX_AMOUNT = 2**63 - 1
+
+
+class Role(enum.IntEnum):
+    CUSTOMER = 0
+    MEMBER = 1
+    ISSUER = 2
+
+
+@dataclass(frozen=True, slots=True)
+class Account:
+    role: Role
+    member: int | None
+    currency: str
+    key: bytes
+    balance: int = 0
+    credit_limit: int = 0
+    is_frozen: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Execution:
+    transaction: Transaction
+    height: int
+    lane: int
+    outcome: Outcome
+
+
+def parse_amount(text: str, decimals: int) -> int:
+    return int(Decimal(text).scaleb(decimals))
+
+
+class Ledger:
+    def __init__(self, genesis: Genesis, accounts_file: bytes) -> None:
+        self.consumers: dict[str, dict[int, Execution]] = collections.defaultdict(dict)
+        """By payer and sequence, the transaction that consumed the sequence."""
+        self.executions: dict[bytes, list[Execution]] = collections.defaultdict(list)
+        """By transaction id, every occurrence in the log."""
+        self._versions: dict[str, list[tuple[int, Account]]] = {}
+        self._height = 0
+        self._currencies = {currency.code: currency for currency in genesis.currencies}
+        for index, validator in enumerate(genesis.validators):
+            self._put_account(validator.name, Account(Role.MEMBER, index, "", validator.admin_key))
+        for currency in genesis.currencies:
+            issuer = Account(Role.ISSUER, None, currency.code, currency.issuer_key)
+            self._put_account(currency.issuer, issuer)
+        if genesis.accounts_sha256:
+            is_pinned = hashlib.sha256(accounts_file).digest() == genesis.accounts_sha256
+            require_condition(is_pinned, "accounts.csv does not match accounts_sha256")
+            for row in csv.DictReader(accounts_file.decode().splitlines()):
+                self._open_genesis_account(row)
+
+    def get_account(self, name: str, height: int) -> Account | None:
+        """Return the state of account `name` after the block at `height`."""
+        versions = self._versions.get(name, [])
+        index = bisect.bisect_right(versions, height, key=lambda version: version[0])
+        return versions[index - 1][1] if index > 0 else None
+
+    def find_consumer(self, payer: str, sequence: int) -> Execution | None:
+        return self.consumers[payer].get(sequence)
+
+    def list_used_ranges(self, payer: str, height: int) -> list[tuple[int, int]]:
+        ranges: list[tuple[int, int]] = []
+        used = (key for key, item in self.consumers[payer].items() if item.height <= height)
+        for sequence in sorted(used):
+            first = ranges.pop()[0] if ranges and ranges[-1][1] + 1 == sequence else sequence
+            ranges.append((first, sequence))
+        return ranges
+
+    def execute_transaction(
+        self, transaction: Transaction, height: int, timestamp_ms: int, lane: int
+    ) -> Outcome:
+        self._height = height
+        payer = self._find_account(transaction.payer)
+        consumes_sequence = False
+        if payer is None:
+            outcome = Outcome.UNKNOWN_PAYER
+        elif transaction.sequence in self.consumers[transaction.payer]:
+            outcome = Outcome.SEQUENCE_USED
+        elif transaction.key != payer.key:
+            outcome = Outcome.WRONG_KEY
+        elif timestamp_ms > transaction.expires_at_ms:
+            outcome = Outcome.EXPIRED
+        else:
+            consumes_sequence = True
+            outcome = self._apply_operation(transaction.payer, payer, transaction.operation)
+        execution = Execution(transaction, height, lane, outcome)
+        self.executions[transaction.id].append(execution)
+        if consumes_sequence:
+            self.consumers[transaction.payer][transaction.sequence] = execution
+        return outcome
+
+    def _apply_operation(self, signer_name: str, signer: Account, operation: Operation) -> Outcome:
+        name, value = operation.account, operation.value
+        target = self._find_account(name)
+        if signer.is_frozen:
+            return Outcome.PAYER_FROZEN
+        if operation.kind is Kind.OPEN_ACCOUNT:
+            return self._open_account(signer, operation)
+        if target is None:
+            return Outcome.UNKNOWN_ACCOUNT
+        is_customer = target.role is Role.CUSTOMER
+        is_member = is_customer and signer.role is Role.MEMBER and signer.member == target.member
+        is_issuer = (
+            is_customer and signer.role is Role.ISSUER and signer.currency == target.currency
+        )
+        match operation.kind:
+            case Kind.PAY:
+                for party in (signer, target):
+                    if party.role is not Role.CUSTOMER:
+                        return Outcome.NOT_PERMITTED
+                    if party.currency != operation.currency:
+                        return Outcome.CURRENCY_MISMATCH
+                return self._transfer_funds(signer_name, name, value, -signer.credit_limit)
+            case Kind.ISSUE if is_issuer:
+                return self._transfer_funds(signer_name, name, value, None)
+            case Kind.REDEEM if is_issuer:
+                return self._transfer_funds(name, signer_name, value, 0)
+            case Kind.SET_FROZEN if is_member:
+                self._put_account(name, replace(target, is_frozen=bool(value)))
+            case Kind.ROTATE_KEY if is_member or name == signer_name:
+                self._put_account(name, replace(target, key=operation.key))
+            case Kind.SET_CREDIT_LIMIT if is_issuer:
+                if value > _MAX_AMOUNT:
+                    return Outcome.INVALID_AMOUNT
+                self._put_account(name, replace(target, credit_limit=value))
+            case _:
+                return Outcome.NOT_PERMITTED
+        return Outcome.SETTLED
+
+    def _open_account(self, signer: Account, operation: Operation) -> Outcome:
+        if signer.role is not Role.MEMBER:
+            return Outcome.NOT_PERMITTED
+        if operation.currency not in self._currencies:
+            return Outcome.UNKNOWN_CURRENCY
+        if operation.account in self._versions:
+            return Outcome.ACCOUNT_EXISTS
+        account = Account(Role.CUSTOMER, signer.member, operation.currency, operation.key)
+        self._put_account(operation.account, account)
+        return Outcome.SETTLED
+
+    def _transfer_funds(
+        self, source_name: str, destination_name: str, amount: int, minimum_balance: int | None
+    ) -> Outcome:
+        source, destination = self._get_latest(source_name), self._get_latest(destination_name)
+        if source.is_frozen:
+            return Outcome.PAYER_FROZEN
+        if destination.is_frozen:
+            return Outcome.PAYEE_FROZEN
+        if not 0 < amount <= _MAX_AMOUNT:
+            return Outcome.INVALID_AMOUNT
+        debited, credited = source.balance - amount, destination.balance + amount
+        if minimum_balance is not None and debited < minimum_balance:
+            return Outcome.INSUFFICIENT_FUNDS
+        if source_name != destination_name:
+            if max(-debited, credited) > _MAX_AMOUNT:
+                return Outcome.INVALID_AMOUNT
+            self._put_account(source_name, replace(source, balance=debited))
+            self._put_account(destination_name, replace(destination, balance=credited))
+        return Outcome.SETTLED
+
+    def _open_genesis_account(self, row: dict[str, str]) -> None:
+        currency = self._currencies[row["currency"]]
+        member, key = self._get_latest(row["member"]).member, bytes.fromhex(row["key"])
+        credit_limit = parse_amount(row["credit_limit"], currency.decimals)
+        account = Account(Role.CUSTOMER, member, currency.code, key, 0, credit_limit)
+        self._put_account(row["account"], account)
+        balance = parse_amount(row["balance"], currency.decimals)
+        self._transfer_funds(currency.issuer, row["account"], balance, None)
+
+    def _find_account(self, name: str) -> Account | None:
+        return self._get_latest(name) if name in self._versions else None
+
+    def _get_latest(self, name: str) -> Account:
+        return self._versions[name][-1][1]
+
+    def _put_account(self, name: str, account: Account) -> None:
+        versions = self._versions.setdefault(name, [])
+        if versions and versions[-1][0] == self._height:
+            versions.pop()
+        versions.append((self._height, account))

@@ -1,0 +1,220 @@
+"""Seeded fault schedules, written as workloads of `vatrena-bench`.
+
+Every schedule stays within the promises: with a liar or a lost disk, at most f validators are
+faulty at a time, apart from a simultaneous crash of all. Without one, anything is allowed (P7).
+"""
+
+import json
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+_BEHAVIORS = [
+    "equivocate",
+    "withhold_body",
+    "vary_body",
+    "silent",
+    "slow_leader",
+    "censor",
+    "false_ack",
+    "flood",
+    "bad_sync",
+    "stale_read",
+]
+_DISK_FAULTS = ["wipe_disk", "rollback_disk"]
+_AVAILABILITY_TTL_S = 6
+_RECOVERY_S = 3.0
+"""The time after a fault's end for which its validators are taken to be still faulty."""
+_QUIET_END_S = 3.0
+
+Target = list[int] | str
+Table = dict[str, object]
+
+
+@dataclass
+class Scenario:
+    family: str
+    seed: int
+    validator_count: int
+    duration_s: float
+    delta_ms: int = 100
+    faults: list[Table] = field(default_factory=list)
+    has_stable_view: bool = False
+    exceeds_delta: bool = False
+
+    def __post_init__(self) -> None:
+        self.name = f"{self.family}-n{self.validator_count}-seed{self.seed}"
+        self.random = random.Random(self.name)
+        self.fault_limit = (self.validator_count - 1) // 2
+        self.last_fault_s = self.duration_s - _QUIET_END_S
+        self.validators = self.random.sample(range(self.validator_count), self.validator_count)
+
+    def add_fault(
+        self, kind: str, target: Target, at_s: float, duration_s: float, **options: object
+    ) -> float:
+        """Add a fault, shortened or dropped if it would end too late, and return its end time."""
+        duration_s = min(duration_s, self.last_fault_s - at_s)
+        if duration_s > 0 and target:
+            timing = {"at_s": round(at_s, 3), "duration_s": round(duration_s, 3)}
+            self.faults.append({"kind": kind, "validators": target, **timing, **options})
+        return at_s + max(duration_s, 0)
+
+    def add_liars(self, target: Target, at_s: float, behavior: str) -> None:
+        self.add_fault("byzantine", target, at_s, self.duration_s, behavior=behavior)
+
+    def crash_all(self, at_s: float) -> float:
+        """Kill all validators at once, and restart them within a second of each other."""
+        uniform = self.random.uniform
+        return max(self.add_fault("kill", [v], at_s, uniform(0.1, 1)) for v in self.validators)
+
+    def format_workload(self, rate: float) -> str:
+        choose, seed = self.random.choice, self.random.getrandbits(32)
+        sections: list[tuple[str, Table]] = [
+            ("", {"name": self.name, "seed": seed, "validators": self.validator_count}),
+            ("", {"clients": 8, "accounts": 50, "delta_ms": self.delta_ms}),
+            ("", {"commit_rule": choose(["adaptive"] * 4 + ["wide", "narrow", "alter_bft"])}),
+            ("[parameters]", {"availability_ttl_ms": _AVAILABILITY_TTL_S * 1000}),
+            # Small segments, caches and snapshot intervals make a short run reach the disk paths.
+            ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
+            ("", {"snapshot_interval_blocks": choose([32, 128, 4096])}),
+            ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
+            ("[[traffic.payment_bytes]]", {"size": 300, "weight": 1}),
+            ("[[phase]]", {"duration_s": self.duration_s, "rate": rate}),
+            *(("[[fault]]", fault) for fault in self.faults),
+        ]
+        if self.family != "smoke" and self.random.randrange(3):
+            delays: Table = {"control_delay_ms": [0, 4], "bulk_delay_ms": [0, choose([10, 80])]}
+            sections.append(("[network]", delays | {"bulk_jitter_ms": choose([0, 30])}))
+        lines = []
+        for heading, table in sections:
+            lines += [heading, *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
+        return "\n".join(filter(None, lines)) + "\n"
+
+
+def _schedule_smoke(scenario: Scenario) -> None:
+    scenario.add_fault("wipe_disk", scenario.validators[:1], 3, 0.5)
+    scenario.crash_all(6)
+
+
+def _schedule_crashes(scenario: Scenario) -> None:
+    """Crash the leader, a majority or all validators, also while they are restarting."""
+    uniform, time_s = scenario.random.uniform, 1.0
+    while time_s < scenario.last_fault_s:
+        count = scenario.random.randint(1, scenario.validator_count)
+        targets: list[Target] = ["leader", scenario.random.sample(scenario.validators, count)]
+        if scenario.random.randrange(2):
+            time_s = scenario.crash_all(time_s)
+        else:
+            time_s = scenario.add_fault(
+                "kill", scenario.random.choice(targets), time_s, uniform(0.1, 2)
+            )
+        time_s += uniform(0.2, 3)
+
+
+def _schedule_asynchrony(scenario: Scenario) -> None:
+    """Overlap pauses, partitions, crashes and control delays far above a small delta."""
+    scenario.delta_ms, scenario.exceeds_delta = 20, True
+    uniform, choose = scenario.random.uniform, scenario.random.choice
+    time_s = scenario.add_fault("slow_control", scenario.validators[:1], 0.5, 2, delay_ms=35)
+    while time_s < scenario.last_fault_s:
+        count = scenario.random.randint(1, scenario.validator_count - 1)
+        targets: list[Target] = ["leader", scenario.random.sample(scenario.validators, count)]
+        kind = choose(["pause", "partition", "partition", "slow_control", "kill"])
+        options = {"delay_ms": choose([25, 60, 200])} if kind == "slow_control" else {}
+        scenario.add_fault(kind, choose(targets), time_s, uniform(0.1, 2.5), **options)
+        time_s += uniform(0.2, 2.5)
+
+
+def _schedule_disk_losses(scenario: Scenario) -> None:
+    """Replace the disks of f validators at a time, sometimes while all the others crash."""
+    time_s, validators, limit = (
+        scenario.random.uniform(2, 4),
+        scenario.validators,
+        scenario.fault_limit,
+    )
+    while time_s < scenario.last_fault_s:
+        end_s = scenario.crash_all(time_s) if scenario.random.randrange(2) else time_s
+        for validator in validators[:limit]:
+            kind, duration_s = scenario.random.choice(_DISK_FAULTS), scenario.random.uniform(0.1, 1)
+            end_s = max(end_s, scenario.add_fault(kind, [validator], time_s, duration_s))
+        # Interrupt the catch-up.
+        end_s = scenario.add_fault("kill", validators[:1], end_s + scenario.random.random(), 0.1)
+        validators = validators[limit:] + validators[:limit]
+        time_s = end_s + _AVAILABILITY_TTL_S + _RECOVERY_S
+
+
+def _schedule_lying_leader(scenario: Scenario) -> None:
+    """Let the leader and f - 1 others collude; crash all validators midway."""
+    behavior = scenario.random.choice(["equivocate"] * 5 + _BEHAVIORS[:7])
+    time_s = scenario.random.uniform(2, 5)
+    scenario.add_liars(scenario.validators[: scenario.fault_limit - 1], time_s, behavior)
+    scenario.add_liars("leader", time_s, behavior)
+    while (time_s := time_s + scenario.random.uniform(4, 7)) < scenario.last_fault_s:
+        scenario.crash_all(time_s)
+
+
+def _schedule_changing_liars(scenario: Scenario) -> None:
+    """Let f liars go through every behavior; a crash of all validators rotates the leader."""
+    liars = scenario.validators[: scenario.fault_limit]
+    step_s = (scenario.last_fault_s - 1) / len(_BEHAVIORS)
+    for index, behavior in enumerate(scenario.random.sample(_BEHAVIORS, len(_BEHAVIORS))):
+        scenario.add_liars(liars, 1 + index * step_s, behavior)
+        if index % 4 == 3:
+            scenario.crash_all(1 + (index + scenario.random.random()) * step_s)
+
+
+def _schedule_liars_and_recovery(scenario: Scenario) -> None:
+    """Let f - 1 validators lie while one honest validator at a time fails and recovers."""
+    liars = scenario.validators[: scenario.fault_limit - 1]
+    behaviors = ["bad_sync", "stale_read", "false_ack", "withhold_body", "vary_body", "equivocate"]
+    choose, time_s = scenario.random.choice, 2.0
+    while time_s < scenario.last_fault_s:
+        scenario.add_liars(liars, time_s - 1, choose(behaviors))
+        kind = choose(["kill", "pause", "partition", *_DISK_FAULTS])
+        targets: list[Target] = ["leader", [choose(scenario.validators[len(liars) :])]]
+        options = {"except_byzantine": True} if kind == "partition" else {}
+        duration_s = scenario.random.uniform(0.2, 3)
+        time_s = scenario.add_fault(kind, choose(targets), time_s, duration_s, **options)
+        time_s += _RECOVERY_S + (_AVAILABILITY_TTL_S if kind in _DISK_FAULTS else 0)
+
+
+def _schedule_slow_bulk(scenario: Scenario) -> None:
+    """Delay only bulk data. Delta is generous, so that a busy machine changes no view either."""
+    scenario.delta_ms, scenario.has_stable_view = 150, True
+    time_s = 1.0
+    while time_s < scenario.last_fault_s:
+        count = scenario.random.randint(1, scenario.validator_count)
+        targets = scenario.random.sample(scenario.validators, count)
+        delay_ms = scenario.random.choice([300, 1000, 2500])
+        time_s = scenario.add_fault("slow_bulk", targets, time_s, 6, delay_ms=delay_ms) + 1
+
+
+_FAMILIES: dict[str, Callable[[Scenario], None]] = {
+    "smoke": _schedule_smoke,
+    "crashes": _schedule_crashes,
+    "asynchrony": _schedule_asynchrony,
+    "disk-losses": _schedule_disk_losses,
+    "lying-leader": _schedule_lying_leader,
+    "changing-liars": _schedule_changing_liars,
+    "liars-and-recovery": _schedule_liars_and_recovery,
+    "slow-bulk": _schedule_slow_bulk,
+}
+
+CAMPAIGN = [
+    *["crashes:4", "crashes:7", "asynchrony:4", "asynchrony:5", "disk-losses:5", "disk-losses:7"],
+    *["lying-leader:5", "changing-liars:4", "changing-liars:7", "liars-and-recovery:5"],
+    *["liars-and-recovery:7", "slow-bulk:5"],
+]
+
+
+def build_scenario(specification: str, seed: int, duration_s: float) -> Scenario:
+    """Build the scenario `FAMILY:VALIDATOR_COUNT`."""
+    family, _, count = specification.partition(":")
+    if family not in _FAMILIES or not count.isdecimal() or int(count) < 3:
+        raise ValueError(
+            f"invalid scenario {specification!r}: expected FAMILY:N with N of at least 3, "
+            f"and FAMILY one of {', '.join(_FAMILIES)}"
+        )
+    scenario = Scenario(family, seed, int(count), duration_s)
+    _FAMILIES[family](scenario)
+    return scenario
