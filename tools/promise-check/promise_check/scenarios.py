@@ -22,7 +22,6 @@ _BEHAVIORS = [
     "stale_read",
 ]
 _DISK_FAULTS = ["wipe_disk", "rollback_disk"]
-_AVAILABILITY_TTL_S = 6
 _RECOVERY_S = 3.0
 """The time after a fault's end for which its validators are taken to be still faulty."""
 _QUIET_END_S = 3.0
@@ -49,6 +48,10 @@ class Scenario:
         self.last_fault_s = self.duration_s - _QUIET_END_S
         self.validators = self.random.sample(range(self.validator_count), self.validator_count)
 
+    def get_availability_ttl_s(self) -> int:
+        """Return about the shortest valid TTL, since a lost disk counts as faulty for that long."""
+        return 2 + 40 * self.delta_ms // 1000
+
     def add_fault(
         self, kind: str, target: Target, at_s: float, duration_s: float, **options: object
     ) -> float:
@@ -73,10 +76,11 @@ class Scenario:
             ("", {"name": self.name, "seed": seed, "validators": self.validator_count}),
             ("", {"clients": 8, "accounts": 50, "delta_ms": self.delta_ms}),
             ("", {"commit_rule": choose(["adaptive"] * 4 + ["wide", "narrow", "alter_bft"])}),
-            ("[parameters]", {"availability_ttl_ms": _AVAILABILITY_TTL_S * 1000}),
+            ("[parameters]", {"availability_ttl_ms": self.get_availability_ttl_s() * 1000}),
             # Small segments, caches and snapshot intervals make a short run reach the disk paths.
             ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
             ("", {"snapshot_interval_blocks": choose([32, 128, 4096])}),
+            ("", {"vote_routing": choose(["leader"] * 3 + ["broadcast_all"])}),
             ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
             ("[[traffic.payment_bytes]]", {"size": 300, "weight": 1}),
             ("[[phase]]", {"duration_s": self.duration_s, "rate": rate}),
@@ -140,7 +144,24 @@ def _schedule_disk_losses(scenario: Scenario) -> None:
         # Interrupt the catch-up.
         end_s = scenario.add_fault("kill", validators[:1], end_s + scenario.random.random(), 0.1)
         validators = validators[limit:] + validators[:limit]
-        time_s = end_s + _AVAILABILITY_TTL_S + _RECOVERY_S
+        time_s = end_s + scenario.get_availability_ttl_s() + _RECOVERY_S
+
+
+def _schedule_last_holder(scenario: Scenario) -> None:
+    """Let only a quorum receive the bodies; f of them lose their disks while all validators crash.
+
+    The remaining holders restart last, though within `startup_timeout_ms` of the others.
+    """
+    uniform, limit = scenario.random.uniform, scenario.fault_limit
+    time_s = uniform(3, 5)
+    while time_s + _RECOVERY_S < scenario.last_fault_s:
+        validators = scenario.random.sample(scenario.validators, scenario.validator_count)
+        lost, holders, slow = validators[:limit], validators[limit:-limit], validators[-limit:]
+        scenario.add_fault("slow_bulk", slow, time_s - 2, 2, delay_ms=3000)
+        scenario.add_fault("kill", slow, time_s, uniform(0.1, 0.5))
+        scenario.add_fault(scenario.random.choice(_DISK_FAULTS), lost, time_s, uniform(0.1, 0.5))
+        time_s = scenario.add_fault("kill", holders, time_s, uniform(0.5, 3))
+        time_s += scenario.get_availability_ttl_s() + _RECOVERY_S
 
 
 def _schedule_lying_leader(scenario: Scenario) -> None:
@@ -175,7 +196,7 @@ def _schedule_liars_and_recovery(scenario: Scenario) -> None:
         options = {"except_byzantine": True} if kind == "partition" else {}
         duration_s = scenario.random.uniform(0.2, 3)
         time_s = scenario.add_fault(kind, choose(targets), time_s, duration_s, **options)
-        time_s += _RECOVERY_S + (_AVAILABILITY_TTL_S if kind in _DISK_FAULTS else 0)
+        time_s += _RECOVERY_S + (scenario.get_availability_ttl_s() if kind in _DISK_FAULTS else 0)
 
 
 def _schedule_slow_bulk(scenario: Scenario) -> None:
@@ -194,6 +215,7 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "crashes": _schedule_crashes,
     "asynchrony": _schedule_asynchrony,
     "disk-losses": _schedule_disk_losses,
+    "last-holder": _schedule_last_holder,
     "lying-leader": _schedule_lying_leader,
     "changing-liars": _schedule_changing_liars,
     "liars-and-recovery": _schedule_liars_and_recovery,
@@ -201,7 +223,7 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
 }
 
 CAMPAIGN = [
-    *["crashes:4", "crashes:7", "asynchrony:4", "asynchrony:5", "disk-losses:5", "disk-losses:7"],
+    *["crashes:4", "crashes:7", "asynchrony:4", "asynchrony:5", "last-holder:5", "disk-losses:7"],
     *["lying-leader:5", "changing-liars:4", "changing-liars:7", "liars-and-recovery:5"],
     *["liars-and-recovery:7", "slow-bulk:5"],
 ]
