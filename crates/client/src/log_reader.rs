@@ -21,9 +21,12 @@ use crate::{
 
 /// The most consecutive headers without a certificate: 50 MB at 64 validators.
 const MAX_UNCERTIFIED_HEADERS: usize = 16_384;
-/// An idle network finalizes a block each second, so a node that is silent for longer is left. So
-/// is one that falls this far behind the pace of the block timestamps.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// A node is left when it sends nothing for this long plus four times the latest time between two
+/// blocks. Each failure doubles the timeout.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
+/// An idle network finalizes a block each second. A node is also left when it falls this far behind
+/// the pace of the block timestamps.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A finalized block, with as much content as its reader asked for.
@@ -53,6 +56,8 @@ pub struct LogReader {
     source: Option<Source>,
     /// The validator of the latest source, which the next one avoids.
     previous_validator: Option<ValidatorIndex>,
+    last_timestamp_ms: Option<u64>,
+    stall_timeout: Duration,
 }
 
 struct Source {
@@ -60,7 +65,7 @@ struct Source {
     stream: Streaming<ReadLogResponse>,
     /// Verified headers whose content comes next on the stream.
     headers: VecDeque<BlockHeader>,
-    last_timestamp_ms: Option<u64>,
+    stall_timeout: Duration,
     /// By how much the time spent waiting for blocks has exceeded the time between them.
     accumulated_delay: Duration,
 }
@@ -73,6 +78,8 @@ impl LogReader {
             next_height,
             source: None,
             previous_validator: None,
+            last_timestamp_ms: None,
+            stall_timeout: MAX_STALL_TIMEOUT,
         }
     }
 
@@ -101,6 +108,7 @@ impl LogReader {
                             .context
                             .record_error(validator_index, &error);
                         last_error = (validator_index, error);
+                        self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
                         sleep(RETRY_PAUSE).await;
                     }
                 }
@@ -122,7 +130,7 @@ impl LogReader {
     async fn read_from_source(&mut self) -> Result<VerifiedBlock, NodeError> {
         let mut source = match self.source.take() {
             Some(source) => source,
-            None => timeout(STALL_TIMEOUT, Box::pin(self.open_source()))
+            None => timeout(self.stall_timeout, Box::pin(self.open_source()))
                 .await
                 .map_err(|_| NodeError::NoAnswer)??,
         };
@@ -135,14 +143,13 @@ impl LogReader {
             )
             .await?;
         let timestamp_ms = block.header.timestamp_ms;
-        let previous_ms = source
-            .last_timestamp_ms
-            .replace(timestamp_ms)
-            .unwrap_or(timestamp_ms);
+        let previous_ms = self.last_timestamp_ms.replace(timestamp_ms).unwrap_or(0);
         let block_interval = Duration::from_millis(timestamp_ms.saturating_sub(previous_ms));
+        self.stall_timeout = (MIN_STALL_TIMEOUT + 4 * block_interval).min(MAX_STALL_TIMEOUT);
+        source.stall_timeout = self.stall_timeout;
         source.accumulated_delay =
             (source.accumulated_delay + started_at.elapsed()).saturating_sub(block_interval);
-        self.source = Some(source).filter(|source| source.accumulated_delay < STALL_TIMEOUT);
+        self.source = Some(source).filter(|source| source.accumulated_delay < MAX_STALL_TIMEOUT);
         Ok(block)
     }
 
@@ -176,7 +183,7 @@ impl LogReader {
             connection,
             stream,
             headers: VecDeque::new(),
-            last_timestamp_ms: None,
+            stall_timeout: self.stall_timeout,
             accumulated_delay: Duration::ZERO,
         })
     }
@@ -292,7 +299,7 @@ impl Source {
     }
 
     async fn read_item(&mut self) -> Result<Item, NodeError> {
-        let response = timeout(STALL_TIMEOUT, self.stream.message())
+        let response = timeout(self.stall_timeout, self.stream.message())
             .await
             .map_err(|_| NodeError::NoAnswer)??;
         response

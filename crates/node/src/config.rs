@@ -88,9 +88,10 @@ pub struct NodeConfig {
     pub batch_cache_mib: usize,
     /// The size at which a batch segment is sealed, and can then be archived.
     pub segment_mib: u32,
-    /// The threads that serve client connections. One carries about 30,000 payments a second.
+    /// The threads that serve client connections. Each payment costs them 25 to 120 µs, the
+    /// less the busier they are.
     pub api_threads: usize,
-    /// Further client connections are closed at once. Each costs about 50 KiB.
+    /// Further client connections are closed at once. Each costs about 40 KiB.
     pub max_api_connections: usize,
     /// How long received batches are pooled, so that their signatures are verified together.
     pub verification_pool_us: u64,

@@ -244,7 +244,7 @@ async fn new_client_alone_gets_past_the_censors() {
 async fn log_reader_leaves_a_validator_that_trickles_blocks() {
     let mock = start_network().await;
     mock.append_payments(40);
-    mock.set_behavior(0, Behavior::Slow(Duration::from_secs(1)));
+    mock.set_behavior(0, Behavior::Slow(Duration::from_millis(400)));
     let (mut reader, started_at) = (
         mock.create_client().read_log(1, LogContent::Headers),
         Instant::now(),

@@ -12,7 +12,7 @@ const MIN_WINDOW_BYTES: usize = 512 << 10;
 /// The memory of all admitted transactions.
 const MAX_WINDOW_BYTES: usize = 512 << 20;
 /// The assumed rate until one is measured.
-const INITIAL_BYTES_PER_SECOND: f64 = 8e6;
+const INITIAL_BYTES_PER_SECOND: f64 = 16e6;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time constant of the moving average.
 const AVERAGING_TIME: Duration = Duration::from_millis(1_500);

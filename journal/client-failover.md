@@ -1,0 +1,32 @@
+# Client failover
+
+**Problem.** With 31 of 64 validators dead, censoring or slow, half of all first attempts fail. No payment may wait over 3 s, and p99
+must recover within 5 s. Yet during a view change *every* payment is late, and hedging them all would double the load on a network
+that is recovering.
+
+**Design.** The clients of a process share a scoreboard, a hedge policy and one spare connection per validator. A request is hedged
+freely only when it is *overtaken*: one that started later has completed. Otherwise the group has 20 hedges a second, which is enough
+for a client alone, and in a large group produces the evidence for the rest. Demoted validators get duplicates, never an only copy.
+
+Not built: a connection per client for each hedge (30,000 handshakes at the worst moment), and a plain timeout (every pause longer
+than the timeout hedges everything in flight, by construction).
+
+**Measuring.** The development machine ran at a load average of 40 to 300, which made real timings useless for tuning. The failover
+tests therefore run the real library, with TLS and HTTP/2, against mock validators under Tokio's paused clock. Their figures are
+virtual time; `docs/api.md` has the current ones. The real runs below are single runs on that loaded machine.
+
+## What went wrong, in order
+
+| Finding | Evidence | Change | Result |
+|---|---|---|---|
+| An async mutex around certificate verification formed a convoy once the client was short of CPU. Receipts waited, fetched certificates and were hedged, which added load | `local`, 10 s, 300,000 payments: commit p50 4.3 s, 32,983 certificate fetches, 170,835 hedges | A blocking mutex; losing hedges limited to 5% instead of 50% (changed together) | p50 122 ms, 31 fetches, 6,187 hedges |
+| "Overtaken" was true at the start of every pause: a payment that just missed the last block was overtaken by a slightly later one that made it | Virtual time, 30,000/s, one 450 ms pause: 818 hedges, 46 of 64 validators demoted (138 probes) | The overtaking request must have started half a typical latency later, and something must have completed since | 40 hedges, no demotion |
+| 32 receipts are under a millisecond of a hot validator's traffic, so any short stall demoted it | 75,000/s on one validator: 62% of payments displaced after 1,509 hedges | Average over 32 receipts or 0.5 s, whichever is longer | Unit test only. A rerun on the loaded machine, with real stalls of hundreds of ms, still displaced 71% |
+| A liar could refuse as overloaded just before each hedge, forever, with no penalty | By reading | A refusal after half a typical latency counts as late | Virtual time, 31 such liars: p99 154 ms after 1 s |
+| Hedges that *win* are refunded, and under overload they often win, because queues are uneven | 16 hosts, power cut at 150,000/s: 1.1 million hedges and 636,000 lookups | Under overload a hedge waits 1.5 s; see `admission-control.md` | Not rerun on hosts |
+
+## Open
+
+- Absence has no proof, so "not found" costs f + 1 calls. A state tree ordered by name would fix that for accounts.
+- A validator that is slower than the rest by half a typical latency loses its clients. That balances load, but it also makes a
+  benchmark with one hot member less skewed than its file says; the report's `displaced` counter shows by how much.
