@@ -308,7 +308,13 @@ impl Fetcher {
                 .need
                 .first_height
                 .max(id.height.saturating_sub(MAX_BATCHES_PER_RANGE - 1));
-            request.requested_height = get_gap(id, first_height).first_height;
+            // Gap by gap, a long ordered range with many gaps would take a round trip for each.
+            let is_long = first_height > request.need.first_height;
+            request.requested_height = if is_long && request.need.purpose != Purpose::Ancestor {
+                first_height
+            } else {
+                get_gap(id, first_height).first_height
+            };
             self.ask_sources(now, id, request, peers);
         }
 

@@ -225,8 +225,12 @@ impl<L: Copy> Lane<L> {
             .filter(|parent| self.get_entry(parent).is_none())
     }
 
-    /// Returns the absent `tip` with the ancestors at whose heights the lane has no batch at all.
+    /// Returns the absent `tip` with the ancestors at whose heights the lane has no batch at all. If
+    /// `tip` has a rival, the batches below are likely rivals too, so the range is not narrowed.
     pub fn get_gap(&self, tip: BatchId, first_height: u64) -> BatchRange {
+        if self.iter_height(tip.height).next().is_some() {
+            return BatchRange { tip, first_height };
+        }
         let below = self.entries.range(..(tip.height, Digest::ZERO)).next_back();
         BatchRange {
             tip,

@@ -77,6 +77,31 @@ fn assembles_the_ordered_branch_of_a_forked_lane() {
     assert_eq!(cluster.nodes[1].fork_count, 1);
 }
 
+/// At one round trip per batch, these ranges would take 12 s and 6 s.
+#[test]
+fn rivals_or_gaps_at_every_height_do_not_cost_a_round_trip_each() {
+    let mut cluster = Cluster::new(4);
+    let mut tips = [None; 2];
+    for height in 1..=300 {
+        let [rival, ordered] =
+            [0, 1].map(|branch| cluster.create_batch(0, tips[branch], branch + 1));
+        tips = [Some(rival.get_id()), Some(ordered.get_id())];
+        cluster.push_batch(&rival, 1);
+        cluster.push_batch(&ordered, 2);
+        if height % 2 == 0 {
+            cluster.push_batch(&ordered, 3);
+        }
+    }
+    cluster.finalize_tips(&[tips[1].unwrap()]);
+    cluster.run_for_ms(2_000);
+    for index in [1, 3] {
+        assert_eq!(
+            cluster.read_ordered(index, 0, 1),
+            cluster.read_ordered(2, 0, 1)
+        );
+    }
+}
+
 #[test]
 fn a_full_quota_jams_only_its_own_lane_and_not_ordered_data() {
     let mut cluster = Cluster::new(4);

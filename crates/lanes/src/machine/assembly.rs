@@ -50,7 +50,7 @@ impl<L: Copy> Lanes<L> {
             }
             if self.config.own_lane == Some(index) && entry.height > self.own_entry.height {
                 (self.own_entry, self.own_progress_at) = (*entry, now);
-                if self.resumption.is_none() && entry.height > lane.progress.held_height {
+                if self.resumption.is_none() {
                     self.actions
                         .push_back(Action::OwnTip(entry.get_tip_id(index)));
                 }

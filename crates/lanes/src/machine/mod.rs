@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex};
+use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex, ValidatorSet};
 
 use crate::{
     Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
@@ -65,6 +65,8 @@ pub struct Lanes<L> {
     /// The own lane in the newest finalized block.
     own_entry: LaneEntry,
     last_sealed: Option<BatchId>,
+    /// The peers that reported a higher tip of the own lane after the resumption had ended.
+    late_tip_senders: ValidatorSet,
     /// When the own lane last had nothing unfinalized, advanced, or was sent again.
     own_progress_at: Duration,
     /// The finalized blocks after the assembled one, without gaps.
@@ -100,6 +102,7 @@ impl<L: Copy> Lanes<L> {
             resumption: config.own_lane.map(|_| Resumption::default()),
             own_entry: LaneEntry::default(),
             last_sealed: None,
+            late_tip_senders: ValidatorSet::default(),
             own_progress_at: Duration::ZERO,
             blocks: VecDeque::new(),
             assembled_height: recovered.assembled_height,
@@ -235,18 +238,7 @@ impl<L: Copy> Lanes<L> {
             Message::Missing(id) => self.fetcher.handle_missing(now, peer, id, &self.peers),
             Message::Shard { .. } => self.receive_shard(now, peer, message),
             Message::Delivered(heights) => self.disseminator.record_deliveries(peer, &heights),
-            Message::Tip(tip) => {
-                if let (Some(resumption), Some(own_lane)) =
-                    (&mut self.resumption, self.config.own_lane)
-                {
-                    resumption.add_answer(
-                        &self.committee,
-                        own_lane,
-                        peer as ValidatorIndex,
-                        tip.as_deref(),
-                    );
-                }
-            }
+            Message::Tip(tip) => self.handle_own_tip(now, peer as ValidatorIndex, tip.as_deref()),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, SignedBatchHeader};
+use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
@@ -127,6 +127,29 @@ impl<L: Copy> Lanes<L> {
                     Priority::Repair,
                 );
             }
+        }
+    }
+
+    /// Handles a peer's report of the own lane's tip. A late one is still fetched, once per peer,
+    /// because that peer acknowledges nothing below it.
+    pub(super) fn handle_own_tip(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        tip: Option<&SignedBatchHeader>,
+    ) {
+        let Some(own_lane) = self.config.own_lane else {
+            return;
+        };
+        if let Some(resumption) = &mut self.resumption {
+            resumption.add_answer(&self.committee, own_lane, peer, tip);
+        } else if let Some(tip) = tip
+            && tip.header.lane == own_lane
+            && tip.header.height > self.lanes[usize::from(own_lane)].progress.held_height
+            && self.late_tip_senders.insert(peer)
+            && tip.verify_signature(&self.committee)
+        {
+            self.request_ancestors(tip.header.compute_id(), now);
         }
     }
 
