@@ -1,0 +1,98 @@
+# The simulator, and the holes that it found
+
+## Problem
+
+The model checker covers C0-C5 on paper. Start-up, blames, availability, lanes, disks and the code itself rested on
+argument. The simulator was written without the authors of those state machines, from their interfaces.
+
+## Design
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| How do liars act? | Real machines behind a filter, plus a coordinator with all their keys | Twins alone equivocate only by accident, and never time a certificate |
+| When is a block committed? | When the liars *could* assemble its certificate | Waiting for an honest validator to finalize misses the forks that liars keep for later |
+| How many faults? | A budget that releases a validator exactly as the fault model says | A fixed set of victims never tests faults that move |
+| How do liars get to lead? | Blame certificates without cause | Otherwise the first honest leader stays for the whole run |
+| Signatures | A forgeable hash, selected at run time | Ed25519 costs about 45 µs each, and an event about 0.8 µs |
+
+A seed takes about 10 ms on one core: 12,000 events and 6 s of simulated time.
+
+## Does it find bugs?
+
+The first version passed 60,000 seeds with two failures, and found forks for the three removable rules. That said little,
+so 26 bugs were planted one at a time, and each was run for 5,000 seeds. Ten of the first 25 survived, and one more
+showed only as a stray blame. Four changes followed: faults just after the victim signs, link delays that follow the
+audiences of rival chains, rivals offered to a restarted validator, and direct checks of Lemmas 1 and 4 and of syncs
+before signatures. The last helped most: a missing sync had needed a power loss within milliseconds and then a fork.
+
+| Planted bug | Failing seeds, first | Now |
+|---|---|---|
+| Commit vote before its sync | 2 | 4,813 |
+| Vote before its sync | 2 | 3,991 |
+| Checkpoint omits the lock | 3 | 2,603 |
+| Checkpoint omits unstored headers | 1,136 | 980 |
+| Blame certificate not forwarded | 195 | 304 |
+| Echo threshold too low by one | 4 | 85 |
+| Batch held without its ancestors | 116 | 61 |
+| View-change wait of Δ | 6 | 48 |
+| Voting continues after evidence | 5 | 35 |
+| Availability not checked | 10 | 30 |
+| Future timestamps accepted | 8 | 25 |
+| No margin for clock drift | 1 | 22 |
+| No abstention after a restart | 0 | 15 |
+| Lock sent only after the sync | 1 | 6 |
+| Lane gaps not rescanned | 7 | 5 |
+| Certificates not forwarded to the leader | Not run | 5 |
+| Wide waits Δ | 0 | 2 |
+| Status sent before its sync | 0 | 2 |
+| Abstention of W rounds; no quorum of statuses; no wait at start-up; start-up on q - 1 answers; expired availability certificates; a block selects its own setting | 0 | 0; a rule test in `crates/consensus` fails for each |
+| Vote for the child of a block that lost its round; echoes not resent on reconnection | 0 | 0; **no test fails** |
+
+The last two rows are the limit of this evidence. Two of them (q - 1 answers, a block's own setting) did fail one or two
+seeds with an intermediate version of the generator, so they are rare, not unreachable.
+
+## Holes found
+
+None broke safety. Each is fixed.
+
+**A lane stopped for good after a restart** (about 4 seeds in 1,000). A gap was requested only at the moment its child was
+stored. One found on disk, or beyond the bound of 32 requests, never was. Lanes are now scanned every 500 ms.
+
+**A poll's transit time counted as clock skew** (up to 8 in 1,000). The design accepts polls "dated within
+`max_clock_skew`". With clocks almost that far apart, a timely validator ignored a timely leader and then blamed it.
+
+**Retried fetches filled the server's queue** (3 in 10,000). Once the queue took longer than the 100 ms timeout, it held
+mostly repeats. Overlapping requests are now ignored. On narrow links with partitions, 20 seeds fetched 23,550 copies
+before and 18,418 after. The three seeds also exceeded what their links could carry, so the timeout for progress now
+includes the transfer time.
+
+**A forked lane was fetched at one batch per round trip** (1 seed, by chance, under a planted bug). A range was narrowed
+to the heights at which the lane had no batch. A liar that gives a validator a rival branch, or every second batch, of
+8,192 small batches would have stalled its execution for minutes. Rivals and long ranges are now fetched 32 at a time.
+
+**Broadcast votes let liars depose an honest leader** (5 in 5,000 once the adversary aimed at it). Liars send their votes
+to one honest validator. It assembles the certificate and never votes, so the others lack a quorum. It now forwards the
+certificate to the leader, who broadcasts it.
+
+**Two timeouts ignored how long round 0 may take** (2 in 60,000). A new leader asked 1, 4, then 16 peers for its parent's
+header, although the timeout allows one round trip. And the timers for complaints and announcements ran from activation.
+
+**A censoring leader could shed a complaint** (1 in 300,000) by requesting a validator's state when the complaint was too
+old to forward but not yet overdue. That needs an `availability_ttl_ms` far below the default. The genesis file even
+allowed one so short that no complaint was ever accepted.
+
+**An idle lane stayed split between two branches after its owner lost its disk** (three seeds, three causes). The owner
+announced the highest digest instead of the acknowledged one; it did not resend its tip to peers that held a rival of
+that height; and it ignored a peer's tip that arrived late. Any further batch would have healed each, so the simulator
+stops the load in half of its runs.
+
+## Failures that changed the check, not the code
+
+Each check was narrowed only by the case named.
+
+| Failure | Why it is not a bug | Change |
+|---|---|---|
+| A timestamp one second ahead was committed | Two validators had wrong clocks one after the other, never more than f at a time. No rule can prevent that | At most f clocks are ever wrong in a run. `docs/protocol.md` states the limit |
+| A validator signed in a view that its status had left | The status was in flight when its disk was lost, so nobody knew of it | After a lost disk, only views that the timely validators entered count |
+| A timely leader was blamed in round 0 | A validator that was cut off during the view change held a higher lock, and then another failed | Excused unless q validators were timely throughout. `docs/protocol.md` states the limit |
+| A lane took over 11 s to recover from a ten-minute outage | Its owner had sealed 2,400 batches that nobody else had, and a hash chain is fetched 32 per round trip | Like the client API, the load admits nothing without a live quorum |
