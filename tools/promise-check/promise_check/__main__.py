@@ -6,12 +6,13 @@ import shutil
 import sys
 import tempfile
 import time
+import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from .campaign import PORTS_PER_VALIDATOR, CampaignOptions, run_scenario
 from .check import check_record, format_findings
-from .history import Findings
+from .history import Findings, Violation
 from .record import Expectations, read_record
 from .recorder import RecorderOptions, record_clients
 from .scenarios import CAMPAIGN, build_scenario
@@ -60,7 +61,10 @@ def _run_campaign(arguments: argparse.Namespace) -> bool:
             for i, item in enumerate(scenarios)
         ]
         for scenario, future in zip(scenarios, futures, strict=True):
-            findings = future.result()
+            if error := future.exception():
+                findings = Findings([Violation("run", "".join(traceback.format_exception(error)))])
+            else:
+                findings = future.result()
             total.counts += findings.counts
             total.violations += findings.violations
             if findings.violations:
