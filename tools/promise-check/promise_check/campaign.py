@@ -10,11 +10,13 @@ import subprocess
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from .check import check_record
+from .damage import damage_files
 from .history import Findings
 from .record import Expectations, RecordWriter, ValidatorReport, read_record
 from .recorder import RecorderOptions, record_clients
@@ -91,12 +93,13 @@ def run_scenario(
     ]
     end_s = start_s + scenario.duration_s
     monitor = _StatusMonitor(base_port, scenario.validator_count)
-    with subprocess.Popen(host_command) as host:
+    with subprocess.Popen(host_command) as host, ThreadPoolExecutor(1) as executor:
         monitor.start()
         # The host would stop its validators soon after the load, so it is suspended from the end
         # of the load until the recorder has finished.
         suspension = threading.Timer(end_s - time.time(), host.send_signal, [signal.SIGSTOP])
         suspension.start()
+        damage = executor.submit(_apply_damages, scenario, directory, start_s)
         try:
             rate = options.recorded_rate
             record_clients(
@@ -109,6 +112,7 @@ def run_scenario(
             monitor.stop_event.set()
             suspension.cancel()
             host.send_signal(signal.SIGCONT)
+    damage.result()
     if host.returncode != 0:
         raise RuntimeError(f"vatrena-bench host exited with {host.returncode}")
 
@@ -124,6 +128,14 @@ def run_scenario(
     findings.counts["faults"] = len(scenario.faults)
     findings.counts["lies"] = sum(sum(e["lie_counts"].values()) for e in result["validators"])
     return findings
+
+
+def _apply_damages(scenario: Scenario, directory: Path, start_s: int) -> None:
+    for time_s, validator in scenario.damages:
+        time.sleep(max(0, start_s + time_s - time.time()))
+        changes = damage_files(directory / f"validator-{validator}" / "data", scenario.random)
+        with (directory / f"validator-{validator}.log").open("a") as log:
+            log.writelines(f"promise-check: {change}\n" for change in changes)
 
 
 def _inspect_validator(

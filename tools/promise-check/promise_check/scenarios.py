@@ -5,6 +5,7 @@ faulty at a time, apart from a simultaneous crash of all. Without one, anything 
 """
 
 import json
+import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -38,6 +39,8 @@ class Scenario:
     duration_s: float
     delta_ms: int = 100
     faults: list[Table] = field(default_factory=list)
+    damages: list[tuple[float, int]] = field(default_factory=list)
+    """The times at which a stopped validator's files are damaged, and its index."""
     has_stable_view: bool = False
     exceeds_delta: bool = False
 
@@ -50,7 +53,7 @@ class Scenario:
 
     def get_availability_ttl_s(self) -> int:
         """Return about the shortest valid TTL, since a lost disk counts as faulty for that long."""
-        return 2 + 40 * self.delta_ms // 1000
+        return 2 + math.ceil(40 * self.delta_ms / 1000)
 
     def add_fault(
         self, kind: str, target: Target, at_s: float, duration_s: float, **options: object
@@ -148,6 +151,14 @@ def _schedule_disk_losses(scenario: Scenario) -> None:
         time_s = end_s + scenario.get_availability_ttl_s() + _RECOVERY_S
 
 
+def _schedule_damaged_files(scenario: Scenario) -> None:
+    """Repeatedly damage files of the same f validators while they are down."""
+    validators, time_s = scenario.validators[: scenario.fault_limit], scenario.random.uniform(3, 5)
+    while time_s + 1 < scenario.last_fault_s:
+        scenario.damages += ((time_s + 0.5, validator) for validator in validators)
+        time_s = scenario.add_fault("kill", validators, time_s, 1) + scenario.random.uniform(1, 4)
+
+
 def _schedule_last_holder(scenario: Scenario) -> None:
     """Let only a quorum receive the bodies; f of them lose their disks while all validators crash.
 
@@ -216,6 +227,7 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "crashes": _schedule_crashes,
     "asynchrony": _schedule_asynchrony,
     "disk-losses": _schedule_disk_losses,
+    "damaged-files": _schedule_damaged_files,
     "last-holder": _schedule_last_holder,
     "lying-leader": _schedule_lying_leader,
     "changing-liars": _schedule_changing_liars,

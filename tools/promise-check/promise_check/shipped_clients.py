@@ -5,6 +5,7 @@ A read that fails makes no claim, so it yields no event.
 
 import io
 import json
+import random
 import subprocess
 import time
 from collections.abc import Iterator
@@ -18,8 +19,8 @@ from .ledger import parse_amount
 from .record import BalanceCall, Instruction, LogCall, LookupCall, PaymentCall, PaymentFileCall
 from .wallet import Wallet
 
-_TIMEOUT_S = 4
-"""Shorter than many outages, so that calls end with an unknown outcome."""
+_TIMEOUTS_S = [1, 4]
+"""The first is shorter than many outages, so that calls end with an unknown outcome."""
 _COMMAND_TIMEOUT_S = 120
 _MAX_FOLLOWED_BLOCKS = 20
 _MAX_FOLLOW_TIME_S = 0.3
@@ -29,13 +30,13 @@ _EXIT_SETTLED, _EXIT_ERROR, _EXIT_REJECTED, _EXIT_UNKNOWN = 0, 1, 3, 4
 class LibraryClient:
     def __init__(self, wallet: Wallet, genesis_path: Path) -> None:
         self._wallet, self._genesis_path = wallet, genesis_path
-        self._client = vatrena.Client(genesis_path, timeout_s=_TIMEOUT_S)
+        self._client = vatrena.Client(genesis_path, timeout_s=max(_TIMEOUTS_S))
 
     def select_validator(self, name: str) -> None:
         self._client.close()
         self._client = vatrena.Client(
             self._genesis_path,
-            timeout_s=_TIMEOUT_S,
+            timeout_s=random.choice(_TIMEOUTS_S),
             high_water_mark=self._client.high_water_mark,
             preferred_validator=name,
         )
@@ -105,7 +106,7 @@ class CommandLineClient:
         settings = {
             "genesis": str(self._genesis_path),
             "preferred_validator": name,
-            "timeout_s": _TIMEOUT_S,
+            "timeout_s": random.choice(_TIMEOUTS_S),
         }
         lines = (f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
         (self._directory / "client.toml").write_text("".join(lines))
