@@ -10,11 +10,15 @@ use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use crate::{Dissemination, PeerIndex, peers::Peers, rate::RateMeter};
 
-/// The share of the egress rate for own batches while the direct copies still reach a quorum.
+/// The share of the egress rate for own batches while the direct copies reach half a quorum.
 const DIRECT_EGRESS_SHARE: f64 = 0.8;
 /// The share once they cannot: further direct copies would then gain no latency.
 const RELAYED_EGRESS_SHARE: f64 = 0.5;
 const MIN_RELAY_COUNT: usize = 2;
+/// An owner whose median round trip exceeds its shortest by this much sends through its nearest
+/// peers. Directly, its batches would be ordered long before half the validators received them, and
+/// the execution of every block would wait for their fetch.
+const DETOUR_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// How often a validator reports relayed batches to their owners.
 pub(crate) const DELIVERY_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Added to three median round trips to give the time in which a delivery is reported.
@@ -25,6 +29,15 @@ const MAX_EXCLUSION: Duration = Duration::from_secs(600);
 
 /// A direct receiver, and the validators to which it forwards the batch.
 pub(crate) type Route = (PeerIndex, Vec<ValidatorIndex>);
+
+#[derive(Debug, Clone, Copy)]
+struct FanOut {
+    /// The direct copies, if more than the relays; the additional ones go to the nearest targets.
+    direct_count: usize,
+    relay_count: usize,
+    /// The number of nearest fit targets among which the relays rotate.
+    candidate_count: usize,
+}
 
 #[derive(Debug, Clone, Default)]
 struct Receiver {
@@ -146,27 +159,15 @@ impl Disseminator {
             )
         });
 
-        let get_copy_count = |egress_share: f64| {
-            (egress_share * self.egress_bytes_per_second / self.rate.get_rate(now)) as usize
-        };
-        let mut routes = match get_copy_count(DIRECT_EGRESS_SHARE) {
-            copy_count if copy_count >= targets.len() || self.mode != Dissemination::Relay => {
-                targets.iter().map(|&peer| (peer, Vec::new())).collect()
-            }
-            copy_count => {
-                let has_spare_uplink = |peer| {
-                    get_lane_rate(peer) * (targets.len() as f64)
-                        < RELAYED_EGRESS_SHARE * self.egress_bytes_per_second
-                };
-                let direct_count = if copy_count + 1 >= self.quorum {
-                    copy_count
-                } else {
-                    0
-                };
-                let relay_count = get_copy_count(RELAYED_EGRESS_SHARE).max(MIN_RELAY_COUNT);
-                let candidates =
-                    self.list_relay_candidates(now, &targets, direct_count, has_spare_uplink);
-                self.assign_relays(&targets, direct_count, &candidates, relay_count)
+        let mut routes = match self.select_fan_out(now, &targets, peers) {
+            None => targets.iter().map(|&peer| (peer, Vec::new())).collect(),
+            Some(fan_out) => {
+                let spare_rate =
+                    RELAYED_EGRESS_SHARE * self.egress_bytes_per_second / targets.len() as f64;
+                let candidates = self.list_relay_candidates(now, &targets, fan_out, |peer| {
+                    get_lane_rate(peer) < spare_rate
+                });
+                self.assign_relays(&targets, fan_out, &candidates)
             }
         };
         // The quorum completes when its most distant member has the batch, so that copy leaves first.
@@ -186,58 +187,96 @@ impl Disseminator {
         routes
     }
 
-    /// Returns the nearer half of the targets that are fit to relay; never an empty list.
+    /// Returns `None` if every copy should be sent directly.
+    fn select_fan_out(
+        &self,
+        now: Duration,
+        targets: &[PeerIndex],
+        peers: &Peers,
+    ) -> Option<FanOut> {
+        let nearest_round_trip = peers.get_round_trip(
+            *targets
+                .first()
+                .filter(|_| self.mode == Dissemination::Relay)?,
+        );
+        let get_copy_count = |egress_share: f64| {
+            (egress_share * self.egress_bytes_per_second / self.rate.get_rate(now)) as usize
+        };
+        let (direct_count, relay_count) = (
+            get_copy_count(DIRECT_EGRESS_SHARE),
+            get_copy_count(RELAYED_EGRESS_SHARE).max(MIN_RELAY_COUNT),
+        );
+        if peers.get_median_round_trip() > nearest_round_trip + DETOUR_ROUND_TRIP {
+            // As few relays as can carry the lane, so that only the shortest links are used.
+            let relay_count = (2 * targets.len())
+                .div_ceil(relay_count)
+                .max(MIN_RELAY_COUNT)
+                .min(relay_count);
+            return Some(FanOut {
+                direct_count: 0,
+                relay_count,
+                candidate_count: relay_count,
+            });
+        }
+        (direct_count < targets.len()).then_some(FanOut {
+            direct_count: if 2 * direct_count >= self.quorum {
+                direct_count
+            } else {
+                0
+            },
+            relay_count,
+            candidate_count: targets.len().div_ceil(2).max(MIN_RELAY_COUNT),
+        })
+    }
+
+    /// Returns the nearest targets that are fit to relay; never an empty list.
     fn list_relay_candidates(
         &self,
         now: Duration,
         targets: &[PeerIndex],
-        direct_count: usize,
+        fan_out: FanOut,
         has_spare_uplink: impl Fn(PeerIndex) -> bool,
     ) -> Vec<PeerIndex> {
-        let pool = if direct_count > 0 {
-            &targets[..direct_count]
-        } else {
-            targets
-        };
         let is_fit = |&peer: &PeerIndex| {
             self.receivers[peer].excluded_until <= now && has_spare_uplink(peer)
         };
-        let mut candidates: Vec<_> = pool.iter().copied().filter(is_fit).collect();
+        let mut candidates: Vec<_> = targets.iter().copied().filter(is_fit).collect();
         if candidates.len() < MIN_RELAY_COUNT {
-            candidates = pool.to_vec();
+            candidates = targets.to_vec();
         }
-        candidates.truncate(targets.len().div_ceil(2).max(MIN_RELAY_COUNT));
+        candidates.truncate(fan_out.candidate_count);
         candidates
     }
 
-    /// Routes directly to the first `direct_count` targets and to `relay_count` rotating candidates,
-    /// and deals the other targets to those relays.
+    /// Picks the next relays among `candidates`, and deals them the targets that get no direct copy.
     fn assign_relays(
         &mut self,
         targets: &[PeerIndex],
-        direct_count: usize,
+        fan_out: FanOut,
         candidates: &[PeerIndex],
-        relay_count: usize,
     ) -> Vec<Route> {
-        let relay_count = relay_count.min(candidates.len());
+        let relay_count = fan_out.relay_count.min(candidates.len());
         let relays: Vec<_> = (0..relay_count)
             .map(|offset| candidates[(self.rotation + offset) % candidates.len()])
             .collect();
         self.rotation = (self.rotation + relay_count) % candidates.len();
 
-        let is_direct =
-            |&(rank, peer): &(usize, PeerIndex)| rank < direct_count || relays.contains(&peer);
-        let (direct, relayed): (Vec<_>, Vec<_>) =
-            targets.iter().copied().enumerate().partition(is_direct);
+        let others = targets
+            .iter()
+            .copied()
+            .filter(|peer| !relays.contains(peer));
+        let relayed: Vec<_> = others
+            .skip(fan_out.direct_count.saturating_sub(relay_count))
+            .collect();
         let get_share = |relay_rank: usize| {
             relayed
                 .iter()
                 .skip(relay_rank)
                 .step_by(relay_count)
-                .map(|&(_, peer)| peer as ValidatorIndex)
+                .map(|&peer| peer as ValidatorIndex)
                 .collect()
         };
-        let create_route = |(_, peer)| {
+        let create_route = |peer| {
             (
                 peer,
                 relays
@@ -246,7 +285,12 @@ impl Disseminator {
                     .map_or_else(Vec::new, get_share),
             )
         };
-        direct.into_iter().map(create_route).collect()
+        targets
+            .iter()
+            .copied()
+            .filter(|peer| !relayed.contains(peer))
+            .map(create_route)
+            .collect()
     }
 
     /// Excludes each relay most of whose targets reported a later batch, but not the one it was given.

@@ -6,12 +6,16 @@ use crate::PeerIndex;
 
 /// Assumed until a connection is measured.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A peer reports part of each measurement, so it is capped before any arithmetic.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
+const SMOOTHING_DIVISOR: u32 = 8;
 
 #[derive(Debug, Clone)]
 struct Peer {
     is_source: bool,
     is_connected: bool,
-    round_trip: Duration,
+    /// Smoothed, since one sample includes jitter; `None` until the connection is measured.
+    round_trip: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -26,7 +30,7 @@ impl Peers {
         let create_peer = |&is_source| Peer {
             is_source,
             is_connected: false,
-            round_trip: INITIAL_ROUND_TRIP,
+            round_trip: None,
         };
         Self {
             peers: sources.iter().map(create_peer).collect(),
@@ -40,7 +44,9 @@ impl Peers {
     }
 
     pub fn set_round_trip(&mut self, peer: PeerIndex, round_trip: Duration) {
-        self.peers[peer].round_trip = round_trip;
+        let round_trip = round_trip.min(MAX_ROUND_TRIP);
+        let smoothed = self.peers[peer].round_trip.get_or_insert(round_trip);
+        *smoothed = (*smoothed * (SMOOTHING_DIVISOR - 1) + round_trip) / SMOOTHING_DIVISOR;
         self.median_round_trip.set(None);
     }
 
@@ -49,7 +55,7 @@ impl Peers {
     }
 
     pub fn get_round_trip(&self, peer: PeerIndex) -> Duration {
-        self.peers[peer].round_trip
+        self.peers[peer].round_trip.unwrap_or(INITIAL_ROUND_TRIP)
     }
 
     /// Iterates over the connected sources. On a validator, those are the other validators.

@@ -2,6 +2,8 @@
 
 mod cluster;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cluster::Cluster;
 use proptest::prelude::*;
@@ -269,4 +271,17 @@ fn shards_deliver_a_hot_lane_although_a_minority_forwards_nothing() {
     assert!(cluster.nodes[0].sent_bytes - sent_before < 1_000_000);
     cluster.run_for_ms(22);
     assert_eq!(cluster.count_holders(tip), 16);
+}
+
+#[test]
+fn a_distant_owner_sends_through_its_nearest_peers() {
+    let mut cluster = Cluster::new(9);
+    for peer in (3..9).flat_map(|peer| [peer; 20]) {
+        cluster.deliver_input(0, Input::RoundTrip(peer, Duration::from_secs(4)));
+    }
+    cluster.filter =
+        Box::new(|sender, receiver, message| (sender != 0 || receiver < 3).then_some(message));
+    let tip = cluster.append_chain(0, None, 3, 1);
+    cluster.run_for_ms(22);
+    assert_eq!(cluster.count_holders(tip), 9);
 }

@@ -47,6 +47,9 @@ impl Socket {
     fn new(stream: TcpStream, remote_address: SocketAddr, config: &MeshConfig) -> io::Result<Self> {
         let options = SockRef::from(&stream);
         options.set_tcp_nodelay(true)?;
+        // A rate-based algorithm such as BBR paces the bursts of these mostly idle connections, which
+        // delays them; the mesh does its own pacing. A kernel without CUBIC keeps its default.
+        _ = options.set_tcp_congestion(b"cubic");
         let traffic_class = u32::from(config.dscp) << 2;
         match remote_address.ip().to_canonical().is_ipv4() {
             true => options.set_tos_v4(traffic_class)?,
