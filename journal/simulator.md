@@ -17,6 +17,8 @@ argument. The simulator was written without the authors of those state machines,
 
 A seed takes about 10 ms on one core: 12,000 events and 6 s of simulated time.
 
+At commit 37c2409, seeds 0 to 199,999 pass: 2.3 billion events and 13 days of simulated time in 230 s on 8 cores.
+
 ## Does it find bugs?
 
 The first version passed 60,000 seeds with two failures, and found forks for the three removable rules. That said little,
@@ -46,9 +48,9 @@ before signatures. The last helped most: a missing sync had needed a power loss 
 | Wide waits Δ | 0 | 2 |
 | Status sent before its sync | 0 | 2 |
 | Abstention of W rounds; no quorum of statuses; no wait at start-up; start-up on q - 1 answers; expired availability certificates; a block selects its own setting | 0 | 0; a rule test in `crates/consensus` fails for each |
-| Vote for the child of a block that lost its round; echoes not resent on reconnection | 0 | 0; **no test fails** |
+| Vote for the child of a block that lost its round; echoes not resent on reconnection | 0 | 0; no test failed, so each now has a rule test |
 
-The last two rows are the limit of this evidence. Two of them (q - 1 answers, a block's own setting) did fail one or two
+The last two rows are the limit of this evidence. Two of those bugs (q - 1 answers, a block's own setting) did fail one or two
 seeds with an intermediate version of the generator, so they are rare, not unreachable.
 
 ## Holes found
@@ -58,7 +60,7 @@ None broke safety. Each is fixed.
 **A lane stopped for good after a restart** (about 4 seeds in 1,000). A gap was requested only at the moment its child was
 stored. One found on disk, or beyond the bound of 32 requests, never was. Lanes are now scanned every 500 ms.
 
-**A poll's transit time counted as clock skew** (up to 8 in 1,000). The design accepts polls "dated within
+**A poll's transit time counted as clock skew** (up to 9 in 1,000). The design accepts polls "dated within
 `max_clock_skew`". With clocks almost that far apart, a timely validator ignored a timely leader and then blamed it.
 
 **Retried fetches filled the server's queue** (3 in 10,000). Once the queue took longer than the 100 ms timeout, it held

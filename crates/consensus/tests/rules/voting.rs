@@ -128,6 +128,24 @@ fn the_wait_starts_at_the_flush_and_restarts_after_a_stall() {
 }
 
 #[test]
+fn the_child_of_a_block_whose_rival_is_certified_gets_no_vote() {
+    let (mut probe, parent) = propose_first_block(CommitRule::Wide);
+    let child = probe.build_block(Some(&parent), 1, 1);
+    probe.receive_proposal(&child);
+    probe.receive_quorum_certificate(&build_rival(&parent));
+    probe.receive_echoes(6, &child);
+    assert!(probe.has_echoed(&child) && !probe.has_voted(&child));
+}
+
+#[test]
+fn echoes_are_sent_again_on_a_new_connection() {
+    let (mut probe, block) = propose_first_block(CommitRule::Wide);
+    probe.actions.clear();
+    probe.apply_input(Input::Connected(probe.list_peers()[0]));
+    assert!(probe.has_echoed(&block));
+}
+
+#[test]
 fn a_rival_echo_that_is_handled_before_the_tick_prevents_the_vote() {
     let (mut probe, block) = propose_first_block(CommitRule::Wide);
     probe.skip_time(120);
