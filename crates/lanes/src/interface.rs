@@ -18,7 +18,9 @@ pub enum Dissemination {
     Direct,
     /// Send as many copies as the uplink allows, and have their receivers forward the others.
     Relay,
-    /// Send each validator one Reed-Solomon shard, which it forwards to all others.
+    /// Send each validator one Reed-Solomon shard, which it forwards to all others. Every validator
+    /// must use this mode, since the other modes ignore shards. With an odd n, f liars can restore an
+    /// invalid batch in an honest owner's name, and so have that owner banned.
     Erasure,
 }
 

@@ -30,11 +30,22 @@ pub struct LaneProgress {
     pub assembled_height: u64,
 }
 
+/// The peer that delivered a copy of a batch, and the subject of a ban if the copy is invalid.
+///
+/// The two roles are banned separately. An owner can make an honest relay forward an invalid batch,
+/// and that relay may be the only source of a batch that a block orders.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Sender {
+    pub peer: PeerIndex,
+    /// Whether the copy is a `Fetched` message with a batch that a finalized block orders.
+    pub serves_ordered_batch: bool,
+}
+
 #[derive(Debug)]
 pub(crate) enum BatchState<L> {
     /// `need` is fetched again if this copy proves invalid.
     Verifying {
-        sender: Option<PeerIndex>,
+        sender: Option<Sender>,
         need: Option<Need>,
     },
     Stored {

@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use vatrena_lanes::{
     BatchRange, Dissemination, Input, LANE_QUOTA_BYTES, Message, get_quota_charge,
 };
-use vatrena_types::Batch;
+use vatrena_types::{Batch, Digest, merkle::MerkleTree};
 
 fn corrupt_body(bytes: &Bytes) -> Bytes {
     let mut altered = bytes.to_vec();
@@ -284,4 +284,44 @@ fn a_distant_owner_sends_through_its_nearest_peers() {
     let tip = cluster.append_chain(0, None, 3, 1);
     cluster.run_for_ms(22);
     assert_eq!(cluster.count_holders(tip), 9);
+}
+
+#[test]
+fn relaying_an_invalid_batch_does_not_ban_the_relay_as_a_source_of_ordered_batches() {
+    let mut cluster = Cluster::new(3);
+    cluster.filter = Box::new(|sender, _, message| (sender != 0).then_some(message));
+    let ordered = cluster.create_batch(0, None, 1);
+    cluster.push_batch(&ordered, 1);
+    let invalid = Message::Batch {
+        relay_targets: vec![2],
+        bytes: corrupt_body(cluster.create_batch(0, None, 2).get_bytes()),
+    };
+    cluster.deliver_input(1, Input::Message(0, invalid));
+    cluster.run_for_ms(100);
+
+    cluster.finalize_tips(&[ordered.get_id()]);
+    cluster.run_for_ms(1_000);
+    assert_eq!(cluster.nodes[2].assembled_height, 1);
+}
+
+#[test]
+fn shards_are_ignored_unless_erasure_coding_is_configured() {
+    let mut cluster = Cluster::new(3);
+    let batch = cluster.create_batch(0, None, 1);
+    // With 3 validators, one shard restores a batch, which is attributed to the lane's owner.
+    let forged = corrupt_body(batch.get_bytes());
+    let mut shard = forged.to_vec();
+    shard.resize(forged.len().next_multiple_of(64), 0);
+    let message = Message::Shard {
+        lane: 0,
+        batch_bytes: forged.len() as u32,
+        path: MerkleTree::new([Digest::ZERO; 3]).get_path(1),
+        bytes: shard.into(),
+    };
+    cluster.deliver_input(2, Input::Message(1, message));
+    cluster.run_for_ms(1);
+
+    cluster.push_batch(&batch, 2);
+    cluster.run_for_ms(1);
+    assert_eq!(cluster.count_holders(batch.get_id()), 1);
 }

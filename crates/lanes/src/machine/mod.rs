@@ -17,7 +17,7 @@ use crate::{
     dissemination::Disseminator,
     erasure::ShardCodec,
     fetcher::Fetcher,
-    lane::{BatchState, Entry, Lane},
+    lane::{BatchState, Entry, Lane, Sender},
     peers::Peers,
     rate::RateMeter,
     resumption::Resumption,
@@ -54,8 +54,8 @@ pub struct Lanes<L> {
     next_delivery_report: Duration,
     next_gap_scan: Duration,
     peers: Peers,
-    /// Until when a peer's unrequested batches of a lane are ignored, after an invalid one.
-    bans: BTreeMap<(PeerIndex, ValidatorIndex), Duration>,
+    /// Until when a sender's batches of a lane are ignored, after an invalid one.
+    bans: BTreeMap<(Sender, ValidatorIndex), Duration>,
     fetcher: Fetcher,
     shard_codec: ShardCodec,
     server: Server,

@@ -7,10 +7,10 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
 use crate::{
-    Action, Message, PeerIndex, Priority,
+    Action, Dissemination, Message, PeerIndex, Priority,
     dissemination::DELIVERY_REPORT_INTERVAL,
     fetcher::{Need, Purpose},
-    lane::{BatchState, Entry},
+    lane::{BatchState, Entry, Sender},
     message::MAX_LIST_LENGTH,
 };
 
@@ -43,7 +43,11 @@ impl<L: Copy> Lanes<L> {
         if peer != lane && self.traffic[lane].delivered_heights.len() < MAX_LIST_LENGTH {
             self.traffic[lane].delivered_heights.push(id.height);
         }
-        if !self.accept_batch(now, peer, id, signed_header, &bytes) {
+        let sender = Sender {
+            peer,
+            serves_ordered_batch: false,
+        };
+        if !self.accept_batch(now, sender, id, signed_header, &bytes) {
             return;
         }
         self.traffic[lane].live_rate.add_bytes(now, bytes.len());
@@ -58,7 +62,11 @@ impl<L: Copy> Lanes<L> {
             return;
         };
         let need = self.fetcher.get_need(&id);
-        if self.accept_batch(now, peer, id, signed_header, &bytes) && need.is_some() {
+        let sender = Sender {
+            peer,
+            serves_ordered_batch: need.is_some_and(|need| need.purpose != Purpose::Ancestor),
+        };
+        if self.accept_batch(now, sender, id, signed_header, &bytes) && need.is_some() {
             self.fetcher.record_answer(now, peer, &id, bytes.len());
             self.traffic[usize::from(id.lane)].is_late |=
                 need.is_some_and(|need| !need.is_catch_up());
@@ -71,6 +79,9 @@ impl<L: Copy> Lanes<L> {
         else {
             return;
         };
+        if self.config.dissemination != Dissemination::Erasure {
+            return;
+        }
         let is_own_shard = peer == usize::from(lane) && path.index == u32::from(own_lane);
         if is_own_shard {
             let targets = self.peers.iter_sources().filter(|&target| target != peer);
@@ -95,7 +106,7 @@ impl<L: Copy> Lanes<L> {
     fn accept_batch(
         &mut self,
         now: Duration,
-        peer: PeerIndex,
+        sender: Sender,
         id: BatchId,
         signed_header: SignedBatchHeader,
         bytes: &Bytes,
@@ -105,7 +116,7 @@ impl<L: Copy> Lanes<L> {
         let is_ordered = need.is_some_and(|need| need.purpose != Purpose::Ancestor);
         let is_banned = self
             .bans
-            .get(&(peer, id.lane))
+            .get(&(sender, id.lane))
             .is_some_and(|&until| now < until);
         if is_banned
             || lane.get_entry(&id).is_some()
@@ -118,7 +129,7 @@ impl<L: Copy> Lanes<L> {
             Entry {
                 signed_header,
                 state: BatchState::Verifying {
-                    sender: Some(peer),
+                    sender: Some(sender),
                     need,
                 },
             },
@@ -147,8 +158,8 @@ impl<L: Copy> Lanes<L> {
         true
     }
 
-    /// Forwards a batch before verifying it. The targets ban a relay only for this owner's lane, so
-    /// an owner that has an invalid batch relayed harms nobody but itself.
+    /// Forwards a batch before verifying it. The targets ban a relay only for this owner's
+    /// unordered batches, so an owner that has an invalid batch relayed delays only its own lane.
     fn relay_batch(
         &mut self,
         now: Duration,
@@ -274,11 +285,13 @@ impl<L: Copy> Lanes<L> {
         };
         lane.remove_entry(&id);
         self.bans.insert((sender, id.lane), now + BAN_DURATION);
-        self.fetcher.penalize_source(sender, 4);
+        self.fetcher.penalize_source(sender.peer, 4);
         // A valid copy that arrived meanwhile was dropped as a duplicate, so fetch it at once.
         match need {
             Some(need) if need.purpose != Purpose::Ancestor => self.fetcher.add_need(id, need, now),
-            _ if sender != usize::from(id.lane) && id.height > lane.progress.finalized_height => {
+            _ if sender.peer != usize::from(id.lane)
+                && id.height > lane.progress.finalized_height =>
+            {
                 self.request_ancestors(id, now)
             }
             _ => {}
