@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_lanes::Input;
 use vatrena_types::{
-    Batch, BatchHeader, BatchId, Committee, SignatureCheck, Statement, find_invalid_signatures,
+    Batch, BatchHeader, BatchId, Committee, SignatureCheck, Statement, verify_signatures,
 };
 
 use super::{pipeline::Pipeline, writer::WriteJob};
@@ -97,7 +97,7 @@ fn verify_pool(committee: &Committee, pool: &[VerificationJob]) -> Vec<Option<Ba
         })
         .collect();
 
-    let (mut checks, mut job_indexes) = (Vec::new(), Vec::new());
+    let (mut checks, mut check_ranges) = (Vec::new(), Vec::new());
     for (job_index, (batch, message)) in batches.iter().zip(&header_messages).enumerate() {
         let (Some(batch), Some(message)) = (batch, message) else {
             continue;
@@ -105,6 +105,7 @@ fn verify_pool(committee: &Committee, pool: &[VerificationJob]) -> Vec<Option<Ba
         let key = committee
             .get_key(batch.get_id().lane)
             .expect("the state machine admits only existing lanes");
+        let first_check = checks.len();
         checks.push(SignatureCheck {
             key,
             domain: BatchHeader::DOMAIN,
@@ -119,10 +120,16 @@ fn verify_pool(committee: &Committee, pool: &[VerificationJob]) -> Vec<Option<Ba
                     .map(|transaction| transaction.get_signature_check()),
             );
         }
-        job_indexes.resize(checks.len(), job_index);
+        check_ranges.push((job_index, first_check..checks.len()));
     }
-    for check_index in find_invalid_signatures(&checks) {
-        if let Some(batch) = batches[job_indexes[check_index]].take() {
+    if verify_signatures(&checks) {
+        return batches;
+    }
+    // One more batch verification per job decides. Isolating each invalid signature would let a
+    // sender multiply the cost of its bytes; see `journal/protocol-review.md`.
+    check_ranges.retain(|(_, range)| !verify_signatures(&checks[range.clone()]));
+    for (job_index, _) in check_ranges {
+        if let Some(batch) = batches[job_index].take() {
             tracing::warn!(batch = ?batch.get_id(), "received a batch with an invalid signature");
         }
     }
