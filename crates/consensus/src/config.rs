@@ -172,6 +172,17 @@ impl Settings {
         4 * self.window_rounds
     }
 
+    /// Returns the least time from a proposal to a next one that concludes no poll.
+    pub fn get_min_block_interval(&self) -> Duration {
+        self.block_interval.min(self.delta / 2)
+    }
+
+    /// Returns the sustained interval between acceptances (C1). An honest leader proposes at most
+    /// twice per [`Self::get_min_block_interval`]: with a poll, and without one.
+    pub fn get_acceptance_interval(&self) -> Duration {
+        self.get_min_block_interval() / 3
+    }
+
     pub fn get_silence_timeout(&self) -> Duration {
         3 * self.delta
     }

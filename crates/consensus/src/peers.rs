@@ -9,10 +9,14 @@ use crate::{Phase, clock::Clock, config::Settings};
 /// How long a peer is ignored after a provable violation. It bounds wasted signature checks.
 const MUTE_DURATION: Duration = Duration::from_secs(10);
 
-/// Work that a peer can cause without advancing the protocol. No safety rule depends on any of it,
-/// and an honest peer stays below every limit.
+/// Work that a peer can cause. Refusing any of it is safe, and an honest peer stays below every limit.
+///
+/// The limits also bound what a liar can make one honest validator send to another. The driver's
+/// receive limit must exceed that, or it would delay honest messages beyond Δ.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Work {
+    /// Accepting a proposal of this leader, which causes an echo to every peer.
+    Acceptance,
     LeaderPoll,
     OwnerPoll,
     Complaint,
@@ -30,13 +34,17 @@ impl Work {
     fn get_limit(self, settings: &Settings) -> (Duration, u32) {
         let delta = settings.delta;
         match self {
+            Self::Acceptance => (
+                settings.get_acceptance_interval(),
+                2 * settings.window_rounds as u32,
+            ),
             Self::LeaderPoll => (settings.block_interval / 2, 64),
             Self::OwnerPoll | Self::Complaint => (4 * delta, 2),
             Self::ParentCertificate => (delta, 8),
             Self::State => (4 * delta, 4),
             Self::ViewRepair => (4 * delta, 1),
             Self::CommitRequest => (delta / 4, 4),
-            Self::HeaderRequest => (delta / 32, 128),
+            Self::HeaderRequest => (settings.get_min_block_interval() / 2, 32),
         }
     }
 }

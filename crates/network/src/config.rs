@@ -62,7 +62,7 @@ pub struct ReceiveLimit {
 
 impl ReceiveLimit {
     /// Added to the length of each frame, so that the limit also bounds the frame rate.
-    pub const FRAME_COST_BYTES: usize = 128;
+    pub const FRAME_COST_BYTES: usize = 512;
 }
 
 /// Settings of a mesh. Start from [`MeshConfig::new_control`] or [`MeshConfig::new_bulk`].

@@ -125,7 +125,7 @@ impl Consensus {
             .is_some_and(|leadership| leadership.polling.has_certified_tips());
         // Abstention ends with a round number, so empty blocks bring restarted validators back.
         if has_tips || self.count_abstainers() > 0 {
-            self.settings.block_interval.min(self.settings.delta / 2)
+            self.settings.get_min_block_interval()
         } else {
             IDLE_BLOCK_INTERVAL
         }

@@ -228,6 +228,7 @@ impl Consensus {
         if !header.extends_header(&parent)
             || self.defers_timestamp(&header, &parent)
             || !self.is_available(&header)
+            || !self.admit_acceptance()
         {
             return None;
         }
@@ -252,6 +253,19 @@ impl Consensus {
         state.acceptance = Some(acceptance);
         state.echoes.insert(self.index);
         Some(())
+    }
+
+    /// Returns whether the leader is within its rate of proposals, and if so charges it.
+    fn admit_acceptance(&mut self) -> bool {
+        let now = self.clock.now;
+        let is_admitted = self
+            .peers
+            .admit_work(self.view.leader, Work::Acceptance, now);
+        if !is_admitted {
+            self.clock
+                .schedule_tick(now + self.settings.get_acceptance_interval());
+        }
+        is_admitted
     }
 
     fn has_justified_parent(&self, header: &BlockHeader) -> bool {

@@ -359,7 +359,7 @@ fn a_flood_of_requests_gets_a_bounded_number_of_answers() {
         probe.receive_from_peers(1, &Message::StateRequest { nonce });
     }
     assert!(
-        (128..200).contains(&probe.actions.len()),
+        (32..64).contains(&probe.actions.len()),
         "{} actions",
         probe.actions.len()
     );
@@ -395,4 +395,17 @@ fn a_certificate_of_another_chain_is_reported_and_not_finalized() {
         conflicting: foreign.get_ref()
     }));
     assert_eq!(probe.machine.get_status().finalized_height, 1);
+}
+
+#[test]
+fn a_leader_cannot_raise_the_echo_rate_above_three_per_block_interval() {
+    let (mut probe, mut tip) = propose_first_block(CommitRule::Wide);
+    // The burst is 2W = 64 rounds.
+    for round in 1..=64 {
+        assert!(probe.has_echoed(&tip));
+        probe.receive_quorum_certificate(&tip);
+        tip = probe.build_block(Some(&tip), 1, round);
+        probe.receive_proposal(&tip);
+    }
+    assert_eq!(probe.measure_delay(|probe| probe.has_echoed(&tip)), Some(9));
 }

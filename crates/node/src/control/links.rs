@@ -16,13 +16,16 @@ use super::{
 /// Execution signatures wait at most this long for another message to the same peer.
 const EXECUTION_DELAY: Duration = Duration::from_millis(30);
 /// The allowance of a peer, in messages of maximum size per block interval. An honest leader needs
-/// about 5 and any other validator a quarter of one.
-const LEADER_MESSAGES_PER_BLOCK: u64 = 16;
-const PEER_MESSAGES_PER_BLOCK: u64 = 1;
+/// about 5 and any other validator less than one, but liars can make it send far more: the limit
+/// must cover the table "Honest traffic that liars can cause" in `docs/protocol.md`.
+const LEADER_MESSAGES_PER_BLOCK: u64 = 20;
+const PEER_MESSAGES_PER_BLOCK: u64 = 6;
 /// The allowance for traffic that does not depend on the block interval, such as acknowledgements.
-const BASE_BYTES_PER_SECOND: u64 = 192 << 10;
+const BASE_BYTES_PER_SECOND: u64 = 512 << 10;
 /// Covers a state exchange, and a new leader that this validator does not know as such yet.
 const BURST_MESSAGE_COUNT: u64 = 128;
+/// Per round of the window: the echo and both votes of each of the 2W acceptances of one burst.
+const BURST_BYTES_PER_ROUND: u64 = 2 * 3 * (ReceiveLimit::FRAME_COST_BYTES as u64 + 256);
 
 pub(super) struct Links {
     pub mesh: Mesh,
@@ -71,11 +74,13 @@ impl Links {
         let interval_ms = self
             .parameters
             .block_interval_ms
-            .min(Parameters::DEFAULT_BLOCK_INTERVAL_MS);
+            .min(Parameters::DEFAULT_BLOCK_INTERVAL_MS)
+            .min((self.parameters.delta_ms / 2).max(1));
         let limit = ReceiveLimit {
             bytes_per_second: BASE_BYTES_PER_SECOND
                 + message_count * message_bytes * 1_000 / interval_ms,
-            burst_bytes: BURST_MESSAGE_COUNT * message_bytes,
+            burst_bytes: BURST_MESSAGE_COUNT * message_bytes
+                + BURST_BYTES_PER_ROUND * self.parameters.window_rounds,
         };
         self.mesh.set_receive_limit(peer, Some(limit));
     }
