@@ -27,6 +27,27 @@ pub fn sync_directory(directory: &Path) -> Result<()> {
         .with_path("sync directory", directory)
 }
 
+/// Syncs `file` and drops its cached pages, so that the next read shows what is on the disk.
+///
+/// After a failed sync, Linux keeps the unwritten pages cached and marks them clean. A restarted
+/// process would read them as intact records, and its own sync would succeed without writing them.
+pub(crate) fn discard_cached_pages(file: &File, path: &Path) -> Result<()> {
+    file.sync_data().with_path("sync", path)?;
+    evict_pages(file);
+    Ok(())
+}
+
+/// Advises the kernel to drop the clean cached pages of `file`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn evict_pages(file: &File) {
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+        // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
+}
+
 /// Replaces the file at `path`. After a crash it has either the old or the new `contents`.
 pub fn write_atomically(path: &Path, contents: &[u8]) -> Result<()> {
     replace_file(path, |temporary_path| {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
-use crate::files::{DirectoryLock, sync_directory};
+use crate::files::{DirectoryLock, discard_cached_pages, evict_pages, sync_directory};
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
@@ -130,6 +130,12 @@ impl RecordLog {
     ) -> Result<(Self, Vec<Damage>)> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let reader = RecordReader::new(directory);
+        if let Some(&number) = reader.files.list_numbers()?.last() {
+            discard_cached_pages(
+                &*reader.files.open_file(number)?,
+                &reader.files.get_path(number),
+            )?;
+        }
         let LogScan {
             damage,
             last_segment,
@@ -334,11 +340,8 @@ impl RecordReader {
 
     /// Advises the kernel to drop the cached pages of `segment`. Failure costs only memory.
     pub(crate) fn evict_segment(&self, segment: u32) {
-        #[cfg(target_os = "linux")]
         if let Ok(file) = File::open(self.files.get_path(segment)) {
-            use std::os::fd::AsRawFd;
-            // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
-            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+            evict_pages(&file);
         }
     }
 }

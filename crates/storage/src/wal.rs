@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 
 use crate::error::{FailureLatch, IoContext, Result};
-use crate::files::{DirectoryLock, sync_directory};
+use crate::files::{DirectoryLock, discard_cached_pages, sync_directory};
 use crate::record_log::Damage;
 use crate::segment::{SegmentWriter, scan_segment};
 
@@ -40,6 +40,7 @@ impl Wal {
         let (mut records, mut damage, mut resumed) = (Vec::new(), Vec::new(), None);
         if path.try_exists().with_path("inspect", &path)? {
             let file = File::open(&path).with_path("open", &path)?;
+            discard_cached_pages(&file, &path)?;
             let scan = scan_segment(&file, &path, 0, |_, payload| {
                 records.push(Bytes::copy_from_slice(payload));
                 Ok(())
