@@ -22,6 +22,9 @@ use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEven
 const MAX_PIPELINE_BYTES: usize = 96 << 20;
 /// Peers' frames may fill only half of another thread's queue, so that they cannot displace local input.
 const MAX_FORWARDED_BYTES: usize = 32 << 20;
+/// The frames of one peer that are passed to other threads per [`MAINTENANCE_INTERVAL`]. Without this
+/// limit, half a million tiny frames would queue in front of finalized blocks and result signatures.
+const MAX_FORWARDED_FRAMES: u32 = 400;
 /// No batch is read for a peer whose send queue is this long.
 const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
 /// How often a congested send queue is checked.
@@ -106,6 +109,7 @@ pub(crate) fn start_bulk(
         pipeline_bytes: 0,
         is_paused: false,
         congested_peers: BTreeSet::new(),
+        forwarded_counts: vec![0; context.peers.len()],
     };
     context.spawn_thread("bulk", |_| driver.run_loop())
 }
@@ -121,6 +125,8 @@ struct Driver {
     pipeline_bytes: usize,
     is_paused: bool,
     congested_peers: BTreeSet<PeerIndex>,
+    /// Per peer, the frames passed to other threads since the last maintenance.
+    forwarded_counts: Vec<u32>,
 }
 
 impl Driver {
@@ -205,7 +211,13 @@ impl Driver {
         }
     }
 
-    fn forward_event(&self, channel: Channel, event: PeerEvent, heap_bytes: usize) {
+    fn forward_event(&mut self, channel: Channel, event: PeerEvent, heap_bytes: usize) {
+        if let PeerEvent::Message(peer, _) = event {
+            if self.forwarded_counts[peer] == MAX_FORWARDED_FRAMES {
+                return;
+            }
+            self.forwarded_counts[peer] += 1;
+        }
         let queues = &self.context.queues;
         let has_room = |queued_bytes| heap_bytes == 0 || queued_bytes < MAX_FORWARDED_BYTES;
         if channel == Channel::Chain && has_room(queues.chain.get_queued_bytes()) {
@@ -411,6 +423,7 @@ impl Driver {
     }
 
     fn run_maintenance(&mut self, now: Duration) {
+        self.forwarded_counts.fill(0);
         let status = &self.context.status;
         for peer in 0..self.mesh.get_peer_count() {
             let round_trip = self.mesh.get_round_trip(peer);
