@@ -93,6 +93,8 @@ pub struct NodeConfig {
     pub api_threads: usize,
     /// Further client connections are closed at once. Each costs about 40 KiB.
     pub max_api_connections: usize,
+    /// The request and response buffers of all client connections. Above it, the largest are closed.
+    pub api_buffer_mib: usize,
     /// How long received batches are pooled, so that their signatures are verified together.
     pub verification_pool_us: u64,
     /// The most blocks between two state snapshots. Under load, the transaction count triggers one sooner.
@@ -119,6 +121,7 @@ impl Default for NodeConfig {
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             api_threads: 4,
             max_api_connections: 50_000,
+            api_buffer_mib: 1_024,
             verification_pool_us: 2_000,
             snapshot_interval_blocks: 4_096,
             dissemination: Dissemination::Relay,
@@ -156,6 +159,7 @@ impl NodeConfig {
                 self.max_api_connections as u64,
                 1 << 20,
             ),
+            ("api_buffer_mib", self.api_buffer_mib as u64, 1 << 20),
             ("segment_mib", self.segment_mib.into(), 2_048),
             ("batch_cache_mib", self.batch_cache_mib as u64, 1 << 20),
         ] {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{future::join_all, stream};
+use futures_util::{StreamExt, future::join_all, stream};
 use tempfile::TempDir;
 use tonic::Code;
 use vatrena_client::{
@@ -39,6 +39,10 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> Self {
+        Self::start_with_config(NodeConfig::default()).await
+    }
+
+    async fn start_with_config(base_config: NodeConfig) -> Self {
         let (mut network, directory) = (TestNetwork::new(VALIDATOR_COUNT), TempDir::new().unwrap());
         let mut reserved_ports = Vec::new();
         let mut configs = Vec::new();
@@ -55,7 +59,7 @@ impl Cluster {
                 bulk_listen,
                 api_listen,
                 operator_listen,
-                ..NodeConfig::default()
+                ..base_config.clone()
             });
         }
         let start_node = |(index, config)| {
@@ -469,4 +473,32 @@ async fn validator_without_a_quorum_refuses_with_a_retry_hint() {
         (refusal.cause(), refusal.retry_after_ms),
         (RefusalCause::Unavailable, 200)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_connection_with_the_most_buffers_is_closed_above_the_limit() {
+    let cluster = Cluster::start_with_config(NodeConfig {
+        api_buffer_mib: 2,
+        ..NodeConfig::default()
+    })
+    .await;
+    let mut small_connection = cluster.connect_directly(0).await;
+    let mut large_connection = cluster.connect_directly(0).await;
+
+    // Each stream leaves the node with a decode buffer of 100,000 bytes.
+    let mut open_streams = Vec::new();
+    let request = SubmitRequest {
+        tag: 0,
+        transaction: vec![0; 100_000].into(),
+    };
+    let create_requests = || stream::iter([request.clone()]).chain(stream::pending());
+    while let Ok(responses) = large_connection.submit(create_requests()).await {
+        open_streams.push(responses);
+        assert!(open_streams.len() < 1_000, "the connection is still open");
+    }
+    assert!(open_streams.len() >= 10);
+    small_connection
+        .get_status(vatrena_client::proto::GetStatusRequest {})
+        .await
+        .unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -16,21 +16,26 @@ use tonic::codegen::Service;
 use vatrena_client::{proto::ledger_server::LedgerServer, transport::configure_socket};
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
-use super::{ApiState, service::LedgerService, tls::TlsAcceptor};
+use super::{
+    ApiState,
+    buffers::{BufferBudget, ChargedBody},
+    service::LedgerService,
+    tls::TlsAcceptor,
+};
 
 const LISTEN_BACKLOG: u32 = 4_096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Threads per shard for reads from the disk.
 const MAX_BLOCKING_THREADS: usize = 4;
-/// The most request bytes that a connection can make the node buffer.
+/// The request bytes of a connection that no stream has read. [`BufferBudget`] bounds the others.
 const RECEIVE_WINDOW_BYTES: u32 = 256 << 10;
 /// A stream is not polled for further responses while this much of it is unsent.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
-const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+pub(super) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
 const SUBMIT_PATH: &str = "/vatrena.v1.Ledger/Submit";
@@ -108,6 +113,8 @@ async fn accept_connections(
     max_connections: usize,
 ) {
     let connection_permits = Arc::new(Semaphore::new(max_connections));
+    let budget = BufferBudget::new(api.context.config.api_buffer_mib << 20);
+    tokio::spawn(budget.clone().enforce_limit());
     for shard_index in (0..api.shards.len()).cycle() {
         let stream = match listener
             .accept()
@@ -126,7 +133,7 @@ async fn accept_connections(
             api.context.status.api.rejected_connection_count.add(1);
             continue;
         };
-        let (connection_api, acceptor) = (api.clone(), acceptor.clone());
+        let (connection_api, acceptor, budget) = (api.clone(), acceptor.clone(), budget.clone());
         api.shards[shard_index].spawn(async move {
             let (api, permits) = (connection_api, permit.semaphore().clone());
             let publish_count = || {
@@ -137,7 +144,9 @@ async fn accept_connections(
                     .set((max_connections - permits.available_permits()) as u64)
             };
             publish_count();
-            if let Err(error) = serve_connection(&api, shard_index, &acceptor, stream).await {
+            if let Err(error) =
+                serve_connection(&api, shard_index, &acceptor, &budget, stream).await
+            {
                 tracing::debug!("client connection ended: {error:#}");
             }
             drop(permit);
@@ -150,6 +159,7 @@ async fn serve_connection(
     api: &Arc<ApiState>,
     shard_index: usize,
     acceptor: &TlsAcceptor,
+    budget: &Arc<BufferBudget>,
     stream: std::net::TcpStream,
 ) -> Result<()> {
     let stream = TcpStream::from_std(stream)?;
@@ -157,7 +167,7 @@ async fn serve_connection(
     // The handshake's state is large, and would otherwise stay allocated as part of this task.
     let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(acceptor.accept_stream(stream))).await??;
     let server = LedgerServer::new(LedgerService::new(api.clone(), shard_index));
-    let service = service_fn(move |request: Request<Incoming>| {
+    let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
         let limit_bytes = if request.uri().path() == SUBMIT_PATH {
             MAX_SUBMIT_REQUEST_BYTES
         } else {
@@ -168,6 +178,8 @@ async fn serve_connection(
             .max_decoding_message_size(limit_bytes)
             .call(request)
     });
+    let buffers = budget.register_connection();
+    let call_service = |request| buffers.call_service(&service, request);
     let connection = http2::Builder::new(TokioExecutor::new())
         .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
         .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
@@ -177,6 +189,9 @@ async fn serve_connection(
         .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(MAX_HEADER_BYTES)
         .auto_date_header(false)
-        .serve_connection(TokioIo::new(stream), service);
-    Ok(connection.await?)
+        .serve_connection(TokioIo::new(stream), service_fn(call_service));
+    tokio::select! {
+        result = connection => Ok(result?),
+        () = buffers.wait_for_eviction() => bail!("the buffers of all connections exceed api_buffer_mib"),
+    }
 }

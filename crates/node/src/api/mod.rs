@@ -10,6 +10,7 @@
 //! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
 
 mod admission;
+mod buffers;
 mod commits;
 mod filter;
 mod finality;

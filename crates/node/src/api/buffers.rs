@@ -1,0 +1,285 @@
+//! One bound on the buffers that all client connections occupy in hyper and tonic.
+//!
+//! HTTP/2 flow control does not bound them. tonic moves a partial request into a buffer of its
+//! stream, which reopens the window, and hyper's send buffer is per stream too. So every stream is
+//! charged for its buffers, and above the limit the connections with the highest charges are closed.
+
+use std::{
+    cmp::Reverse,
+    convert::Infallible,
+    pin::Pin,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use hyper::{
+    Request, Response,
+    body::{Body, Frame, Incoming, SizeHint},
+    service::Service,
+};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::listener::MAX_SUBMIT_REQUEST_BYTES;
+
+/// An estimate of a stream's task, headers and initial codec buffers.
+const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
+/// Lets the closed connections release their charges before further ones are selected.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(20);
+/// A gRPC message starts with a compression flag and a big-endian 32-bit length.
+const MESSAGE_PREFIX_BYTES: usize = 5;
+
+/// The charges of all connections.
+pub(super) struct BufferBudget {
+    limit_bytes: usize,
+    charged_bytes: AtomicUsize,
+    connections: Mutex<Vec<Weak<ConnectionBuffers>>>,
+    limit_exceeded: Notify,
+}
+
+impl BufferBudget {
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            limit_bytes,
+            charged_bytes: AtomicUsize::new(0),
+            connections: Mutex::default(),
+            limit_exceeded: Notify::new(),
+        })
+    }
+
+    pub fn register_connection(self: &Arc<Self>) -> Arc<ConnectionBuffers> {
+        let connection = Arc::new(ConnectionBuffers {
+            budget: self.clone(),
+            charged_bytes: AtomicUsize::new(0),
+            evicted: Notify::new(),
+        });
+        let mut connections = self.connections.lock();
+        if connections.len() == connections.capacity() {
+            connections.retain(|connection| connection.strong_count() > 0);
+            let live_count = connections.len();
+            connections.reserve(live_count);
+        }
+        connections.push(Arc::downgrade(&connection));
+        connection
+    }
+
+    /// Whenever the limit is exceeded, evicts connections until the rest use 7/8 of it.
+    pub async fn enforce_limit(self: Arc<Self>) {
+        loop {
+            self.limit_exceeded.notified().await;
+            let mut remaining_bytes = self.charged_bytes.load(Relaxed);
+            if remaining_bytes <= self.limit_bytes {
+                continue;
+            }
+            let mut connections: Vec<_> = (self.connections.lock().iter())
+                .filter_map(Weak::upgrade)
+                .map(|connection| (connection.charged_bytes.load(Relaxed), connection))
+                .collect();
+            connections.sort_unstable_by_key(|(charged_bytes, _)| Reverse(*charged_bytes));
+            for (charged_bytes, connection) in connections {
+                if remaining_bytes <= self.limit_bytes / 8 * 7 {
+                    break;
+                }
+                remaining_bytes = remaining_bytes.saturating_sub(charged_bytes);
+                connection.evicted.notify_one();
+            }
+            tokio::time::sleep(EVICTION_INTERVAL).await;
+        }
+    }
+}
+
+/// The charges of one connection.
+pub(super) struct ConnectionBuffers {
+    budget: Arc<BufferBudget>,
+    charged_bytes: AtomicUsize,
+    evicted: Notify,
+}
+
+impl ConnectionBuffers {
+    /// Returns when the connection must be closed.
+    pub async fn wait_for_eviction(&self) {
+        self.evicted.notified().await;
+    }
+
+    /// Passes `request` to `service`, and charges the buffers of its stream.
+    pub fn call_service<S, B>(
+        self: &Arc<Self>,
+        service: &S,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response<ChargedBody<B>>, Infallible>> + use<S, B>
+    where
+        S: Service<Request<ChargedBody<Incoming>>, Response = Response<B>, Error = Infallible>,
+    {
+        let stream_charge = Arc::new(Charge::new(self, STREAM_OVERHEAD_BYTES));
+        let response = service.call(request.map(|body| ChargedBody {
+            body,
+            stream_charge: stream_charge.clone(),
+            peak_bytes: 0,
+            request_framing: Some(MessageFraming::default()),
+        }));
+        async move {
+            Ok(response.await?.map(|body| ChargedBody {
+                body,
+                stream_charge,
+                peak_bytes: 0,
+                request_framing: None,
+            }))
+        }
+    }
+}
+
+/// Bytes that count toward a connection and the budget until they are dropped.
+struct Charge {
+    connection: Arc<ConnectionBuffers>,
+    size_bytes: AtomicUsize,
+}
+
+impl Charge {
+    fn new(connection: &Arc<ConnectionBuffers>, size_bytes: usize) -> Self {
+        let charge = Self {
+            connection: connection.clone(),
+            size_bytes: AtomicUsize::new(0),
+        };
+        charge.add_bytes(size_bytes);
+        charge
+    }
+
+    fn add_bytes(&self, size_bytes: usize) {
+        let budget = &self.connection.budget;
+        self.size_bytes.fetch_add(size_bytes, Relaxed);
+        self.connection.charged_bytes.fetch_add(size_bytes, Relaxed);
+        if budget.charged_bytes.fetch_add(size_bytes, Relaxed) + size_bytes > budget.limit_bytes {
+            budget.limit_exceeded.notify_one();
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let (connection, size_bytes) = (&self.connection, *self.size_bytes.get_mut());
+        connection.charged_bytes.fetch_sub(size_bytes, Relaxed);
+        (connection.budget.charged_bytes).fetch_sub(size_bytes, Relaxed);
+    }
+}
+
+/// Response data that is charged until hyper has written or discarded it.
+struct ChargedData {
+    data: Bytes,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for ChargedData {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// A request or response body. A codec buffer never shrinks, so its stream is charged for the
+/// largest request message and the largest response frame.
+pub(super) struct ChargedBody<B> {
+    body: B,
+    stream_charge: Arc<Charge>,
+    peak_bytes: usize,
+    /// `None` in a response.
+    request_framing: Option<MessageFraming>,
+}
+
+impl<B> ChargedBody<B> {
+    fn charge_data(&mut self, data: Bytes) -> Bytes {
+        let buffer_bytes = match &mut self.request_framing {
+            Some(framing) => framing
+                .find_largest_message(&data)
+                .min(MAX_SUBMIT_REQUEST_BYTES),
+            None => 0,
+        }
+        .max(data.len());
+        if buffer_bytes > self.peak_bytes {
+            self.stream_charge.add_bytes(buffer_bytes - self.peak_bytes);
+            self.peak_bytes = buffer_bytes;
+        }
+        if self.request_framing.is_some() {
+            return data;
+        }
+        let _charge = Charge::new(&self.stream_charge.connection, data.len());
+        Bytes::from_owner(ChargedData { data, _charge })
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Body for ChargedBody<B> {
+    type Data = Bytes;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
+        let result = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let charge_frame = |frame: Frame<Bytes>| frame.map_data(|data| self.charge_data(data));
+        Poll::Ready(result.map(|result| result.map(charge_frame)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// The position in a sequence of length-prefixed gRPC messages.
+#[derive(Default)]
+struct MessageFraming {
+    prefix: [u8; MESSAGE_PREFIX_BYTES],
+    prefix_length: usize,
+    remaining_bytes: usize,
+}
+
+impl MessageFraming {
+    /// Advances over `data`, and returns the largest length among the prefixes that end in it.
+    fn find_largest_message(&mut self, mut data: &[u8]) -> usize {
+        let mut largest_bytes = 0;
+        loop {
+            let skipped_bytes = self.remaining_bytes.min(data.len());
+            self.remaining_bytes -= skipped_bytes;
+            let Some((&byte, remainder)) = data[skipped_bytes..].split_first() else {
+                return largest_bytes;
+            };
+            data = remainder;
+            self.prefix[self.prefix_length] = byte;
+            self.prefix_length = (self.prefix_length + 1) % MESSAGE_PREFIX_BYTES;
+            if self.prefix_length == 0 {
+                let [_compression_flag, length @ ..] = self.prefix;
+                self.remaining_bytes = u32::from_be_bytes(length) as usize;
+                largest_bytes = largest_bytes.max(self.remaining_bytes);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn message_lengths_are_found_at_any_frame_boundary() {
+        let stream = [
+            &[0, 0, 0, 0, 2, 255, 255][..],
+            &[0; 5],
+            &[0, 0, 1, 0, 0, 255],
+        ]
+        .concat();
+        for frame_bytes in 1..=stream.len() {
+            let mut framing = MessageFraming::default();
+            let lengths = stream
+                .chunks(frame_bytes)
+                .map(|data| framing.find_largest_message(data));
+            assert_eq!(lengths.max(), Some(65_536), "frame_bytes {frame_bytes}");
+        }
+    }
+}
