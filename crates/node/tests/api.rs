@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::{future::join_all, stream};
 use tempfile::TempDir;
 use tonic::Code;
 use vatrena_client::{
@@ -478,25 +478,24 @@ async fn validator_without_a_quorum_refuses_with_a_retry_hint() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_connection_with_the_most_buffers_is_closed_above_the_limit() {
     let cluster = Cluster::start_with_config(NodeConfig {
-        api_buffer_mib: 2,
+        api_buffer_mib: 1,
         ..NodeConfig::default()
     })
     .await;
     let mut small_connection = cluster.connect_directly(0).await;
     let mut large_connection = cluster.connect_directly(0).await;
 
-    // Each stream leaves the node with a decode buffer of 100,000 bytes.
+    // Each stream counts 8 KiB, so 128 of them reach the limit.
     let mut open_streams = Vec::new();
-    let request = SubmitRequest {
-        tag: 0,
-        transaction: vec![0; 100_000].into(),
+    let request = ReadLogRequest {
+        from_height: u64::MAX,
+        content: LogContent::Headers.into(),
     };
-    let create_requests = || stream::iter([request.clone()]).chain(stream::pending());
-    while let Ok(responses) = large_connection.submit(create_requests()).await {
+    while let Ok(responses) = large_connection.read_log(request).await {
         open_streams.push(responses);
         assert!(open_streams.len() < 1_000, "the connection is still open");
     }
-    assert!(open_streams.len() >= 10);
+    assert!(open_streams.len() >= 100);
     small_connection
         .get_status(vatrena_client::proto::GetStatusRequest {})
         .await
