@@ -51,9 +51,9 @@ every honest lane. For 6,000 invalid signatures of 167-byte transactions (1 MB),
 **5. An anonymous client could exhaust memory.** The code took the 256 KiB HTTP/2 window for the bound on a connection's
 buffered requests. tonic 0.14 (`codec/decode.rs`) reserves each declared message in a buffer of the stream and moves the
 data there, which reopens the window. hyper's send buffer is per stream too. With 1,024 streams that is 128 MiB of
-requests and 256 MiB of responses per connection. Fewer streams would not bound 50,000 connections, and refusing new
+requests and 256 MiB of responses per connection. Lower limits per connection, added at the same time, do not bound 50,000 connections, and refusing new
 buffers at a limit would favor whoever filled it. So all buffers are charged to `api_buffer_mib`, and the largest
-connections are closed. An error also quoted an account name of any length in its headers. Test:
+connections are closed. Test:
 `the_connection_with_the_most_buffers_is_closed_above_the_limit`.
 
 **6. A restart after a failed sync could acknowledge data that was not on disk.** By reasoning, and untested, since it
@@ -64,18 +64,21 @@ them as intact records, and its own sync succeeded. Opening a log now drops the 
 frames could fill 32 MiB of a queue that also carries local input: half a million tiny frames, and the certifier takes
 1,024 per 2 ms. Each peer now gets 400 frames per 100 ms.
 
-**8. The protocol page overstated fork detection.** A commit certificate at or below the finalized height is not examined.
+**8. A repair could be forgotten.** The batch writer made a checkpoint only once a block had been assembled since
+start-up. A node that repaired batches and stopped before that kept the old index entries.
+`corrupt_and_missing_segments_are_fetched_again` failed in 2 of 6 runs before the fix, and in 0 of 15 after it.
+
+**9. The protocol page overstated fork detection.** A commit certificate at or below the finalized height is not examined.
 
 ## Not fixed
 
 - Admission checks only the signature, against the key inside the transaction. Anyone who reaches `api_listen` can fill
   the permanent log with transactions of unknown payers, or with copies of public ones. Checking the payer at ingress would
   not stop the copies, and legitimate retries are copies too. It needs authenticated clients or fees.
-- The limits on invalid signatures and fair shares are per stream, so more streams evade them. One client can also take
+- The limits on invalid signatures and fair shares are per stream, so more connections evade them. One client can also take
   all connections or all log streams of a node.
 - Batch verification is first in, first out. An owner that ignores its grant and sends valid minimal transactions delays
   the other lanes.
-- A lying validator can keep a log reader behind by sending one item just within every 2.5 s. The prefix stays correct.
 - With `dissemination = "erasure"`, finding 3 stands. With broadcast votes, the bound of finding 1 is not complete.
 
 ## Checked without a finding
@@ -86,7 +89,7 @@ frames could fill 32 MiB of a queue that also carries local input: half a millio
   at a lane height that is already finalized, so it is never ordered.
 - The TLS verifiers pin the key and verify the handshake signature under it, with resumption off. That signature's input
   starts with 64 spaces, which no signing domain does.
-- Single and batch verification both follow ZIP-215 in the library's source. It rejects an empty batch, and the wrapper
-  never passes one.
+- Single and batch verification both follow ZIP-215 in the sources of both backends. They reject an empty batch, and the
+  wrapper never passes one.
 - Files are synced before their rename, and the directory after it. The exception is a run of the sequence index, whose
   loss leaves a gap that is rebuilt.

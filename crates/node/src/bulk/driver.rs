@@ -15,7 +15,12 @@ use vatrena_network::{
 use vatrena_storage::{BatchWriter, Location};
 use vatrena_types::{SignedBatchHeader, ValidatorIndex};
 
-use super::{BulkInput, Channel, pipeline::Pipeline, verifier::VerificationJob, writer::WriteJob};
+use super::{
+    BulkInput, Channel,
+    pipeline::Pipeline,
+    verifier::VerificationJob,
+    writer::{IndexedBlock, WriteJob},
+};
 use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEvent, PeerIndex};
 
 /// While this many received bytes await verification or a sync, TCP pushes back on the peers.
@@ -81,6 +86,10 @@ pub(crate) fn start_bulk(
         lane_heights,
         pending,
     } = recovered;
+    let indexed = IndexedBlock {
+        height: assembled_height,
+        lane_heights: lane_heights.clone(),
+    };
     let lanes = Lanes::new(
         config,
         context.committee.clone(),
@@ -91,7 +100,7 @@ pub(crate) fn start_bulk(
         },
     );
 
-    let pipeline = Pipeline::start_workers(context, batch_writer)?;
+    let pipeline = Pipeline::start_workers(context, batch_writer, indexed)?;
     let (input_waker, completion_waker) = (mesh.get_waker(), mesh.get_waker());
     context.queues.bulk.set_waker(move || input_waker.wake());
     pipeline

@@ -9,7 +9,7 @@ use vatrena_storage::{BatchWriter, Location};
 
 use super::{
     verifier::{VerificationJob, run_verifier},
-    writer::{WriteJob, run_writer},
+    writer::{IndexedBlock, WriteJob, run_writer},
 };
 use crate::{
     context::{Context, STOP_CHECK_INTERVAL},
@@ -32,7 +32,11 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn start_workers(context: &Arc<Context>, batch_writer: BatchWriter) -> Result<Arc<Self>> {
+    pub fn start_workers(
+        context: &Arc<Context>,
+        batch_writer: BatchWriter,
+        indexed: IndexedBlock,
+    ) -> Result<Arc<Self>> {
         let pipeline = Arc::new(Self {
             live_batches: Queue::new_unbounded(),
             catch_up_batches: Queue::new_unbounded(),
@@ -61,7 +65,7 @@ impl Pipeline {
         }
         let (for_writer, for_reader) = (pipeline.clone(), pipeline.clone());
         context.spawn_thread("batch-writer", move |context| {
-            run_writer(context, &for_writer, batch_writer)
+            run_writer(context, &for_writer, batch_writer, indexed)
         })?;
         context.spawn_thread("batch-reader", move |context| {
             run_reader(context, &for_reader)

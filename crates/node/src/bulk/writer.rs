@@ -31,12 +31,19 @@ pub(super) enum WriteJob {
     Fork(Box<[SignedBatchHeader; 2]>),
 }
 
+/// The last block whose batches are all in the ordered index.
+pub(super) struct IndexedBlock {
+    pub height: u64,
+    pub lane_heights: Vec<u64>,
+}
+
+/// `indexed` starts as the recovered block, so that a repair is checkpointed even if no block follows.
 pub(super) fn run_writer(
     context: &Context,
     pipeline: &Pipeline,
     mut writer: BatchWriter,
+    mut indexed: IndexedBlock,
 ) -> Result<()> {
-    let mut last_block: Option<BlockHeader> = None;
     let mut has_new_entries = false;
     let mut last_checkpoint = Instant::now();
     let mut unsynced = Vec::new();
@@ -59,7 +66,11 @@ pub(super) fn run_writer(
                 }
                 WriteJob::Assembled(header, batches) => {
                     publish_block(context, &mut writer, &header, &batches);
-                    (last_block, has_new_entries) = (Some(header), true);
+                    indexed = IndexedBlock {
+                        height: header.height,
+                        lane_heights: header.lanes.iter().map(|entry| entry.height).collect(),
+                    };
+                    has_new_entries = true;
                 }
                 WriteJob::Repaired(id, location) => {
                     tracing::info!(
@@ -88,12 +99,8 @@ pub(super) fn run_writer(
             .for_each(|completion| pipeline.completions.push(completion));
 
         let is_stopping = context.is_stopping();
-        if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL)
-            && has_new_entries
-            && let Some(header) = &last_block
-        {
-            let lane_heights: Vec<_> = header.lanes.iter().map(|entry| entry.height).collect();
-            writer.checkpoint(header.height, &lane_heights)?;
+        if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL) && has_new_entries {
+            writer.checkpoint(indexed.height, &indexed.lane_heights)?;
             (last_checkpoint, has_new_entries) = (now, false);
         }
         if is_stopping {
