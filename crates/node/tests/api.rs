@@ -427,7 +427,9 @@ async fn bad_input_is_refused_by_name_and_spares_the_rest_of_the_stream() {
                 certificates.push(commit.certificate);
             }
             Event::Settlement(_) => settlement_count += 1,
-            Event::ExpectedDelayMs(_) | Event::NonFinalOutcome(_) => {}
+            Event::ExpectedDelayMs(_)
+            | Event::NonFinalOutcome(_)
+            | Event::UnreadableSettlement(_) => {}
         }
     }
     assert_eq!((refusal_count, settlement_count), (bad_inputs.len(), 20));

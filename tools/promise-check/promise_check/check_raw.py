@@ -127,6 +127,9 @@ class RawChecker:
                 self._find_defect(data) is None, "an invalid transaction was accepted"
             )
             self._settlements.add(key)
+        elif response.HasField("unreadable_settlement"):
+            self._findings.counts["unreadable settlements"] += 1
+            require_condition(bool(executions), f"{submitted.id.hex()} is not in the log")
         else:
             code = response.non_final_outcome
             self._findings.counts["non-final outcomes"] += 1

@@ -40,6 +40,7 @@ _RETRY_PAUSE_S = 0.2
 # A transaction stays valid for this long after the timeout, which allows for clock differences.
 _EXPIRY_MARGIN_S = 60
 _MAX_TRANSACTIONS_IN_FLIGHT = 1_000
+_LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
 _VALIDATOR_ERRORS = (grpc.RpcError, OSError, FormatError, VerificationError)
 
@@ -269,8 +270,7 @@ class Client:
         ) as responses:
             for response in responses:
                 kind = response.WhichOneof("event")
-                is_last_answer = kind in ("settlement", "non_final_outcome", "refusal")
-                if not is_last_answer or response.tag not in pending:
+                if kind not in _LAST_ANSWER_KINDS or response.tag not in pending:
                     continue
                 submitted = pending.pop(response.tag)
                 if kind == "settlement":
@@ -280,7 +280,8 @@ class Client:
                     code = bytes([response.non_final_outcome % 256])
                     yield response.tag, decode_value(Outcome, code)
                 else:
-                    self._last_error = f"validator {index} refused: {response.refusal.message}"
+                    cause = response.unreadable_settlement or f"refused: {response.refusal.message}"
+                    self._last_error = f"validator {index}: {cause}"
                 if not pending:
                     return
 

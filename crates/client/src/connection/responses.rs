@@ -70,6 +70,9 @@ impl ResponseHandler<'_> {
             (submit_response::Event::NonFinalOutcome(code), Some(_)) => {
                 Event::NotFinal(decode_non_final_outcome(code)?)
             }
+            (submit_response::Event::UnreadableSettlement(cause), Some(_)) => {
+                Event::Failed(tonic::Status::unavailable(cause).into())
+            }
             (submit_response::Event::Refusal(refusal), Some(_)) => {
                 Event::Failed(NodeError::Refused(refusal))
             }

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
 use vatrena_types::{Outcome, SettlementReceipt, Transaction, encode};
 
-use super::{ApiState, admission::refuse_as_unavailable, commits::OwnBatch, session::Deliveries};
+use super::{ApiState, commits::OwnBatch, session::Deliveries};
 
 /// The own batches that wait for certified outcomes. Their tickets bound their size.
 #[derive(Default)]
@@ -102,20 +102,21 @@ fn answer_block(
     }: CommittedBlock,
 ) {
     let mut deliveries = Deliveries::new(api);
-    let unavailable =
-        || refuse_as_unavailable(format!("the outcomes of block {height} are not readable"));
+    let unreadable =
+        || Event::UnreadableSettlement(format!("the outcomes of block {height} are not readable"));
     let Ok(Some(results)) = api.settlements.get_block(height) else {
-        deliveries.add_refusals(
-            batches.into_iter().flat_map(|own| own.tickets),
-            &unavailable(),
-        );
+        for ticket in batches.into_iter().flat_map(|own| own.tickets) {
+            deliveries.add_final(ticket, unreadable());
+        }
         return deliveries.flush_answers();
     };
     let certificate = Bytes::from(encode(results.get_certificate()));
     let mut duplicates = Vec::new();
     for OwnBatch { batch, tickets } in batches {
         let Some(prover) = results.create_prover(&batch) else {
-            deliveries.add_refusals(tickets, &unavailable());
+            for ticket in tickets {
+                deliveries.add_final(ticket, unreadable());
+            }
             continue;
         };
         for (index, ticket) in tickets
@@ -165,7 +166,7 @@ fn answer_non_final_outcome(api: &ApiState, submitted: &Transaction, outcome: Ou
         }
         Ok(Some(receipt)) => Event::Settlement(encode_settlement(&receipt)),
         Ok(None) => Event::NonFinalOutcome(outcome as u32),
-        Err(error) => Event::Refusal(refuse_as_unavailable(error)),
+        Err(error) => Event::UnreadableSettlement(error.to_string()),
     }
 }
 

@@ -48,20 +48,22 @@ class SubmitRequest(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., transaction: _Optional[bytes] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("tag", "refusal", "commit", "settlement", "expected_delay_ms", "non_final_outcome")
+    __slots__ = ("tag", "refusal", "commit", "settlement", "expected_delay_ms", "non_final_outcome", "unreadable_settlement")
     TAG_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     NON_FINAL_OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    UNREADABLE_SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     refusal: Refusal
     commit: Commit
     settlement: Settlement
     expected_delay_ms: int
     non_final_outcome: int
-    def __init__(self, tag: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., expected_delay_ms: _Optional[int] = ..., non_final_outcome: _Optional[int] = ...) -> None: ...
+    unreadable_settlement: str
+    def __init__(self, tag: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., expected_delay_ms: _Optional[int] = ..., non_final_outcome: _Optional[int] = ..., unreadable_settlement: _Optional[str] = ...) -> None: ...
 
 class Refusal(_message.Message):
     __slots__ = ("cause", "message", "retry_after_ms")
