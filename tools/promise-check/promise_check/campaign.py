@@ -16,7 +16,6 @@ from pathlib import Path
 from typing import Any
 
 from .check import check_record
-from .damage import damage_files
 from .history import Findings
 from .record import Expectations, RecordWriter, ValidatorReport, read_record
 from .recorder import RecorderOptions, record_clients
@@ -131,7 +130,7 @@ def run_scenario(
 
 
 def _apply_damages(scenario: Scenario, directory: Path, start_s: int) -> None:
-    for time_s, validator in scenario.damages:
+    for time_s, validator, damage_files in scenario.damages:
         time.sleep(max(0, start_s + time_s - time.time()))
         changes = damage_files(directory / f"validator-{validator}" / "data", scenario.random)
         with (directory / f"validator-{validator}.log").open("a") as log:

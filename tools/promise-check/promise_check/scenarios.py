@@ -10,6 +10,8 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from .damage import Damage, damage_random_files, delete_derived_files
+
 _BEHAVIORS = [
     "equivocate",
     "withhold_body",
@@ -39,8 +41,8 @@ class Scenario:
     duration_s: float
     delta_ms: int = 100
     faults: list[Table] = field(default_factory=list)
-    damages: list[tuple[float, int]] = field(default_factory=list)
-    """The times at which a stopped validator's files are damaged, and its index."""
+    damages: list[tuple[float, int, Damage]] = field(default_factory=list)
+    """The times at which a stopped validator's files are damaged, its index, and how."""
     has_stable_view: bool = False
     exceeds_delta: bool = False
 
@@ -155,8 +157,31 @@ def _schedule_damaged_files(scenario: Scenario) -> None:
     """Repeatedly damage files of the same f validators while they are down."""
     validators, time_s = scenario.validators[: scenario.fault_limit], scenario.random.uniform(3, 5)
     while time_s + 1 < scenario.last_fault_s:
-        scenario.damages += ((time_s + 0.5, validator) for validator in validators)
+        scenario.damages += (
+            (time_s + 0.5, validator, damage_random_files) for validator in validators
+        )
         time_s = scenario.add_fault("kill", validators, time_s, 1) + scenario.random.uniform(1, 4)
+
+
+def _schedule_deleted_files(scenario: Scenario) -> None:
+    """Crash all validators, and delete on each of them files that derive from the log."""
+    validators, time_s = scenario.validators, scenario.random.uniform(3, 5)
+    while time_s + 1 < scenario.last_fault_s:
+        scenario.damages += ((time_s + 0.5, index, delete_derived_files) for index in validators)
+        time_s = scenario.add_fault("kill", validators, time_s, 1) + scenario.random.uniform(1, 4)
+
+
+def _schedule_outages(scenario: Scenario) -> None:
+    """Remove the quorum for longer than `startup_timeout_ms` and `availability_ttl_ms`."""
+    uniform, time_s = scenario.random.uniform, scenario.random.uniform(2, 4)
+    while time_s < scenario.last_fault_s:
+        kinds = scenario.random.choice([["kill"], ["kill", "pause", "partition"]])
+        durations_s = [uniform(0.1, 1), *(uniform(5, 10) for _ in scenario.validators[1:])]
+        scenario.random.shuffle(durations_s)
+        time_s = uniform(0.5, 2) + max(
+            scenario.add_fault(scenario.random.choice(kinds), [validator], time_s, duration_s)
+            for validator, duration_s in enumerate(durations_s)
+        )
 
 
 def _schedule_last_holder(scenario: Scenario) -> None:
@@ -228,6 +253,8 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "asynchrony": _schedule_asynchrony,
     "disk-losses": _schedule_disk_losses,
     "damaged-files": _schedule_damaged_files,
+    "deleted-files": _schedule_deleted_files,
+    "outages": _schedule_outages,
     "last-holder": _schedule_last_holder,
     "lying-leader": _schedule_lying_leader,
     "changing-liars": _schedule_changing_liars,
@@ -236,9 +263,18 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
 }
 
 CAMPAIGN = [
-    *["crashes:4", "crashes:7", "asynchrony:4", "asynchrony:5", "last-holder:5", "disk-losses:7"],
-    *["lying-leader:5", "changing-liars:4", "changing-liars:7", "liars-and-recovery:5"],
-    *["liars-and-recovery:7", "slow-bulk:5"],
+    "crashes:7",
+    "outages:4",
+    "asynchrony:5",
+    "disk-losses:7",
+    "last-holder:5",
+    "damaged-files:5",
+    "deleted-files:4",
+    "lying-leader:5",
+    "changing-liars:4",
+    "changing-liars:7",
+    "liars-and-recovery:5",
+    "slow-bulk:5",
 ]
 
 
