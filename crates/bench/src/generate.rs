@@ -108,7 +108,7 @@ fn override_fields<T: Serialize + DeserializeOwned>(
 }
 
 fn build_parameters(workload: &Workload) -> Result<Parameters> {
-    let mut parameters = Parameters::recommend_for_delta(workload.delta_ms);
+    let mut parameters = Parameters::recommend_values(workload.delta_ms, workload.validators);
     parameters.block_interval_ms = workload
         .block_interval_ms
         .unwrap_or(parameters.block_interval_ms);
@@ -226,7 +226,7 @@ pub(crate) mod tests {
         assert!(!first.get_node_directory(4).0.exists());
         let config =
             NodeConfig::read_file(&second.get_node_directory(4).get_config_path()).unwrap();
-        assert_eq!(config.batch_interval_ms, 7);
+        assert_eq!(config.batch_interval_ms, Some(7));
         assert_eq!(config.control_listen.to_string(), "0.0.0.0:7416");
     }
 

@@ -105,7 +105,10 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         version: GENESIS_VERSION,
         name: "devnet".to_owned(),
         accounts_sha256: None,
-        parameters: Parameters::recommend_for_delta(options.delta_ms.unwrap_or(DEFAULT_DELTA_MS)),
+        parameters: Parameters::recommend_values(
+            options.delta_ms.unwrap_or(DEFAULT_DELTA_MS),
+            node_keys.len(),
+        ),
         currencies: vec![euro.clone()],
         validators: Vec::new(),
     };

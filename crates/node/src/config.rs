@@ -76,8 +76,9 @@ pub struct NodeConfig {
     pub operator_listen: SocketAddr,
     /// The rate of the link to the other validators, in each direction.
     pub bulk_mbit_s: u64,
-    /// The maximum time for which a transaction waits for its batch to be sealed.
-    pub batch_interval_ms: u64,
+    /// The maximum time for which a transaction waits for its batch to be sealed. By default 20 ms,
+    /// and more in a committee of over 45, since every batch costs two messages per validator.
+    pub batch_interval_ms: Option<u64>,
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
     /// peer, capped at Δ/2. A longer wait saves packets and delays commits; see
     /// `journal/control-plane.md`.
@@ -114,7 +115,7 @@ impl Default for NodeConfig {
             api_listen: ([0, 0, 0, 0], 7402).into(),
             operator_listen: ([127, 0, 0, 1], 7403).into(),
             bulk_mbit_s: 2_000,
-            batch_interval_ms: 20,
+            batch_interval_ms: None,
             acknowledgement_delay_ms: 5,
             vote_routing: VoteRouting::default(),
             batch_cache_mib: 256,
@@ -152,7 +153,11 @@ impl NodeConfig {
                 self.snapshot_interval_blocks,
                 1 << 24,
             ),
-            ("batch_interval_ms", self.batch_interval_ms, 1_000),
+            (
+                "batch_interval_ms",
+                self.batch_interval_ms.unwrap_or(1),
+                1_000,
+            ),
             ("api_threads", self.api_threads as u64, 64),
             (
                 "max_api_connections",

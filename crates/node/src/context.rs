@@ -11,8 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vatrena_types::{
-    BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, PublicKey, SecretKey, Signer,
-    ValidatorIndex,
+    BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Genesis, Parameters, PublicKey,
+    SecretKey, Signer, ValidatorIndex,
 };
 
 use crate::{
@@ -154,6 +154,19 @@ impl Context {
             signer,
             log,
         })
+    }
+
+    /// Returns the configured batch interval, or 4/5 of the committee's recommended block interval.
+    pub fn get_batch_interval(&self) -> Duration {
+        let recommended = Parameters::recommend_values(
+            self.genesis.parameters.delta_ms,
+            self.committee.get_size(),
+        );
+        Duration::from_millis(
+            self.config
+                .batch_interval_ms
+                .unwrap_or(recommended.block_interval_ms * 4 / 5),
+        )
     }
 
     /// Hands a block that consensus finalized to the threads that act on finality. Returns whether

@@ -66,16 +66,20 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    pub const DEFAULT_BLOCK_INTERVAL_MS: u64 = 25;
+    /// The recommended `block_interval_ms` of a small committee.
+    pub const MIN_RECOMMENDED_INTERVAL_MS: u64 = 25;
 
-    /// Returns the recommended parameters for a given Δ.
-    pub fn recommend_for_delta(delta_ms: u64) -> Self {
+    /// Returns the recommended parameters. The block interval grows with the committee, so that a
+    /// validator gets at most 1,800 echoes a second; see `journal/intervals.md`.
+    pub fn recommend_values(delta_ms: u64, validator_count: usize) -> Self {
+        let block_interval_ms =
+            (validator_count as u64 * 5 / 9).max(Self::MIN_RECOMMENDED_INTERVAL_MS);
         Self {
             delta_ms,
-            block_interval_ms: Self::DEFAULT_BLOCK_INTERVAL_MS,
+            block_interval_ms,
             window_rounds: delta_ms
                 .saturating_mul(8)
-                .div_ceil(Self::DEFAULT_BLOCK_INTERVAL_MS)
+                .div_ceil(block_interval_ms)
                 .clamp(32, MAX_WINDOW_ROUNDS),
             startup_timeout_ms: delta_ms.saturating_mul(20).max(5_000),
             availability_ttl_ms: delta_ms.saturating_mul(60).max(10_000),

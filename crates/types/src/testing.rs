@@ -46,7 +46,7 @@ impl TestNetwork {
             version: GENESIS_VERSION,
             name: "test".to_owned(),
             accounts_sha256: None,
-            parameters: Parameters::recommend_for_delta(50),
+            parameters: Parameters::recommend_values(50, validator_count),
             currencies: vec![Currency {
                 code: get_euro(),
                 decimals: 2,

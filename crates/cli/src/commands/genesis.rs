@@ -38,8 +38,9 @@ pub fn run_command(command: Command) -> Result<Exit> {
             out,
             descriptors,
         } => {
-            let parameters = Parameters::recommend_for_delta(delta_ms);
-            let genesis = assemble_genesis(name, parameters, read_descriptors(&descriptors)?)?;
+            let descriptors = read_descriptors(&descriptors)?;
+            let parameters = Parameters::recommend_values(delta_ms, descriptors.len());
+            let genesis = assemble_genesis(name, parameters, descriptors)?;
             write_file(&out, genesis.format_toml().as_bytes())?;
             genesis
         }

@@ -252,7 +252,7 @@ mod tests {
             ..NodeLoad::default()
         };
         change_load(&mut load);
-        load.find_refusal(&Parameters::recommend_for_delta(50))
+        load.find_refusal(&Parameters::recommend_values(50, 4))
     }
 
     #[track_caller]

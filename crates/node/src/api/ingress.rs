@@ -228,7 +228,7 @@ impl Sealer<'_> {
 
     fn seal_batch(&mut self) {
         let context = &self.api.context;
-        self.seal_at = Instant::now() + Duration::from_millis(context.config.batch_interval_ms);
+        self.seal_at = Instant::now() + context.get_batch_interval();
         if let Some(admitted_at) = self.first_admitted_at.take() {
             context
                 .status

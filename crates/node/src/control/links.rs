@@ -74,7 +74,7 @@ impl Links {
         let interval_ms = self
             .parameters
             .block_interval_ms
-            .min(Parameters::DEFAULT_BLOCK_INTERVAL_MS)
+            .min(Parameters::MIN_RECOMMENDED_INTERVAL_MS)
             .min((self.parameters.delta_ms / 2).max(1));
         let limit = ReceiveLimit {
             bytes_per_second: BASE_BYTES_PER_SECOND
