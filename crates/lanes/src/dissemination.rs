@@ -128,17 +128,6 @@ impl Disseminator {
         self.receivers[peer].acknowledged_height >= height
     }
 
-    /// Returns whether a new batch must be sent as shards, and if so accounts for it.
-    pub fn select_erasure(&mut self, now: Duration, size_bytes: usize, peers: &Peers) -> bool {
-        let direct_rate = self.rate.get_rate(now) * peers.iter_sources().count() as f64;
-        let is_selected = self.mode == Dissemination::Erasure
-            && direct_rate > DIRECT_EGRESS_SHARE * self.egress_bytes_per_second;
-        if is_selected {
-            self.rate.add_bytes(now, size_bytes);
-        }
-        is_selected
-    }
-
     /// Returns the routes of a new batch, in sending order. `get_lane_rate` gives the byte rate of a
     /// peer's own lane.
     pub fn plan_routes(

@@ -14,14 +14,11 @@ pub type PeerIndex = usize;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Dissemination {
-    /// Send every copy directly, even if the uplink saturates.
+    /// Send every copy directly, even if the uplink saturates. It gains nothing over `Relay`, which
+    /// also sends directly while it can; it exists for comparison (`journal/hot-lanes.md`).
     Direct,
     /// Send as many copies as the uplink allows, and have their receivers forward the others.
     Relay,
-    /// Send each validator one Reed-Solomon shard, which it forwards to all others. Every validator
-    /// must use this mode, since the other modes ignore shards. With an odd n, f liars can restore an
-    /// invalid batch in an honest owner's name, and so have that owner banned.
-    Erasure,
 }
 
 #[derive(Debug, Clone)]

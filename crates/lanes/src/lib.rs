@@ -7,7 +7,6 @@
 //! `docs/lanes.md` describes the rules and their bounds.
 
 mod dissemination;
-mod erasure;
 mod fetcher;
 mod interface;
 mod lane;

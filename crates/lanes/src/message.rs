@@ -2,9 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_types::{
-    BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex, merkle::MerklePath,
-};
+use vatrena_types::{BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex};
 
 /// The maximum number of ranges in one `Fetch`, and of heights in one `Delivered`.
 pub(crate) const MAX_LIST_LENGTH: usize = 256;
@@ -41,14 +39,6 @@ pub enum Message {
     /// Relays delivered the batches at these heights of the receiver's lane. Acknowledgements cannot
     /// tell the owner that, because one lost batch withholds all later ones.
     Delivered(Vec<u64>),
-    /// The shard of validator `path.index`, from the owner to that validator, or from it to all.
-    Shard {
-        lane: ValidatorIndex,
-        batch_bytes: u32,
-        path: MerklePath,
-        #[borsh(skip)]
-        bytes: Bytes,
-    },
 }
 
 impl Message {
@@ -57,9 +47,7 @@ impl Message {
         self.serialize(buffer)
             .expect("writing to a vector succeeds");
         match self {
-            Self::Batch { bytes, .. } | Self::Fetched { bytes } | Self::Shard { bytes, .. } => {
-                bytes
-            }
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } => bytes,
             _ => Bytes::new(),
         }
     }
@@ -83,7 +71,7 @@ impl Message {
                     heights.len()
                 )));
             }
-            Self::Batch { bytes, .. } | Self::Fetched { bytes } | Self::Shard { bytes, .. } => {
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } => {
                 *bytes = frame.slice_ref(remainder)
             }
             _ if !remainder.is_empty() => {

@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use vatrena_lanes::{
     BatchRange, Dissemination, Input, LANE_QUOTA_BYTES, Message, get_quota_charge,
 };
-use vatrena_types::{Batch, Digest, merkle::MerkleTree};
+use vatrena_types::Batch;
 
 fn corrupt_body(bytes: &Bytes) -> Bytes {
     let mut altered = bytes.to_vec();
@@ -259,21 +259,6 @@ proptest! {
 }
 
 #[test]
-fn shards_deliver_a_hot_lane_although_a_minority_forwards_nothing() {
-    let mut cluster = Cluster::with_link(16, Dissemination::Erasure, 4e6);
-    cluster.filter = Box::new(|sender, _, message| match (sender, message) {
-        (1..=7, Message::Shard { .. }) => None,
-        (_, message) => Some(message),
-    });
-    let tip = cluster.append_chain(0, None, 50, 60);
-    let sent_before = cluster.nodes[0].sent_bytes;
-    let tip = cluster.append_chain(0, Some(tip), 25, 60);
-    assert!(cluster.nodes[0].sent_bytes - sent_before < 1_000_000);
-    cluster.run_for_ms(22);
-    assert_eq!(cluster.count_holders(tip), 16);
-}
-
-#[test]
 fn a_distant_owner_sends_through_its_nearest_peers() {
     let mut cluster = Cluster::new(9);
     for peer in (3..9).flat_map(|peer| [peer; 20]) {
@@ -302,26 +287,4 @@ fn relaying_an_invalid_batch_does_not_ban_the_relay_as_a_source_of_ordered_batch
     cluster.finalize_tips(&[ordered.get_id()]);
     cluster.run_for_ms(1_000);
     assert_eq!(cluster.nodes[2].assembled_height, 1);
-}
-
-#[test]
-fn shards_are_ignored_unless_erasure_coding_is_configured() {
-    let mut cluster = Cluster::new(3);
-    let batch = cluster.create_batch(0, None, 1);
-    // With 3 validators, one shard restores a batch, which is attributed to the lane's owner.
-    let forged = corrupt_body(batch.get_bytes());
-    let mut shard = forged.to_vec();
-    shard.resize(forged.len().next_multiple_of(64), 0);
-    let message = Message::Shard {
-        lane: 0,
-        batch_bytes: forged.len() as u32,
-        path: MerkleTree::new([Digest::ZERO; 3]).get_path(1),
-        bytes: shard.into(),
-    };
-    cluster.deliver_input(2, Input::Message(1, message));
-    cluster.run_for_ms(1);
-
-    cluster.push_batch(&batch, 2);
-    cluster.run_for_ms(1);
-    assert_eq!(cluster.count_holders(batch.get_id()), 1);
 }

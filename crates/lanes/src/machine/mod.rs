@@ -15,7 +15,6 @@ use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex, 
 use crate::{
     Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
     dissemination::Disseminator,
-    erasure::ShardCodec,
     fetcher::Fetcher,
     lane::{BatchState, Entry, Lane, Sender},
     peers::Peers,
@@ -57,7 +56,6 @@ pub struct Lanes<L> {
     /// Until when a sender's batches of a lane are ignored, after an invalid one.
     bans: BTreeMap<(Sender, ValidatorIndex), Duration>,
     fetcher: Fetcher,
-    shard_codec: ShardCodec,
     server: Server,
     disseminator: Disseminator,
     /// `Some` until the tip of the own lane is known.
@@ -91,7 +89,6 @@ impl<L: Copy> Lanes<L> {
             peers: Peers::new(&config.sources),
             bans: BTreeMap::new(),
             fetcher: Fetcher::new(peer_count, link_rate),
-            shard_codec: ShardCodec::new(&committee),
             server: Server::new(peer_count, link_rate),
             disseminator: Disseminator::new(
                 config.dissemination,
@@ -236,7 +233,6 @@ impl<L: Copy> Lanes<L> {
             } => self.receive_live_batch(now, peer, &relay_targets, bytes),
             Message::Fetched { bytes } => self.receive_fetched_batch(now, peer, bytes),
             Message::Missing(id) => self.fetcher.handle_missing(now, peer, id, &self.peers),
-            Message::Shard { .. } => self.receive_shard(now, peer, message),
             Message::Delivered(heights) => self.disseminator.record_deliveries(peer, &heights),
             Message::Tip(tip) => self.handle_own_tip(now, peer as ValidatorIndex, tip.as_deref()),
         }

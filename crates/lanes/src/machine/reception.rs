@@ -7,7 +7,7 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
 use crate::{
-    Action, Dissemination, Message, PeerIndex, Priority,
+    Action, Message, PeerIndex, Priority,
     dissemination::DELIVERY_REPORT_INTERVAL,
     fetcher::{Need, Purpose},
     lane::{BatchState, Entry, Sender},
@@ -70,29 +70,6 @@ impl<L: Copy> Lanes<L> {
             self.fetcher.record_answer(now, peer, &id, bytes.len());
             self.traffic[usize::from(id.lane)].is_late |=
                 need.is_some_and(|need| !need.is_catch_up());
-        }
-    }
-
-    pub(super) fn receive_shard(&mut self, now: Duration, peer: PeerIndex, message: Message) {
-        let (&Message::Shard { lane, ref path, .. }, Some(own_lane)) =
-            (&message, self.config.own_lane)
-        else {
-            return;
-        };
-        if self.config.dissemination != Dissemination::Erasure {
-            return;
-        }
-        let is_own_shard = peer == usize::from(lane) && path.index == u32::from(own_lane);
-        if is_own_shard {
-            let targets = self.peers.iter_sources().filter(|&target| target != peer);
-            self.actions.extend(
-                targets.map(|target| Action::Send(target, Priority::Live, message.clone())),
-            );
-        } else if path.index as usize != peer {
-            return;
-        }
-        if let Some(bytes) = self.shard_codec.add_shard(message) {
-            self.receive_live_batch(now, lane.into(), &[], bytes);
         }
     }
 

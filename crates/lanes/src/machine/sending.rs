@@ -41,17 +41,6 @@ impl<L: Copy> Lanes<L> {
                 },
             },
         );
-        if self
-            .disseminator
-            .select_erasure(now, bytes.len(), &self.peers)
-        {
-            let shards = self.shard_codec.encode_batch(id.lane, bytes);
-            let sends = self
-                .peers
-                .iter_sources()
-                .map(|peer| Action::Send(peer, Priority::Live, shards[peer].clone()));
-            return self.actions.extend(sends);
-        }
         let get_lane_rate = |peer: PeerIndex| self.traffic[peer].live_rate.get_rate(now);
         for (peer, relay_targets) in
             self.disseminator

@@ -285,11 +285,7 @@ impl Scenario {
                 VoteRouting::BroadcastCommitVotes,
                 VoteRouting::BroadcastAll,
             ]),
-            dissemination: random.choose_item(&[
-                Dissemination::Direct,
-                Dissemination::Relay,
-                Dissemination::Erasure,
-            ]),
+            dissemination: random.choose_item(&[Dissemination::Direct, Dissemination::Relay]),
             link_bytes_per_second: if has_narrow_links { 2e5 } else { 1e8 },
             transactions_per_batch: if has_narrow_links { 16 } else { 1 },
             removed_rule: None,
