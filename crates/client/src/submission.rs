@@ -201,9 +201,11 @@ impl Submission {
                 .poll_hedge(&mut self.hedge_timer, now);
             match hedge {
                 Some(hedge) if self.committed.is_some() => {
-                    self.score_copies(now, |live| {
-                        (hedge.is_overtaken && live.is_committed).then_some(true)
-                    });
+                    // Withheld bodies delay the execution of correct validators too. Demoting many
+                    // of them would leave no room to demote one that delays commits.
+                    let is_late =
+                        hedge.is_overtaken && context.scoreboard.lock().has_spare_validator();
+                    self.score_copies(now, |live| (is_late && live.is_committed).then_some(true));
                     return Ok(true);
                 }
                 Some(hedge) => self.send_hedge(hedge, now),

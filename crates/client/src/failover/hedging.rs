@@ -26,7 +26,8 @@ const HEDGES_PER_WIN: f64 = 2.0;
 /// Unused hedges decay by this factor per sample interval, leaving a reserve of 0.5 s of traffic.
 const EARNED_HEDGE_DECAY: f64 = 0.99;
 /// Under overload every copy takes capacity from another payment, and uneven queues make many
-/// requests look overtaken. Hedges then wait this long, which exceeds a validator's target delay.
+/// requests look overtaken. A first hedge then waits this long, which
+/// exceeds a validator's target delay.
 const OVERLOAD_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 /// The number of validators that each successive round adds.
 const FAN_OUT_BY_ROUND: [usize; 4] = [1, 2, 4, 8];
@@ -78,9 +79,12 @@ pub(crate) struct HedgePolicy {
 }
 
 impl HedgeTimer {
-    /// Postpones the deadline if the request is too young for a hedge under overload, and returns
+    /// Postpones the deadline if the request is too young for a first hedge under overload, and returns
     /// whether it did.
     pub fn postpone_for_overload(&mut self, now: Instant) -> bool {
+        if self.round > 0 {
+            return false;
+        }
         let earliest_hedge_at = self.round_started_at + OVERLOAD_HEDGE_DELAY;
         // The overload may end sooner.
         self.deadline = earliest_hedge_at.min(now + OVERLOAD_HEDGE_DELAY / 4);

@@ -170,6 +170,11 @@ impl Scoreboard {
         8 * self.count_healthy() < 3 * self.scores.len() + 8
     }
 
+    /// Whether a majority stays healthy after one more demotion.
+    pub fn has_spare_validator(&self) -> bool {
+        2 * self.count_healthy() > self.scores.len() + 2
+    }
+
     /// Records an invalid answer or a report of being unavailable.
     pub fn record_fault(&mut self, validator_index: ValidatorIndex, now: Instant) {
         if self.get_health(validator_index) != ValidatorHealth::Unreachable {
