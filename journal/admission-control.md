@@ -28,5 +28,12 @@ option; the second row is higher than the rest for a reason that was not investi
 - **A total outage polled.** With all 7 validators killed for 3 s at 20,000/s, clients made 931,588 retries. Sending those payments
   to the same queue, and releasing one at a time until a validator answers, left 2,650; the longest wait went from 4.2 to 3.9 s.
 
+**One window let liars throttle commits.** The first window covered admission to settlement. In `local-byzantine` at 20,000/s, withheld
+bodies push settlement toward 1 s, so it closed although commits were fast: 12,744 and 60,883 refusals with seeds 1 and 2, and longest
+commit waits of 2.3 and 3.8 s. With one window for commits and a three times longer one for settlements: 649 and 1,221 refusals, and
+0.46 and 1.6 s. The machine was less oversubscribed in the later runs (2 against 3 to 4 runnable threads waiting per validator), and
+they include changes to other parts, so not all of that is this change. The overload test then gave 3,554 commits a second and a longest
+wait of 9.5 s at 5,500/s, with fewer bytes sent per payment.
+
 **Cost.** A sudden 3 s delay of all bulk traffic looks like overload until the round trip has been measured. Commits then took up
 to 4.8 s instead of 3.2 s, for the first 7 s (5 validators, 3,000/s).

@@ -1,11 +1,11 @@
 //! Admission control: whether to accept a transaction now, and if not, why.
 //!
-//! Overload is met by the [window](super::window) and by fair shares of it. Beyond that, a validator
+//! Overload is met by the [windows](super::window) and by fair shares of them. Beyond that, a validator
 //! that cannot make progress refuses everything, so that its clients leave at once.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::RwLock;
@@ -16,6 +16,7 @@ use vatrena_types::{Parameters, Transaction};
 use super::{
     ApiState,
     session::{Session, SessionTotals, Ticket},
+    window::WindowEstimator,
 };
 
 /// What a transaction occupies beyond its encoding: its parsed form, tree nodes and ticket.
@@ -27,8 +28,11 @@ const FAIR_SHARE_MULTIPLE: usize = 2;
 const TARGET_DELAY_DELTAS: u32 = 16;
 /// Keeps a small Δ from making a scheduling delay look like overload.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(800);
+/// A settlement may take this many target delays. Liars that withhold bodies delay execution, and
+/// that should not hold back commits.
+const SETTLEMENT_TARGET_DELAYS: u32 = 3;
 /// A lane or execution that is behind by this many target delays is stuck.
-const STUCK_TARGET_DELAYS: u32 = 3;
+const STUCK_TARGET_DELAYS: u32 = 4;
 /// An idle leader proposes a block at this interval.
 const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// Execution that is behind by this many target delays is catching up, not merely overloaded.
@@ -65,7 +69,7 @@ pub(super) fn refuse_as_unavailable(message: impl ToString) -> Refusal {
 
 /// The measurements on which admission depends.
 #[derive(Debug, Clone, Default)]
-pub(super) struct NodeLoad {
+struct NodeLoad {
     is_lane_ready: bool,
     /// The validators with a bulk connection, this one included.
     connected_count: usize,
@@ -80,7 +84,7 @@ pub(super) struct NodeLoad {
 }
 
 impl NodeLoad {
-    pub fn measure_load(api: &ApiState) -> Self {
+    fn measure_load(api: &ApiState) -> Self {
         let (context, status) = (&api.context, &api.context.status);
         let own_index = context.signer.as_ref().map(|signer| signer.get_index());
         let lanes = (0..).zip(&status.lanes);
@@ -105,13 +109,13 @@ impl NodeLoad {
         }
     }
 
-    /// Returns the time from admission to settlement that the window allows under overload.
-    pub fn get_target_delay(&self, parameters: &Parameters) -> Duration {
+    /// Returns the time from admission to commit that the window allows under overload.
+    fn get_target_delay(&self, parameters: &Parameters) -> Duration {
         get_control_delay(parameters) + 3 * self.bulk_round_trip
     }
 
     /// Returns why the validator should refuse every transaction, if it should.
-    pub fn find_refusal(&self, parameters: &Parameters) -> Option<Refusal> {
+    fn find_refusal(&self, parameters: &Parameters) -> Option<Refusal> {
         let target_delay = self.get_target_delay(parameters);
         let max_unexecuted_count = (CATCH_UP_TARGET_DELAYS * target_delay).as_millis()
             / u128::from(parameters.block_interval_ms);
@@ -156,15 +160,47 @@ fn get_control_delay(parameters: &Parameters) -> Duration {
     deltas.max(MIN_TARGET_DELAY) + 3 * Duration::from_millis(parameters.block_interval_ms)
 }
 
+/// Renews the limits of an [`Admission`]. The ingress thread runs it on every iteration.
+pub(super) struct AdmissionController {
+    commit_window: WindowEstimator,
+    settlement_window: WindowEstimator,
+}
+
+impl AdmissionController {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            commit_window: WindowEstimator::new(now),
+            settlement_window: WindowEstimator::new(now),
+        }
+    }
+
+    pub fn renew_limits(&mut self, api: &ApiState, now: Instant) {
+        let (load, parameters) = (NodeLoad::measure_load(api), &api.context.genesis.parameters);
+        let (totals, target_delay) = (&api.admission.totals, load.get_target_delay(parameters));
+        self.commit_window
+            .record_total(totals.committed_bytes.load(Relaxed), now);
+        self.settlement_window
+            .record_total(totals.settled_bytes.load(Relaxed), now);
+        *api.admission.limits.write() = Limits {
+            refusal: load.find_refusal(parameters),
+            commit_window_bytes: self.commit_window.get_window_bytes(target_delay),
+            settlement_window_bytes: self
+                .settlement_window
+                .get_window_bytes(SETTLEMENT_TARGET_DELAYS * target_delay),
+        };
+    }
+}
+
 pub(super) struct Admission {
-    /// The ingress thread renews it on every iteration.
     limits: RwLock<Limits>,
     pub totals: Arc<SessionTotals>,
 }
 
+#[derive(Default)]
 struct Limits {
     refusal: Option<Refusal>,
-    window_bytes: usize,
+    commit_window_bytes: usize,
+    settlement_window_bytes: usize,
 }
 
 impl Admission {
@@ -176,19 +212,12 @@ impl Admission {
         };
         let limits = Limits {
             refusal: Some(refuse_as_unavailable(reason)),
-            window_bytes: 0,
+            ..Limits::default()
         };
         Self {
             limits: RwLock::new(limits),
             totals: Arc::default(),
         }
-    }
-
-    pub fn set_limits(&self, refusal: Option<Refusal>, window_bytes: usize) {
-        *self.limits.write() = Limits {
-            refusal,
-            window_bytes,
-        };
     }
 
     /// Returns the refusal that every transaction gets now, if there is one.
@@ -204,20 +233,28 @@ impl Admission {
         transaction: &Transaction,
         is_ingress_congested: bool,
     ) -> Result<Ticket, Refusal> {
-        let window_bytes = match &*self.limits.read() {
-            Limits {
-                refusal: Some(refusal),
-                ..
-            } => return Err(refusal.clone()),
-            limits => limits.window_bytes,
-        };
-        let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
-        if total_bytes > window_bytes {
-            return Err(refuse_as_overloaded(format!(
-                "{total_bytes} bytes of transactions are in flight, and the window is {window_bytes}"
-            )));
+        let limits = self.limits.read();
+        if let Some(refusal) = &limits.refusal {
+            return Err(refusal.clone());
         }
-        if is_ingress_congested || total_bytes > window_bytes / 4 * 3 {
+        let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
+        let mut is_congested = is_ingress_congested;
+        for (stage, waiting_bytes, window_bytes) in [
+            (
+                "commit",
+                self.totals.uncommitted_bytes.load(Relaxed),
+                limits.commit_window_bytes,
+            ),
+            ("settlement", total_bytes, limits.settlement_window_bytes),
+        ] {
+            if waiting_bytes > window_bytes {
+                return Err(refuse_as_overloaded(format!(
+                    "{waiting_bytes} bytes of transactions wait for their {stage}, and the window is {window_bytes}"
+                )));
+            }
+            is_congested |= waiting_bytes > window_bytes / 4 * 3;
+        }
+        if is_congested {
             // The divisor exceeds the active streams, so that even a single one leaves room for others.
             let fair_share_bytes = FAIR_SHARE_MULTIPLE * total_bytes
                 / (self.totals.active_count.load(Relaxed) + FAIR_SHARE_MULTIPLE);
@@ -268,7 +305,7 @@ mod tests {
     #[test]
     fn names_the_cause_of_each_refusal() {
         use RefusalCause::{Overloaded, Unavailable};
-        let delay = Duration::from_secs(4);
+        let delay = Duration::from_secs(5);
         assert_refusal(
             find_refusal_with(|load| load.is_lane_ready = false),
             Unavailable,
@@ -282,7 +319,7 @@ mod tests {
         assert_refusal(
             find_refusal_with(|load| load.time_since_finality = Some(delay)),
             Unavailable,
-            "no block for 4.0s",
+            "no block for 5.0s",
         );
         assert_refusal(
             find_refusal_with(|load| load.unexecuted_block_count = 999),
@@ -328,17 +365,29 @@ mod tests {
         let [heavy, light] =
             [(); 2].map(|()| Arc::new(Session::new(0, Arc::default(), admission.totals.clone())));
         let admit_on = |session| admission.admit_transaction(session, 0, &transaction, false);
-        admission.set_limits(None, 100_000);
-        let tickets: Vec<_> = std::iter::from_fn(|| admit_on(&heavy).ok()).collect();
+        let set_windows = |commit_window_bytes, settlement_window_bytes| {
+            *admission.limits.write() = Limits {
+                refusal: None,
+                commit_window_bytes,
+                settlement_window_bytes,
+            };
+        };
+        set_windows(100_000, 300_000);
+        let mut tickets: Vec<_> = std::iter::from_fn(|| admit_on(&heavy).ok()).collect();
         assert!(admit_on(&heavy).is_err_and(|refusal| refusal.message.contains("fair share")));
         assert!(admit_on(&light).is_ok());
-        admission.set_limits(None, 50_000);
+        set_windows(50_000, 300_000);
         assert!(
             admit_on(&light).is_err_and(|refusal| refusal.message.contains("the window is 50000"))
         );
+        tickets.iter_mut().for_each(Ticket::mark_committed);
+        assert!(admit_on(&heavy).is_ok());
+        set_windows(50_000, 60_000);
+        assert!(admit_on(&light).is_err_and(|refusal| refusal.message.contains("settlement")));
         drop(tickets);
         assert!(admit_on(&heavy).is_ok());
         assert_eq!(admission.totals.in_flight_bytes.load(Relaxed), 0);
+        assert_eq!(admission.totals.uncommitted_bytes.load(Relaxed), 0);
         assert_eq!(admission.totals.active_count.load(Relaxed), 0);
     }
 }

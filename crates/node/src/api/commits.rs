@@ -208,6 +208,10 @@ fn answer_block(api: &ApiState, lane: ValidatorIndex, header: &BlockHeader, fina
         deliveries.flush_answers();
     }
     deliveries.flush_answers();
+    batches
+        .iter_mut()
+        .flat_map(|own| &mut own.tickets)
+        .for_each(Ticket::mark_committed);
     api.committed_batches.push_batches(header.height, batches);
 }
 

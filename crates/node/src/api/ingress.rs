@@ -12,9 +12,10 @@ use vatrena_types::{Batch, Transaction, TransactionError, find_invalid_signature
 
 use super::{
     ApiState,
-    admission::{NodeLoad, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently},
+    admission::{
+        AdmissionController, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently,
+    },
     session::{Deliveries, Ticket},
-    window::WindowEstimator,
 };
 use crate::{
     bulk::{AppendError, TARGET_BATCH_BYTES},
@@ -133,9 +134,9 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
         first_admitted_at: None,
     };
     let mut entries = Vec::new();
-    let mut window = WindowEstimator::new(Instant::now());
+    let mut admission_controller = AdmissionController::new(Instant::now());
     while !api.context.is_stopping() {
-        renew_admission(api, &mut window);
+        admission_controller.renew_limits(api, Instant::now());
         let admitted_at = api.ingress_queue.take_entries(
             &mut entries,
             sealer.seal_at,
@@ -156,18 +157,6 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
         sealer.deliveries.flush_answers();
     }
     Ok(())
-}
-
-fn renew_admission(api: &ApiState, window: &mut WindowEstimator) {
-    let (load, parameters) = (NodeLoad::measure_load(api), &api.context.genesis.parameters);
-    window.record_total(
-        api.admission.totals.settled_bytes.load(Relaxed),
-        Instant::now(),
-    );
-    api.admission.set_limits(
-        load.find_refusal(parameters),
-        window.get_window_bytes(load.get_target_delay(parameters)),
-    );
 }
 
 /// Returns the ascending indexes of the invalid signatures. Several groups accumulate only when one

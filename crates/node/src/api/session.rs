@@ -74,11 +74,13 @@ impl CertificateGroups {
 /// Totals over all sessions.
 #[derive(Default)]
 pub(super) struct SessionTotals {
-    /// The charges of all tickets.
+    /// The charges of all tickets, and of those without a commit.
     pub in_flight_bytes: AtomicUsize,
+    pub uncommitted_bytes: AtomicUsize,
     /// The sessions that have a ticket.
     pub active_count: AtomicUsize,
-    /// The charges of the tickets whose block has settled, since the process started.
+    /// The charges of the tickets that were committed, and settled, since the process started.
+    pub committed_bytes: AtomicU64,
     pub settled_bytes: AtomicU64,
     unread_bytes: AtomicUsize,
 }
@@ -185,6 +187,7 @@ pub(super) struct Ticket {
     pub session: Arc<Session>,
     tag: u64,
     pub charged_bytes: usize,
+    is_committed: bool,
 }
 
 impl Ticket {
@@ -193,6 +196,10 @@ impl Ticket {
             .totals
             .in_flight_bytes
             .fetch_add(charged_bytes, Relaxed);
+        session
+            .totals
+            .uncommitted_bytes
+            .fetch_add(charged_bytes, Relaxed);
         if session.in_flight_bytes.fetch_add(charged_bytes, Relaxed) == 0 {
             session.totals.active_count.fetch_add(1, Relaxed);
         }
@@ -200,7 +207,19 @@ impl Ticket {
             session,
             tag,
             charged_bytes,
+            is_committed: false,
         }
+    }
+
+    pub fn mark_committed(&mut self) {
+        let totals = &self.session.totals;
+        totals
+            .uncommitted_bytes
+            .fetch_sub(self.charged_bytes, Relaxed);
+        totals
+            .committed_bytes
+            .fetch_add(self.charged_bytes as u64, Relaxed);
+        self.is_committed = true;
     }
 }
 
@@ -210,6 +229,11 @@ impl Drop for Ticket {
         totals
             .in_flight_bytes
             .fetch_sub(self.charged_bytes, Relaxed);
+        if !self.is_committed {
+            totals
+                .uncommitted_bytes
+                .fetch_sub(self.charged_bytes, Relaxed);
+        }
         if self
             .session
             .in_flight_bytes

@@ -1,6 +1,6 @@
-//! The admission window: how many bytes may be between admission and settlement.
+//! The admission windows: how many bytes may wait for their commit, and for their settlement.
 //!
-//! By Little's law, the recent settlement rate times a target delay is the amount that keeps the
+//! By Little's law, the recent completion rate times a target delay is the amount that keeps the
 //! delay at that target, whether the bottleneck is a CPU, a link or a disk, here or at another
 //! validator. Below saturation the delay is a fraction of the target, so the window stays ahead of
 //! the load.
@@ -16,7 +16,7 @@ const INITIAL_BYTES_PER_SECOND: f64 = 16e6;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time constant of the moving average.
 const AVERAGING_TIME: Duration = Duration::from_millis(1_500);
-/// A longer time without settlements is an outage or idleness, not a measure of capacity.
+/// A longer time without completions is an outage or idleness, not a measure of capacity.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
 
 pub(super) struct WindowEstimator {
@@ -34,17 +34,17 @@ impl WindowEstimator {
         }
     }
 
-    /// Takes the total of settled bytes. A sample ends only with a settlement, since an overloaded
-    /// node settles in bursts and the time between them belongs to its rate.
-    pub fn record_total(&mut self, settled_bytes: u64, now: Instant) {
+    /// Takes the total of completed bytes. A sample ends only with a completion, since an overloaded
+    /// node completes work in bursts and the time between them belongs to its rate.
+    pub fn record_total(&mut self, completed_bytes: u64, now: Instant) {
         let elapsed = (now - self.sampled_at).min(MAX_SAMPLE_INTERVAL);
-        if elapsed < MIN_SAMPLE_INTERVAL || settled_bytes == self.sampled_bytes {
+        if elapsed < MIN_SAMPLE_INTERVAL || completed_bytes == self.sampled_bytes {
             return;
         }
-        let sample = (settled_bytes - self.sampled_bytes) as f64 / elapsed.as_secs_f64();
+        let sample = (completed_bytes - self.sampled_bytes) as f64 / elapsed.as_secs_f64();
         self.bytes_per_second +=
             elapsed.div_duration_f64(AVERAGING_TIME) * (sample - self.bytes_per_second);
-        (self.sampled_at, self.sampled_bytes) = (now, settled_bytes);
+        (self.sampled_at, self.sampled_bytes) = (now, completed_bytes);
     }
 
     pub fn get_window_bytes(&self, target_delay: Duration) -> usize {
@@ -58,14 +58,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn follows_the_settlement_rate_and_survives_a_pause() {
-        let (mut now, mut settled_bytes) = (Instant::now(), 0);
+    fn follows_the_completion_rate_and_survives_a_pause() {
+        let (mut now, mut completed_bytes) = (Instant::now(), 0);
         let mut estimator = WindowEstimator::new(now);
         let mut run_at_rate = |bytes_per_second: u64| {
             for _ in 0..300 {
                 now += MIN_SAMPLE_INTERVAL;
-                settled_bytes += bytes_per_second / 10;
-                estimator.record_total(settled_bytes, now);
+                completed_bytes += bytes_per_second / 10;
+                estimator.record_total(completed_bytes, now);
             }
             estimator.get_window_bytes(Duration::from_secs(2))
         };
