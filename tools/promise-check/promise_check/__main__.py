@@ -2,6 +2,7 @@
 
 import argparse
 import multiprocessing
+import os
 import shutil
 import sys
 import tempfile
@@ -18,6 +19,8 @@ from .recorder import RecorderOptions, record_clients
 from .scenarios import CAMPAIGN, build_scenario
 
 _EXIT_VIOLATION = 3
+_CORES_PER_JOB = 3
+_MAX_DEFAULT_JOBS = 6
 
 
 def _run_recorder(arguments: argparse.Namespace) -> bool:
@@ -103,7 +106,10 @@ def _build_parser() -> argparse.ArgumentParser:
     campaign.set_defaults(run_command=_run_campaign)
     campaign.add_argument("scenarios", nargs="*", default=CAMPAIGN, metavar="FAMILY:VALIDATORS")
     campaign.add_argument("--seeds", type=int, nargs="+", default=[1])
-    campaign.add_argument("--jobs", type=int, default=3, help="scenarios that run concurrently")
+    job_count = min(max(len(os.sched_getaffinity(0)) // _CORES_PER_JOB, 1), _MAX_DEFAULT_JOBS)
+    campaign.add_argument(
+        "--jobs", type=int, default=job_count, help="scenarios that run concurrently"
+    )
     campaign.add_argument("--dir", type=Path, help="where failed scenarios stay")
     campaign.add_argument("--base-port", type=int, default=24_000)
     campaign.add_argument("--background-rate", type=float, default=500, help="payments per second")
