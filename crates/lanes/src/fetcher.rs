@@ -219,7 +219,7 @@ impl Fetcher {
     ) {
         self.fetch_rate.add_bytes(now, size_bytes);
         self.mean_batch_bytes += (size_bytes as f64 - self.mean_batch_bytes) / 64.0;
-        self.sources[peer].penalty = self.sources[peer].penalty.saturating_sub(1);
+        self.sources[peer].penalty /= 2;
         self.recent_holders.insert(id.lane, peer);
     }
 

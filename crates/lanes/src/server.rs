@@ -11,6 +11,12 @@ use crate::{BatchRange, PeerIndex, Priority, rate::RateMeter};
 
 /// The share of the uplink for answers, whoever asks and however often.
 const LINK_SHARE: f64 = 0.5;
+/// A validator that is served more than this share is a heavy client. Catch-up from a large
+/// committee and repairs stay below it; a liar that requests history without pause does not.
+const LIGHT_CLIENT_SHARE: f64 = 0.01;
+/// The share of the uplink for all heavy clients together. Followers need the ledger's whole rate
+/// from one node, and are admitted by its operator, so they never count as heavy.
+const HEAVY_CLIENTS_SHARE: f64 = 0.15;
 /// Per peer: 500 kB. An honest peer's window stays below it.
 const MAX_QUEUED_RANGES: usize = 4_096;
 /// At most 32 MiB of batches are being read.
@@ -30,6 +36,7 @@ struct Client {
     /// The ranges that are queued or being read. They do not overlap.
     ranges: BTreeMap<RangeKey, (BatchRange, Priority)>,
     queue: VecDeque<RangeKey>,
+    rate: RateMeter,
     is_congested: bool,
     is_scheduled: bool,
 }
@@ -40,17 +47,22 @@ pub(crate) struct Server {
     schedule: VecDeque<PeerIndex>,
     read_count: usize,
     rate: RateMeter,
-    limit_bytes_per_second: f64,
+    heavy_rate: RateMeter,
+    link_bytes_per_second: f64,
+    /// For each peer, whether it is a source of this node, and so not a follower.
+    sources: Vec<bool>,
 }
 
 impl Server {
-    pub fn new(peer_count: usize, link_bytes_per_second: f64) -> Self {
+    pub fn new(sources: &[bool], link_bytes_per_second: f64) -> Self {
         Self {
-            clients: (0..peer_count).map(|_| Client::default()).collect(),
+            clients: sources.iter().map(|_| Client::default()).collect(),
             schedule: VecDeque::new(),
             read_count: 0,
             rate: RateMeter::default(),
-            limit_bytes_per_second: LINK_SHARE * link_bytes_per_second,
+            heavy_rate: RateMeter::default(),
+            link_bytes_per_second,
+            sources: sources.to_vec(),
         }
     }
 
@@ -88,9 +100,14 @@ impl Server {
     pub fn start_read(&mut self, now: Duration) -> Option<(PeerIndex, BatchRange, Priority)> {
         while self.read_count < MAX_CONCURRENT_READS
             && self.has_backlog()
-            && self.rate.get_rate(now) < self.limit_bytes_per_second
+            && self.is_within_share(now, &self.rate, LINK_SHARE)
         {
-            let peer = self.schedule.pop_front()?;
+            let admits_heavy = self.is_within_share(now, &self.heavy_rate, HEAVY_CLIENTS_SHARE);
+            let position = self
+                .schedule
+                .iter()
+                .position(|&peer| admits_heavy || !self.is_heavy(now, peer))?;
+            let peer = self.schedule.remove(position)?;
             let client = &mut self.clients[peer];
             client.is_scheduled = false;
             if !client.is_congested
@@ -118,7 +135,12 @@ impl Server {
         next_tip: Option<BatchId>,
     ) {
         self.read_count -= 1;
-        self.rate.add_bytes(now, size_bytes.max(MIN_READ_BYTES));
+        let charged_bytes = size_bytes.max(MIN_READ_BYTES);
+        self.rate.add_bytes(now, charged_bytes);
+        if self.is_heavy(now, peer) {
+            self.heavy_rate.add_bytes(now, charged_bytes);
+        }
+        self.clients[peer].rate.add_bytes(now, charged_bytes);
         let (client, key) = (&mut self.clients[peer], get_key(&range));
         if let (Some((_, priority)), Some(tip)) = (client.ranges.remove(&key), next_tip) {
             client
@@ -127,6 +149,15 @@ impl Server {
             client.queue.push_front(key);
             self.schedule_client(peer);
         }
+    }
+
+    fn is_heavy(&self, now: Duration, peer: PeerIndex) -> bool {
+        self.sources[peer]
+            && !self.is_within_share(now, &self.clients[peer].rate, LIGHT_CLIENT_SHARE)
+    }
+
+    fn is_within_share(&self, now: Duration, rate: &RateMeter, link_share: f64) -> bool {
+        rate.get_rate(now) < link_share * self.link_bytes_per_second
     }
 
     fn schedule_client(&mut self, peer: PeerIndex) {
@@ -155,7 +186,7 @@ mod tests {
 
     #[test]
     fn retries_of_a_range_in_service_cause_no_further_read() {
-        let (mut server, now) = (Server::new(1, 1e9), Duration::ZERO);
+        let (mut server, now) = (Server::new(&[true], 1e9), Duration::ZERO);
         server.add_range(0, build_range(3, 5), Priority::Repair);
         server.add_range(0, build_range(1, 2), Priority::Repair);
         let mut read_heights = Vec::new();

@@ -288,3 +288,26 @@ fn relaying_an_invalid_batch_does_not_ban_the_relay_as_a_source_of_ordered_batch
     cluster.run_for_ms(1_000);
     assert_eq!(cluster.nodes[2].assembled_height, 1);
 }
+
+#[test]
+fn a_validator_that_requests_without_pause_gets_a_small_share_of_the_uplink() {
+    const LINK_BYTES_PER_SECOND: f64 = 20e6;
+    let mut cluster = Cluster::with_link(4, Dissemination::Relay, LINK_BYTES_PER_SECOND);
+    let tip = cluster.append_chain(0, None, 20, 60);
+    cluster.finalize_tips(&[tip]);
+    cluster.run_for_ms(100);
+    let ranges = vec![BatchRange {
+        tip,
+        first_height: 1,
+    }];
+    for _ in 0..2_000 {
+        let fetch = Message::Fetch {
+            ranges: ranges.clone(),
+            is_urgent: true,
+        };
+        cluster.deliver_input(1, Input::Message(3, fetch));
+        cluster.run_for_ms(1);
+    }
+    let share = cluster.nodes[1].sent_bytes as f64 / (2.0 * LINK_BYTES_PER_SECOND);
+    assert!((0.1..0.2).contains(&share), "served {share} of the uplink");
+}

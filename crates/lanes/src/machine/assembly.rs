@@ -75,7 +75,15 @@ impl<L: Copy> Lanes<L> {
                 purpose,
                 first_height: *entry.get_heights().start(),
             };
-            let due = now + self.get_arrival_time(lane).saturating_sub(age);
+            // An owner that sent this node another branch will not send the ordered one.
+            let has_rival = self.lanes[usize::from(lane)]
+                .find_rival(&entry.get_tip_id(lane))
+                .is_some();
+            let due = if has_rival {
+                now
+            } else {
+                now + self.get_arrival_time(lane).saturating_sub(age)
+            };
             self.request_batches(entry.get_tip_id(lane), need, due);
         }
         self.blocks.push_back(header);

@@ -89,7 +89,7 @@ impl<L: Copy> Lanes<L> {
             peers: Peers::new(&config.sources),
             bans: BTreeMap::new(),
             fetcher: Fetcher::new(peer_count, link_rate),
-            server: Server::new(peer_count, link_rate),
+            server: Server::new(&config.sources, link_rate),
             disseminator: Disseminator::new(
                 config.dissemination,
                 link_rate,
