@@ -42,15 +42,15 @@ fn write_stores(directory: &Path) {
     let (mut writer, ..) = BatchStore::open(&directory.join("batches"), VALIDATOR_COUNT).unwrap();
     let blocks = BlockStore::open(&directory.join("blocks")).unwrap();
     for ((record, batch), block) in WAL_RECORDS.iter().zip(&*BATCHES).zip(&*BLOCKS) {
-        wal.append(record).unwrap();
-        wal.sync().unwrap();
-        let location = writer.append(batch).unwrap();
-        writer.sync().unwrap();
-        blocks.put(block).unwrap();
+        wal.append_record(record).unwrap();
+        wal.sync_records().unwrap();
+        let location = writer.append_batch(batch).unwrap();
+        writer.sync_batches().unwrap();
+        blocks.put_block(block).unwrap();
         if let height @ 1..=2 = block.header.height {
             writer.mark_ordered(1, height, location);
-            writer.checkpoint(height, &[0, height, 0]).unwrap();
-            blocks.sync().unwrap();
+            writer.write_checkpoint(height, &[0, height, 0]).unwrap();
+            blocks.sync_blocks().unwrap();
         }
     }
 }
@@ -90,7 +90,7 @@ fn check_stores(directory: &Path) {
     {
         for (signed, location) in recovered.pending {
             let expected = BATCHES[signed.header.height as usize - 1].get_bytes();
-            assert_eq!(reader.read(location).unwrap(), expected);
+            assert_eq!(reader.read_batch(location).unwrap(), expected);
         }
         for batch in &*BATCHES {
             if let Ok(Some(bytes)) = reader.read_ordered(1, batch.get_id().height) {
@@ -100,7 +100,7 @@ fn check_stores(directory: &Path) {
     }
     if let Ok(blocks) = BlockStore::open(&directory.join("blocks")) {
         for expected in &*BLOCKS {
-            if let Ok(Some(block)) = blocks.get(expected.header.height) {
+            if let Ok(Some(block)) = blocks.get_block(expected.header.height) {
                 assert_eq!(block, *expected);
             }
         }

@@ -147,7 +147,7 @@ impl Connector {
 
     /// Accepts connections and advances the handshakes that are ready. With `is_maintenance_due`,
     /// also dials and checks timeouts.
-    pub(crate) fn advance(
+    pub(crate) fn advance_connections(
         &mut self,
         now: Instant,
         is_maintenance_due: bool,
@@ -196,16 +196,18 @@ impl Connector {
         now: Instant,
         config: &MeshConfig,
     ) -> Option<HandshakeOutcome> {
-        let result = self
-            .handshakes
-            .get_mut(&token)?
-            .advance(now, config, &mut self.link_layer);
+        let result =
+            self.handshakes
+                .get_mut(&token)?
+                .advance_stage(now, config, &mut self.link_layer);
         if matches!(result, Ok(false)) {
             return None;
         }
         let handshake = self.handshakes.remove(&token)?;
         let Err(error) = result else {
-            return Some(HandshakeOutcome::Authenticated(handshake.finish()));
+            return Some(HandshakeOutcome::Authenticated(
+                handshake.finish_handshake(),
+            ));
         };
         self.log_failure(
             config,

@@ -85,7 +85,7 @@ impl Handshake {
     }
 
     /// Performs all IO that is possible now. Returns whether the handshake is complete.
-    pub(crate) fn advance(
+    pub(crate) fn advance_stage(
         &mut self,
         now: Instant,
         config: &MeshConfig,
@@ -111,8 +111,8 @@ impl Handshake {
         }
     }
 
-    /// Converts a handshake for which [`Handshake::advance`] returned `true`.
-    pub(crate) fn finish(self) -> Authenticated {
+    /// Converts a handshake for which [`Handshake::advance_stage`] returned `true`.
+    pub(crate) fn finish_handshake(self) -> Authenticated {
         let (Some(peer), Stage::Authenticating(tls)) = (self.peer, self.stage) else {
             unreachable!("the handshake is not complete");
         };

@@ -70,7 +70,7 @@ pub trait FrameFilter: Send {
         frame: Frame,
         output: &mut FilterOutput,
     ) {
-        output.send(peer, priority, frame);
+        output.send_frame(peer, priority, frame);
     }
 
     fn filter_inbound(
@@ -80,7 +80,7 @@ pub trait FrameFilter: Send {
         message: Bytes,
         output: &mut FilterOutput,
     ) {
-        output.deliver(peer, message);
+        output.deliver_frame(peer, message);
     }
 
     /// Returns when [`FrameFilter::handle_timeout`] is next needed. Queried in every poll.
@@ -100,12 +100,12 @@ pub struct FilterOutput {
 
 impl FilterOutput {
     /// Sends `frame` to `peer`. It is dropped if the peer is disconnected or its queue is full.
-    pub fn send(&mut self, peer: usize, priority: Priority, frame: Frame) {
+    pub fn send_frame(&mut self, peer: usize, priority: Priority, frame: Frame) {
         self.outbound.push((peer, priority, frame));
     }
 
     /// Delivers `message` to the owner of the mesh as if `peer` had sent it.
-    pub fn deliver(&mut self, peer: usize, message: Bytes) {
+    pub fn deliver_frame(&mut self, peer: usize, message: Bytes) {
         self.inbound.push((peer, message));
     }
 }

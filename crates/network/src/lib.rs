@@ -2,8 +2,8 @@
 //!
 //! A [`Mesh`] holds at most one TCP connection to each configured peer. A node runs two meshes,
 //! one per [`Plane`], on separate threads and ports, so that bulk data never queues in front of a
-//! control message. The owner of a mesh drives it: [`Mesh::send`] queues frames,
-//! [`Mesh::flush`] writes them, and [`Mesh::poll_events`] waits for input. There is no runtime.
+//! control message. The owner of a mesh drives it: [`Mesh::send_frame`] queues frames,
+//! [`Mesh::flush_frames`] writes them, and [`Mesh::poll_events`] waits for input. There is no runtime.
 //!
 //! A connection has three layers:
 //!

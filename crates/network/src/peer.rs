@@ -42,7 +42,7 @@ pub(crate) struct Peer {
 impl Peer {
     pub(crate) fn set_receive_limit(&mut self, limit: Option<ReceiveLimit>, now: Instant) {
         let limit = limit.map(|limit| (limit.bytes_per_second, limit.burst_bytes));
-        TokenBucket::reconfigure(&mut self.receive_budget, limit, now);
+        TokenBucket::set_limit(&mut self.receive_budget, limit, now);
     }
 
     pub(crate) fn get_statistics(&self) -> PeerStatistics {

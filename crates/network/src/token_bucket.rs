@@ -26,7 +26,7 @@ impl TokenBucket {
     }
 
     /// Replaces the rate and capacity of `bucket` by `limit`, and keeps its balance.
-    pub(crate) fn reconfigure(bucket: &mut Option<Self>, limit: Option<(u64, u64)>, now: Instant) {
+    pub(crate) fn set_limit(bucket: &mut Option<Self>, limit: Option<(u64, u64)>, now: Instant) {
         *bucket = limit.map(|(tokens_per_second, capacity)| {
             let mut replacement = Self::new(tokens_per_second, capacity, now);
             if let Some(previous) = bucket {
@@ -44,7 +44,7 @@ impl TokenBucket {
         now: Instant,
     ) {
         let limit = tokens_per_second.map(|rate| (rate, rate / 1000 * PACING_BURST_MS));
-        Self::reconfigure(bucket, limit, now);
+        Self::set_limit(bucket, limit, now);
     }
 
     /// Returns the balance plus the tokens of the next `duration`, or 0 if that is negative.
@@ -96,7 +96,7 @@ mod tests {
         let now = Instant::now();
         let mut bucket = Some(TokenBucket::new(1000, 100, now));
         bucket.as_mut().unwrap().consume_tokens(500);
-        TokenBucket::reconfigure(&mut bucket, Some((2000, 1000)), now);
+        TokenBucket::set_limit(&mut bucket, Some((2000, 1000)), now);
         assert_eq!(bucket.unwrap().refill_tokens(now), 0);
     }
 }

@@ -130,11 +130,11 @@ fn frames_of_every_size_arrive_intact_in_both_directions() {
     for frame in &frames {
         nodes[0]
             .mesh
-            .send(1, Priority::Live, frame.clone())
+            .send_frame(1, Priority::Live, frame.clone())
             .unwrap();
         nodes[1]
             .mesh
-            .send(0, Priority::Repair, frame.clone())
+            .send_frame(0, Priority::Repair, frame.clone())
             .unwrap();
     }
     poll_until(&mut nodes, |nodes| {
@@ -150,7 +150,11 @@ fn frames_of_every_size_arrive_intact_in_both_directions() {
 fn send_errors_name_the_cause() {
     let mut nodes =
         start_connected_nodes(2, |_, config, _| config.queue_capacity_bytes = [1000; 3]);
-    let mut send = |peer, priority, size| nodes[0].mesh.send(peer, priority, create_frame(0, size));
+    let mut send = |peer, priority, size| {
+        nodes[0]
+            .mesh
+            .send_frame(peer, priority, create_frame(0, size))
+    };
     assert_eq!(send(2, Priority::Live, 1), Err(SendError::NotConnected));
     assert_eq!(
         send(1, Priority::Live, MAX_BULK_FRAME_BYTES + 1),
@@ -215,7 +219,7 @@ fn dialer_resolves_a_host_name_and_reconnects() {
             .as_ref()
             .map(|address| address.replace("127.0.0.1", "localhost"));
     });
-    nodes[0].mesh.disconnect(1);
+    nodes[0].mesh.disconnect_peer(1);
     poll_until(&mut nodes, |nodes| {
         nodes.iter().all(|node| node.events.len() == 3)
     });
@@ -261,7 +265,7 @@ fn oversized_frame_closes_the_connection() {
         start_connected_nodes(2, |index, config, _| config.max_frame_bytes = 4096 + index);
     nodes[1]
         .mesh
-        .send(0, Priority::Live, create_frame(0, 4097))
+        .send_frame(0, Priority::Live, create_frame(0, 4097))
         .unwrap();
     poll_until(&mut nodes, |nodes| {
         nodes[0].has_error(1, "4097 bytes exceeds the limit of 4096")
@@ -276,7 +280,7 @@ fn peer_that_stops_reading_is_disconnected() {
     nodes[1].mesh.set_receive_paused(0, true);
     let frame = create_frame(0, 1 << 20);
     poll_until(&mut nodes, |nodes| {
-        let _ = nodes[0].mesh.send(1, Priority::Live, frame.clone());
+        let _ = nodes[0].mesh.send_frame(1, Priority::Live, frame.clone());
         nodes[0].has_error(1, "stayed full")
     });
     assert!(nodes[1].list_messages(0).is_empty());
@@ -286,10 +290,14 @@ fn peer_that_stops_reading_is_disconnected() {
 fn flush_closes_a_full_socket_and_spares_the_others() {
     let mut nodes = start_connected_nodes(3, |_, _, _| {});
     let frame = create_frame(0, 1 << 20);
-    while nodes[0].mesh.send(1, Priority::Live, frame.clone()).is_ok() {}
+    while nodes[0]
+        .mesh
+        .send_frame(1, Priority::Live, frame.clone())
+        .is_ok()
+    {}
     nodes[0]
         .mesh
-        .send(2, Priority::Live, create_frame(0, 10))
+        .send_frame(2, Priority::Live, create_frame(0, 10))
         .unwrap();
     nodes[0].mesh.flush_or_disconnect();
     assert!(nodes[0].has_error(1, "stayed full") && !nodes[0].mesh.is_connected(1));
@@ -326,7 +334,7 @@ fn lazy_frame_waits_for_other_output_or_its_deadline() {
     assert!(nodes[1].list_messages(0).is_empty());
     nodes[0]
         .mesh
-        .send(1, Priority::Live, frame.clone())
+        .send_frame(1, Priority::Live, frame.clone())
         .unwrap();
     poll_until(&mut nodes, |nodes| nodes[1].list_messages(0).len() == 2);
 
@@ -346,10 +354,10 @@ fn flooding_peer_gets_one_read_budget_per_poll() {
         for _ in 0..frame_count {
             nodes[sender]
                 .mesh
-                .send(0, Priority::Live, create_frame(0, 10))
+                .send_frame(0, Priority::Live, create_frame(0, 10))
                 .unwrap();
         }
-        nodes[sender].mesh.flush();
+        nodes[sender].mesh.flush_frames();
     }
     poll_until(&mut nodes, |nodes| !nodes[0].list_messages(2).is_empty());
     assert!(nodes[0].list_messages(1).len() < 1000);
@@ -368,7 +376,7 @@ fn receive_limit_delays_frames_and_loses_none() {
     for _ in 0..100 {
         nodes[0]
             .mesh
-            .send(1, Priority::Live, create_frame(0, 1000))
+            .send_frame(1, Priority::Live, create_frame(0, 1000))
             .unwrap();
     }
     poll_until(&mut nodes, |nodes| nodes[1].list_messages(0).len() == 100);
@@ -382,11 +390,11 @@ fn pacing_limits_the_rate_and_serves_live_frames_first() {
     nodes[0].mesh.set_egress_rate(Some(8 << 20));
     nodes[0]
         .mesh
-        .send(1, Priority::CatchUp, create_frame(2, 1 << 20))
+        .send_frame(1, Priority::CatchUp, create_frame(2, 1 << 20))
         .unwrap();
     nodes[0]
         .mesh
-        .send(2, Priority::Live, create_frame(0, 1 << 20))
+        .send_frame(2, Priority::Live, create_frame(0, 1 << 20))
         .unwrap();
     poll_until(&mut nodes, |nodes| {
         nodes[0].mesh.get_queued_bytes_at(1, Priority::CatchUp) < 1 << 20
@@ -409,7 +417,7 @@ fn grants_limit_the_sum_of_all_senders() {
     for sender in [1, 2] {
         nodes[sender]
             .mesh
-            .send(0, Priority::CatchUp, create_frame(2, 2 << 20))
+            .send_frame(0, Priority::CatchUp, create_frame(2, 2 << 20))
             .unwrap();
     }
     poll_until(&mut nodes, |nodes| {
@@ -497,7 +505,7 @@ impl FrameFilter for Repeater {
         output: &mut FilterOutput,
     ) {
         self.0 = Some((now + Duration::from_millis(5), peer, frame.clone()));
-        output.send(peer, priority, frame);
+        output.send_frame(peer, priority, frame);
     }
 
     fn get_next_deadline(&self) -> Option<Instant> {
@@ -506,7 +514,7 @@ impl FrameFilter for Repeater {
 
     fn handle_timeout(&mut self, _now: Instant, output: &mut FilterOutput) {
         let (_, peer, frame) = self.0.take().unwrap();
-        output.send(peer, Priority::Live, frame);
+        output.send_frame(peer, Priority::Live, frame);
     }
 }
 
@@ -517,7 +525,7 @@ fn frame_filter_injects_frames() {
     });
     nodes[0]
         .mesh
-        .send(1, Priority::Live, create_frame(0, 10))
+        .send_frame(1, Priority::Live, create_frame(0, 10))
         .unwrap();
     poll_until(&mut nodes, |nodes| nodes[1].list_messages(0).len() == 2);
 }

@@ -67,7 +67,7 @@ impl Log {
     /// Returns the finalized block at `height`, or `None` while it is missing or being repaired.
     /// After a crash, that can be the case even below the assembled height.
     pub fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
-        match self.blocks.get(height) {
+        match self.blocks.get_block(height) {
             Err(error) if error.is_corruption() => Ok(None),
             result => result,
         }
@@ -154,7 +154,7 @@ impl Log {
             .map(|entry| entry.batch.clone());
         match cached.filter(|batch| batch.get_id() == id) {
             Some(batch) => Ok(batch.get_bytes().clone()),
-            None => Ok(self.batches.read(location)?),
+            None => Ok(self.batches.read_batch(location)?),
         }
     }
 

@@ -236,7 +236,7 @@ impl FrameFilter for FaultyLeader {
                 .encode_bounded(VALIDATOR_COUNT)
                 .unwrap()
                 .into();
-                output.send(
+                output.send_frame(
                     peer,
                     priority,
                     ControlFrame {
@@ -247,7 +247,7 @@ impl FrameFilter for FaultyLeader {
                 );
             }
         }
-        output.send(peer, priority, frame.encode());
+        output.send_frame(peer, priority, frame.encode());
     }
 }
 

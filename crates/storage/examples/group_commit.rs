@@ -36,14 +36,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         let due_at = start + Duration::from_micros(first * 1_000_000 / BATCHES_PER_SECOND);
         std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
         if first % BATCHES_PER_SECOND == 0 {
-            writer.checkpoint(first, &[first / LANE_COUNT as u64; LANE_COUNT])?;
+            writer.write_checkpoint(first, &[first / LANE_COUNT as u64; LANE_COUNT])?;
         }
         for index in first..first + BATCHES_PER_GROUP {
             let batch = &batches[index as usize % LANE_COUNT];
-            let location = writer.append(batch)?;
+            let location = writer.append_batch(batch)?;
             writer.mark_ordered(batch.get_id().lane, index / LANE_COUNT as u64 + 1, location);
         }
-        writer.sync()?;
+        writer.sync_batches()?;
         latencies.push(due_at.elapsed());
     }
     drop(writer);

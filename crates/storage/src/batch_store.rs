@@ -186,7 +186,7 @@ impl Shared {
             height,
         } in pending
         {
-            match shared.records.read(location) {
+            match shared.records.read_record(location) {
                 Ok(record) => shared.recover_batch(&mut recovered, location, &record)?,
                 Err(error) if error.is_corruption() => {
                     tracing::warn!(lane, height, %error, "dropping a corrupt pending batch");
@@ -239,9 +239,9 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
-    /// Appends `batch`. It is readable at once, and durable after the next [`Self::sync`].
-    pub fn append(&mut self, batch: &Batch) -> Result<Location> {
-        let location = self.log.append(batch.get_bytes())?;
+    /// Appends `batch`. It is readable at once, and durable after the next [`Self::sync_batches`].
+    pub fn append_batch(&mut self, batch: &Batch) -> Result<Location> {
+        let location = self.log.append_record(batch.get_bytes())?;
         let id = batch.get_id();
         self.pending.insert(PendingBatch {
             location,
@@ -252,11 +252,11 @@ impl BatchWriter {
     }
 
     /// Makes every appended batch durable with one `fdatasync`, or none if there is no new batch.
-    pub fn sync(&mut self) -> Result<()> {
+    pub fn sync_batches(&mut self) -> Result<()> {
         if self.synced_end == self.log.get_end() {
             return self.log.get_latch().guard_write(|| Ok(()));
         }
-        self.log.sync()?;
+        self.log.sync_records()?;
         self.synced_end = self.log.get_end();
         Ok(())
     }
@@ -273,8 +273,8 @@ impl BatchWriter {
     ///
     /// Every batch up to `lane_heights`, the lanes' heights in the block at `assembled_height`,
     /// must have been marked as ordered. Dropping the writer waits for the checkpoint.
-    pub fn checkpoint(&mut self, assembled_height: u64, lane_heights: &[u64]) -> Result<()> {
-        self.sync()?;
+    pub fn write_checkpoint(&mut self, assembled_height: u64, lane_heights: &[u64]) -> Result<()> {
+        self.sync_batches()?;
         self.shared
             .assembled_lane_heights
             .lock()
@@ -360,8 +360,8 @@ pub struct BatchReader {
 
 impl BatchReader {
     /// Returns the encoded batch at `location`, or [`StorageError::Corrupt`].
-    pub fn read(&self, location: Location) -> Result<Bytes> {
-        self.shared.records.read(location)
+    pub fn read_batch(&self, location: Location) -> Result<Bytes> {
+        self.shared.records.read_record(location)
     }
 
     /// Returns the encoded batch that is ordered at `lane_height`, `None` if none is known to be,
@@ -377,7 +377,7 @@ impl BatchReader {
             return Ok(None);
         };
         match self.shared.index.get_entry(lane.into(), lane_height) {
-            Ok(location) => self.read(location).map(Some),
+            Ok(location) => self.read_batch(location).map(Some),
             Err(error) if error.is_corruption() && lane_height > assembled_height => Ok(None),
             Err(error) => Err(error),
         }

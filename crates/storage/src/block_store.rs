@@ -39,13 +39,13 @@ impl BlockStore {
     }
 
     /// Stores `block` if its height is empty or corrupt, or if it adds a certificate, and returns
-    /// whether it did. The block is readable at once, and durable after the next [`Self::sync`].
+    /// whether it did. The block is readable at once, and durable after the next [`Self::sync_blocks`].
     ///
     /// Another header at a stored height is [`StorageError::ConflictingBlock`].
-    pub fn put(&self, block: &FinalizedBlock) -> Result<bool> {
+    pub fn put_block(&self, block: &FinalizedBlock) -> Result<bool> {
         let _guard = self.0.put_mutex.lock();
         let height = block.header.height;
-        match self.get(height) {
+        match self.get_block(height) {
             Ok(Some(stored)) if stored.header.get_hash() != block.header.get_hash() => {
                 let (stored, offered) = (stored.header.get_hash(), block.header.get_hash());
                 return Err(StorageError::ConflictingBlock {
@@ -60,7 +60,7 @@ impl BlockStore {
             Err(error) if !error.is_corruption() => return Err(error),
             _ => {}
         }
-        self.0.store.put(height, &encode(block))?;
+        self.0.store.put_record(height, &encode(block))?;
         let mut recent_blocks = self.0.recent_blocks.lock();
         recent_blocks.insert(height, block.clone());
         if recent_blocks.len() > CACHED_BLOCK_COUNT {
@@ -71,14 +71,14 @@ impl BlockStore {
 
     /// Returns the block at `height`. A corrupt one is an error, and is listed by
     /// [`Self::get_corrupt_heights`] until it is stored again.
-    pub fn get(&self, height: u64) -> Result<Option<FinalizedBlock>> {
+    pub fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>> {
         if let Some(block) = self.0.recent_blocks.lock().get(&height) {
             return Ok(Some(block.clone()));
         }
         let block = self
             .0
             .store
-            .get(height)?
+            .get_record(height)?
             .map(|bytes| decode(&bytes))
             .transpose();
         block.map_err(|error| {
@@ -89,9 +89,9 @@ impl BlockStore {
         })
     }
 
-    /// Makes every block stored before this call durable. It blocks neither `put` nor `get`.
-    pub fn sync(&self) -> Result<()> {
-        self.0.store.sync()
+    /// Makes every block stored before this call durable. It blocks neither reads nor writes.
+    pub fn sync_blocks(&self) -> Result<()> {
+        self.0.store.sync_records()
     }
 
     /// Returns the greatest `h` for which all blocks `1..=h` are stored.

@@ -72,8 +72,8 @@ impl HeightStore {
         Ok(store)
     }
 
-    /// Stores `value`. It is readable at once, and durable after the next [`Self::sync`].
-    pub fn put(&self, height: u64, value: &[u8]) -> Result<()> {
+    /// Stores `value`. It is readable at once, and durable after the next [`Self::sync_records`].
+    pub fn put_record(&self, height: u64, value: &[u8]) -> Result<()> {
         let mut log = self.lock_log()?;
         let location = log.append_parts(&[&height.to_le_bytes(), value])?;
         self.index_record(height, location);
@@ -83,14 +83,14 @@ impl HeightStore {
 
     /// Returns the value at `height`. A corrupt one is an error, and is listed by
     /// [`Self::get_corrupt_heights`] until it is stored again.
-    pub fn get(&self, height: u64) -> Result<Option<Bytes>> {
+    pub fn get_record(&self, height: u64) -> Result<Option<Bytes>> {
         if !self.contains_height(height) {
             return Ok(None);
         }
         match self
             .index
             .get_entry(0, height)
-            .and_then(|location| self.reader.read(location))
+            .and_then(|location| self.reader.read_record(location))
         {
             Ok(record) => Ok(Some(record.slice(HEIGHT_BYTES..))),
             Err(error) => {
@@ -107,7 +107,7 @@ impl HeightStore {
     }
 
     /// Makes every value stored before this call durable.
-    pub fn sync(&self) -> Result<()> {
+    pub fn sync_records(&self) -> Result<()> {
         let _guard = self.checkpoint_mutex.lock();
         let log = self.lock_log()?;
         let (pending_sync, latch) = (log.prepare_sync(), log.get_latch());

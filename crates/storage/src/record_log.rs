@@ -142,7 +142,7 @@ impl RecordLog {
         } = reader.scan_segments(replay_from, visit)?;
         let (segment_number, resumed) = match last_segment {
             Some((number, scan)) => {
-                match SegmentWriter::resume(&reader.files.get_path(number), &scan)? {
+                match SegmentWriter::resume_file(&reader.files.get_path(number), &scan)? {
                     Some(segment) => (number, Some(segment)),
                     None => (number + 1, None),
                 }
@@ -169,8 +169,8 @@ impl RecordLog {
         Ok((log, damage))
     }
 
-    /// Appends a record. It is readable at once, and durable after the next [`Self::sync`].
-    pub fn append(&mut self, payload: &[u8]) -> Result<Location> {
+    /// Appends a record. It is readable at once, and durable after the next [`Self::sync_records`].
+    pub fn append_record(&mut self, payload: &[u8]) -> Result<Location> {
         self.append_parts(&[payload])
     }
 
@@ -186,7 +186,7 @@ impl RecordLog {
     }
 
     /// Makes every appended record durable.
-    pub fn sync(&self) -> Result<()> {
+    pub fn sync_records(&self) -> Result<()> {
         self.prepare_sync().complete_sync()
     }
 
@@ -219,7 +219,7 @@ impl RecordLog {
 
     /// Syncs the current segment before it starts the next, so only the last can have a torn tail.
     fn seal_segment(&mut self) -> Result<()> {
-        self.sync()?;
+        self.sync_records()?;
         let path = self.reader.files.get_path(self.segment_number + 1);
         self.segment = self.latch.guard_write(|| create_segment(&path))?;
         self.segment_number += 1;
@@ -228,7 +228,7 @@ impl RecordLog {
 }
 
 fn create_segment(path: &Path) -> Result<SegmentWriter> {
-    SegmentWriter::create(path, std::iter::empty::<&[u8]>())
+    SegmentWriter::create_file(path, std::iter::empty::<&[u8]>())
 }
 
 /// A sync from [`RecordLog::prepare_sync`].
@@ -270,7 +270,7 @@ impl RecordReader {
     }
 
     /// Returns the payload at `location`, or [`StorageError::Corrupt`] if it is missing or altered.
-    pub fn read(&self, location: Location) -> Result<Bytes> {
+    pub fn read_record(&self, location: Location) -> Result<Bytes> {
         let Location {
             position: Position { segment, offset },
             length,

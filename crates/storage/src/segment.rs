@@ -54,7 +54,7 @@ pub(crate) struct SegmentWriter {
 
 impl SegmentWriter {
     /// Atomically and durably replaces the file at `path` with a segment that holds `records`.
-    pub(crate) fn create(
+    pub(crate) fn create_file(
         path: &Path,
         records: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<Self> {
@@ -73,7 +73,7 @@ impl SegmentWriter {
             for record in records {
                 segment.append_record(&[record.as_ref()])?;
             }
-            segment.sync().map(|()| segment)
+            segment.sync_file().map(|()| segment)
         })
     }
 
@@ -81,7 +81,7 @@ impl SegmentWriter {
     ///
     /// It syncs the file, because the records that a killed process left in the page cache look
     /// intact but are not durable. Returns `None` if the segment cannot take further records.
-    pub(crate) fn resume(path: &Path, scan: &SegmentScan) -> Result<Option<Self>> {
+    pub(crate) fn resume_file(path: &Path, scan: &SegmentScan) -> Result<Option<Self>> {
         let mut file = File::options()
             .write(true)
             .open(path)
@@ -128,7 +128,7 @@ impl SegmentWriter {
         Ok(extent)
     }
 
-    pub(crate) fn sync(&self) -> Result<()> {
+    pub(crate) fn sync_file(&self) -> Result<()> {
         self.file.sync_data().with_path("sync", &self.path)
     }
 }

@@ -45,7 +45,7 @@ impl Wal {
                 records.push(Bytes::copy_from_slice(payload));
                 Ok(())
             })?;
-            resumed = SegmentWriter::resume(&path, &scan)?;
+            resumed = SegmentWriter::resume_file(&path, &scan)?;
             damage.extend(
                 scan.damaged
                     .into_iter()
@@ -56,7 +56,7 @@ impl Wal {
         }
         let segment = match resumed {
             Some(segment) => segment,
-            None => SegmentWriter::create(&path, &records)?,
+            None => SegmentWriter::create_file(&path, &records)?,
         };
         let latch = FailureLatch::default();
         Ok((
@@ -72,8 +72,8 @@ impl Wal {
         ))
     }
 
-    /// Appends a record, which is durable after the next [`Self::sync`].
-    pub fn append(&mut self, record: &[u8]) -> Result<()> {
+    /// Appends a record, which is durable after the next [`Self::sync_records`].
+    pub fn append_record(&mut self, record: &[u8]) -> Result<()> {
         self.latch.clone().guard_write(|| {
             self.segment.append_record(&[record])?;
             self.preallocate_tail()
@@ -81,15 +81,18 @@ impl Wal {
     }
 
     /// Makes every appended record durable.
-    pub fn sync(&mut self) -> Result<()> {
-        self.latch.guard_write(|| self.segment.sync())
+    pub fn sync_records(&mut self) -> Result<()> {
+        self.latch.guard_write(|| self.segment.sync_file())
     }
 
     /// Atomically and durably replaces the whole log with `records`.
-    pub fn rewrite(&mut self, records: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<()> {
+    pub fn rewrite_records(
+        &mut self,
+        records: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<()> {
         self.segment = self
             .latch
-            .guard_write(|| SegmentWriter::create(&self.path, records))?;
+            .guard_write(|| SegmentWriter::create_file(&self.path, records))?;
         self.allocated_bytes = 0;
         Ok(())
     }

@@ -126,7 +126,7 @@ impl StoredLog {
         let mut parent = BlockHeader::create_genesis(committee);
         for height in 1..=blocks.get_contiguous_height() {
             let block = blocks
-                .get(height)?
+                .get_block(height)?
                 .with_context(|| format!("block {height} is missing"))?;
             ensure!(
                 block.header.extends_header(&parent),
@@ -214,7 +214,7 @@ impl StoredLog {
 
     fn read_batch(&self, id: BatchId) -> Option<Batch> {
         let bytes = match self.pending.get(&id.digest) {
-            Some(&location) => self.batches.read(location).ok()?,
+            Some(&location) => self.batches.read_batch(location).ok()?,
             None => self.batches.read_ordered(id.lane, id.height).ok()??,
         };
         Batch::decode(bytes)

@@ -59,7 +59,7 @@ pub fn read_rows(
             continue;
         }
         if problems
-            .check(line, layout.check_shape(&record, source))
+            .check_result(line, layout.check_shape(&record, source))
             .is_some()
         {
             let cells = layout.get_cells(&record);

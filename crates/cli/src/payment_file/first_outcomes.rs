@@ -81,7 +81,7 @@ impl Search<'_> {
                     settled.get_height(),
                 );
             } else if let Some(payment) = self.pending.remove(&key) {
-                self.problems.add(
+                self.problems.add_problem(
                     payment.line,
                     format_args!("sequence {sequence} of {payer} is retired"),
                 );
@@ -133,7 +133,7 @@ impl Search<'_> {
                 body.sequence,
                 describe_transaction(&self.session.genesis, transaction),
             );
-            self.problems.add(
+            self.problems.add_problem(
                 payment.line,
                 format_args!("sequence {sequence} is used by a different transaction: {other}"),
             );

@@ -167,7 +167,7 @@ impl Parser {
             _ => None,
         };
         if field.is_some_and(|field| field.replace(text.to_owned()).is_some()) {
-            problems.add(
+            problems.add_problem(
                 line,
                 format_args!("{relative_path} is given more than once"),
             );
@@ -184,7 +184,7 @@ impl Parser {
         self.transfer_count += 1;
         let line = transfer.line;
         let mut require_field = |field: Option<String>, name: &str| {
-            problems.check(line, field.ok_or(format_args!("{name} is missing")))
+            problems.check_result(line, field.ok_or(format_args!("{name} is missing")))
         };
         let (Some(payer), Some(payee), Some(amount)) = (
             require_field(transfer.payer, "DbtrAcct/Id"),
@@ -195,7 +195,7 @@ impl Parser {
         };
         if amount.contains(|c: char| !c.is_ascii_digit() && c != '.') {
             let amount = quote_cell(&amount);
-            return problems.add(line, format_args!("amount {amount} is not like 1234.50"));
+            return problems.add_problem(line, format_args!("amount {amount} is not like 1234.50"));
         }
         // The end-to-end id must reach the creditor; /ROC/ is its code in SWIFT remittance text.
         let end_to_end_id = transfer.ids.end_to_end_id.as_deref();
@@ -241,7 +241,7 @@ impl Parser {
         if stated_count.parse() != Ok(count) {
             let stated_count = quote_cell(stated_count);
             let message = format!("NbOfTxs is {stated_count}, but there are {count} transactions");
-            problems.add(header.line, message);
+            problems.add_problem(header.line, message);
         }
         if self.rows.len() != count {
             return;
@@ -259,7 +259,7 @@ impl Parser {
             if stated_sum.and_then(Decimal::to_control_units) != actual_sum {
                 let text = quote_cell(text);
                 let message = format!("{name} is {text}, which is not the sum of the amounts");
-                problems.add(header.line, message);
+                problems.add_problem(header.line, message);
             }
         }
     }

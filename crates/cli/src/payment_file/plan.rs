@@ -187,10 +187,10 @@ async fn resolve_rows(
         let payer = payers
             .get(&row.payer)
             .ok_or_else(|| &payer_errors[&row.payer]);
-        let payer = problems.check(line, payer)?;
-        let payment = problems.check(line, create_payment(session, row, payer))?;
+        let payer = problems.check_result(line, payer)?;
+        let payment = problems.check_result(line, create_payment(session, row, payer))?;
         if checks_payees {
-            problems.check(line, check_payee(&payment, roles.get(&payment.payee)))?;
+            problems.check_result(line, check_payee(&payment, roles.get(&payment.payee)))?;
         }
         Some(payment)
     };
@@ -264,7 +264,7 @@ fn check_distinct_sequences(payments: &[Payment], problems: &mut Problems) {
     } in payments
     {
         if let Some(other_line) = first_lines.insert((payer, sequence), line) {
-            problems.add(
+            problems.add_problem(
                 line,
                 format_args!("sequence {sequence} of {payer} is also on line {other_line}"),
             );

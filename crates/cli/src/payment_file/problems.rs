@@ -10,13 +10,13 @@ const MAX_QUOTED_CHARS: usize = 60;
 pub struct Problems(Vec<(u64, String)>);
 
 impl Problems {
-    pub fn add(&mut self, line: u64, message: impl Display) {
+    pub fn add_problem(&mut self, line: u64, message: impl Display) {
         self.0.push((line, message.to_string()));
     }
 
     /// Returns the value of `result`, or records its error against `line`.
-    pub fn check<T>(&mut self, line: u64, result: Result<T, impl Display>) -> Option<T> {
-        result.map_err(|error| self.add(line, error)).ok()
+    pub fn check_result<T>(&mut self, line: u64, result: Result<T, impl Display>) -> Option<T> {
+        result.map_err(|error| self.add_problem(line, error)).ok()
     }
 
     /// Fails with every recorded error, in line order, if there is one.

@@ -42,11 +42,12 @@ impl Row {
         let (number, amount_currency) = amount::split_currency(cells.amount);
         let amount = Decimal::parse(number, separator)
             .map_err(|error| format!("amount {} {error}", quote_cell(cells.amount)));
-        let payer = problems.check(line, parse_account("payer", cells.payer));
-        let payee = problems.check(line, parse_account("payee", cells.payee));
-        let amount = problems.check(line, amount);
-        let currency = problems.check(line, merge_currencies(cells.currency, amount_currency));
-        let sequence = problems.check(line, cells.sequence.map(parse_sequence).transpose());
+        let payer = problems.check_result(line, parse_account("payer", cells.payer));
+        let payee = problems.check_result(line, parse_account("payee", cells.payee));
+        let amount = problems.check_result(line, amount);
+        let currency =
+            problems.check_result(line, merge_currencies(cells.currency, amount_currency));
+        let sequence = problems.check_result(line, cells.sequence.map(parse_sequence).transpose());
         Some(Self {
             line,
             payer: payer?,

@@ -87,10 +87,10 @@ pub(super) fn run_load(
         // A frame that does not fit is load that the link cannot carry, so errors are ignored.
         for peer in (0..peer_count).filter(|_| state.is_sending.load(Relaxed)) {
             if is_batch_due {
-                _ = mesh.send(peer, Priority::Live, batch.clone().into());
+                _ = mesh.send_frame(peer, Priority::Live, batch.clone().into());
             }
             if mesh.get_queued_bytes_at(peer, Priority::CatchUp) <= CATCH_UP_FRAME_BYTES {
-                _ = mesh.send(peer, Priority::CatchUp, catch_up_frame.clone().into());
+                _ = mesh.send_frame(peer, Priority::CatchUp, catch_up_frame.clone().into());
             }
         }
         mesh.poll_events(next_batch_at.saturating_duration_since(now), &mut events);

@@ -231,7 +231,9 @@ impl Session<'_> {
         let payload = Bytes::from(encode(message));
         for peer in 0..self.survey.members.len() {
             // A lost connection is reported by the next poll.
-            _ = self.mesh.send(peer, Priority::Live, payload.clone().into());
+            _ = self
+                .mesh
+                .send_frame(peer, Priority::Live, payload.clone().into());
         }
     }
 

@@ -64,7 +64,7 @@ impl Score {
         self.busy_until.is_some_and(|until| now < until)
     }
 
-    fn promote(&mut self, now: Instant) {
+    fn promote_validator(&mut self, now: Instant) {
         self.health = ValidatorHealth::Healthy;
         self.late_weight = 0.0;
         self.promoted_at = Some(now);
@@ -178,7 +178,7 @@ impl Scoreboard {
     /// Records an invalid answer or a report of being unavailable.
     pub fn record_fault(&mut self, validator_index: ValidatorIndex, now: Instant) {
         if self.get_health(validator_index) != ValidatorHealth::Unreachable {
-            self.demote(validator_index, ValidatorHealth::Suspect, now);
+            self.demote_validator(validator_index, ValidatorHealth::Suspect, now);
         }
     }
 
@@ -194,7 +194,7 @@ impl Scoreboard {
     }
 
     pub fn record_connection_failure(&mut self, validator_index: ValidatorIndex, now: Instant) {
-        self.demote(validator_index, ValidatorHealth::Unreachable, now);
+        self.demote_validator(validator_index, ValidatorHealth::Unreachable, now);
     }
 
     /// Records the delay that a validator advertises, which also shows that it is reachable.
@@ -208,7 +208,7 @@ impl Scoreboard {
         let is_slow =
             delay > SLOW_DELAY_MARGIN && delay > 2 * self.get_median_delay() + SLOW_DELAY_MARGIN;
         if is_slow || self.get_health(validator_index) == ValidatorHealth::Unreachable {
-            self.demote(validator_index, ValidatorHealth::Suspect, now);
+            self.demote_validator(validator_index, ValidatorHealth::Suspect, now);
         }
     }
 
@@ -240,7 +240,7 @@ impl Scoreboard {
             0
         };
         if score.timely_probe_count >= score.required_probe_count {
-            score.promote(now);
+            score.promote_validator(now);
         } else if is_timely {
             self.schedule_probe(validator_index, now + PROBE_INTERVAL_AFTER_SUCCESS);
         } else {
@@ -273,7 +273,12 @@ impl Scoreboard {
         );
     }
 
-    fn demote(&mut self, validator_index: ValidatorIndex, health: ValidatorHealth, now: Instant) {
+    fn demote_validator(
+        &mut self,
+        validator_index: ValidatorIndex,
+        health: ValidatorHealth,
+        now: Instant,
+    ) {
         let score = &mut self.scores[usize::from(validator_index)];
         let previous_health = std::mem::replace(&mut score.health, health);
         score.timely_probe_count = 0;
@@ -303,7 +308,7 @@ impl Scoreboard {
             .iter_mut()
             .filter(|score| score.health == ValidatorHealth::Suspect)
         {
-            score.promote(now);
+            score.promote_validator(now);
             score.promoted_at = None;
         }
     }

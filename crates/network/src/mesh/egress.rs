@@ -12,9 +12,14 @@ use crate::token_bucket::TokenBucket;
 const WRITE_QUANTUM_BYTES: usize = 256 << 10;
 
 impl Mesh {
-    /// Queues `frame` for the next [`Mesh::flush`]. Peers are served in the order of their first
+    /// Queues `frame` for the next [`Mesh::flush_frames`]. Peers are served in the order of their first
     /// queued frame.
-    pub fn send(&mut self, peer: usize, priority: Priority, frame: Frame) -> Result<(), SendError> {
+    pub fn send_frame(
+        &mut self,
+        peer: usize,
+        priority: Priority,
+        frame: Frame,
+    ) -> Result<(), SendError> {
         self.filter_frame(peer, priority, frame, None)
     }
 
@@ -32,7 +37,7 @@ impl Mesh {
 
     /// Writes queued frames, with one system call per peer. What exceeds the socket, the write
     /// quantum or the egress rate is written by later calls, which [`Mesh::poll_events`] makes.
-    pub fn flush(&mut self) {
+    pub fn flush_frames(&mut self) {
         if self.write_queue.is_empty() {
             return;
         }
@@ -204,7 +209,7 @@ impl Mesh {
         2 * self.shared.config.probe_interval
     }
 
-    /// Returns when [`Mesh::flush`] can next make progress.
+    /// Returns when [`Mesh::flush_frames`] can next make progress.
     pub(super) fn get_next_write_time(&self) -> Option<Instant> {
         let budget = self.egress_budget.as_ref();
         (!self.write_queue.is_empty())

@@ -14,7 +14,7 @@ use crate::preface::{ACCEPTED, Refusal};
 
 impl Mesh {
     /// Closes the connection to `peer` and drops its queued frames. The dialing side reconnects.
-    pub fn disconnect(&mut self, peer: usize) {
+    pub fn disconnect_peer(&mut self, peer: usize) {
         if self.is_connected(peer) {
             self.close_connection(peer, ConnectionError::ClosedLocally);
         }
@@ -42,7 +42,7 @@ impl Mesh {
         let (config, registry) = (&self.shared.config, self.poll.registry());
         for outcome in self
             .connector
-            .advance(now, is_maintenance_due, config, registry)
+            .advance_connections(now, is_maintenance_due, config, registry)
         {
             match outcome {
                 HandshakeOutcome::Authenticated(stream) if self.is_key_in_use(stream.peer, now) => {

@@ -216,7 +216,7 @@ impl Mesh {
     /// Every peer gets one read budget per call, so each frame that reached the kernel before the
     /// call is returned unless its sender is over budget.
     pub fn poll_events(&mut self, timeout: Duration, events: &mut Vec<Event>) {
-        self.flush();
+        self.flush_frames();
         self.wait_for_readiness(timeout);
         let now = Instant::now();
         self.handle_deadlines(now);
@@ -331,7 +331,7 @@ impl Mesh {
         self.pending_events
             .extend(output.inbound.into_iter().map(to_event));
         for (peer, priority, frame) in output.outbound {
-            // `FilterOutput::send` documents that an undeliverable frame is dropped.
+            // `FilterOutput::send_frame` documents that an undeliverable frame is dropped.
             let _ = self.enqueue_frame(peer, priority, frame, None);
         }
     }

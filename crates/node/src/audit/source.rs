@@ -113,7 +113,7 @@ impl StoredLog {
         location: Option<Location>,
     ) -> Result<Bytes> {
         match location {
-            Some(location) => Ok(self.batches.read(location)?),
+            Some(location) => Ok(self.batches.read_batch(location)?),
             None => self
                 .batches
                 .read_ordered(lane, height)?
@@ -139,7 +139,7 @@ impl StoredLog {
 
 fn read_block(blocks: &BlockStore, height: u64) -> Result<FinalizedBlock> {
     let block = blocks
-        .get(height)
+        .get_block(height)
         .with_context(|| format!("cannot read block {height}"))?;
     block.with_context(|| format!("block {height} is missing"))
 }

@@ -89,14 +89,14 @@ fn tail_after_a_crash_is_audited_as_far_as_it_is_stored_and_certified() {
     let (mut writer, _, _) =
         BatchStore::open(&cluster.get_directory(0).get_batches_directory(), 3).unwrap();
     for (block, batches) in &cluster.blocks[20..] {
-        block_store.put(block).unwrap();
+        block_store.put_block(block).unwrap();
         let skipped_count = usize::from(block.header.height == 30);
         batches
             .iter()
             .skip(skipped_count)
-            .for_each(|batch| _ = writer.append(batch).unwrap());
+            .for_each(|batch| _ = writer.append_batch(batch).unwrap());
     }
-    writer.sync().unwrap();
+    writer.sync_batches().unwrap();
     drop((writer, block_store));
     let summary = audit_node(&cluster).unwrap();
     assert_eq!((summary.height, summary.finalized_height), (29, 39));

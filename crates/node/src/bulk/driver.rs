@@ -275,7 +275,7 @@ impl Driver {
                     head: vec![channel as u8].into(),
                     body: payload,
                 };
-                _ = self.mesh.send(peer, Priority::Repair, frame);
+                _ = self.mesh.send_frame(peer, Priority::Repair, frame);
             }
         }
     }
@@ -370,7 +370,7 @@ impl Driver {
         let mut head = vec![Channel::Lanes as u8];
         let body = message.encode_parts(&mut head);
         // The receiver fetches whatever is lost here.
-        _ = self.mesh.send(
+        _ = self.mesh.send_frame(
             peer,
             priority,
             Frame {

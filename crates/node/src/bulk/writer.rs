@@ -58,7 +58,7 @@ pub(super) fn run_writer(
                     pipeline_bytes,
                 } => {
                     unsynced.push((
-                        Input::Stored(batch.get_id(), writer.append(&batch)?),
+                        Input::Stored(batch.get_id(), writer.append_batch(&batch)?),
                         pipeline_bytes,
                     ));
                     group_bytes += batch.get_bytes().len();
@@ -87,7 +87,7 @@ pub(super) fn run_writer(
                 break;
             }
         }
-        writer.sync()?;
+        writer.sync_batches()?;
         if !unsynced.is_empty() {
             context
                 .status
@@ -100,7 +100,7 @@ pub(super) fn run_writer(
 
         let is_stopping = context.is_stopping();
         if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL) && has_new_entries {
-            writer.checkpoint(indexed.height, &indexed.lane_heights)?;
+            writer.write_checkpoint(indexed.height, &indexed.lane_heights)?;
             (last_checkpoint, has_new_entries) = (now, false);
         }
         if is_stopping {

@@ -76,7 +76,7 @@ fn run_synchronizer(context: &Context, requests: &RequestQueue) -> Result<()> {
     while !context.is_stopping() {
         match context.queues.chain.pop_with_timeout(FETCH_POLL_INTERVAL) {
             Some(ChainInput::Finalized(block)) if block.header.height > 0 => {
-                store.put(&block)?;
+                store.put_block(&block)?;
                 context
                     .status
                     .chain_received_height
@@ -109,7 +109,7 @@ fn run_synchronizer(context: &Context, requests: &RequestQueue) -> Result<()> {
                 .try_push(ControlInput::RequestHeader { height, hash }, 0);
         }
     }
-    Ok(store.sync()?)
+    Ok(store.sync_blocks()?)
 }
 
 fn handle_peer_event(
@@ -176,7 +176,7 @@ fn run_sync_loop(context: &Context) -> Result<()> {
         synced_at = Instant::now();
         let contiguous_height = store.get_contiguous_height();
         let received_height = context.status.chain_received_height.get();
-        store.sync()?;
+        store.sync_blocks()?;
         if context.signer.is_some() {
             _ = context.queues.control.try_push(
                 ControlInput::LogStored {

@@ -54,7 +54,7 @@ impl Synchronizer {
             .and_then(|height| read_block(&self.store, height));
         if header.height > 0 && child.is_some_and(|child| child.header.parent == header.get_hash())
         {
-            self.is_walking_back |= self.store.put(&FinalizedBlock {
+            self.is_walking_back |= self.store.put_block(&FinalizedBlock {
                 header,
                 certificate: None,
             })?;
@@ -103,7 +103,7 @@ impl Synchronizer {
 
         let highest_height = self.store.get_heights().get_highest_height();
         for block in &blocks {
-            self.store.put(block)?;
+            self.store.put_block(block)?;
         }
         blocks.retain(|block| block.header.height > highest_height);
         blocks.reverse();
@@ -143,7 +143,7 @@ impl Synchronizer {
 
 /// Treats an unreadable block as absent. The store lists a corrupt one for repair.
 pub fn read_block(store: &BlockStore, height: u64) -> Option<FinalizedBlock> {
-    store.get(height).unwrap_or_else(|error| {
+    store.get_block(height).unwrap_or_else(|error| {
         tracing::debug!(height, %error, "cannot read a block");
         None
     })

@@ -71,7 +71,7 @@ impl Driver {
     ) -> Result<Self> {
         let block_store = context.log.get_block_store();
         let contiguous_height = block_store.get_contiguous_height();
-        block_store.sync()?;
+        block_store.sync_blocks()?;
 
         let parameters = context.genesis.parameters;
         let (origin, delta) = (Instant::now(), Duration::from_millis(parameters.delta_ms));
@@ -318,7 +318,7 @@ impl Driver {
             self.handle_input(Input::Flushed(token))?;
             self.wal.submit_commands()?;
         }
-        self.links.mesh.flush();
+        self.links.mesh.flush_frames();
         Ok(())
     }
 

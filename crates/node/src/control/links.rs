@@ -121,12 +121,12 @@ impl Links {
     fn send_frame(&mut self, peer: usize, frame: Frame, deadline: Option<Instant>) {
         let result = match deadline {
             Some(deadline) => self.mesh.send_lazily(peer, Priority::Live, frame, deadline),
-            None => self.mesh.send(peer, Priority::Live, frame),
+            None => self.mesh.send_frame(peer, Priority::Live, frame),
         };
         // Consensus requires that a message is lost only together with its connection.
         if let Err(error @ (SendError::QueueFull | SendError::TooLarge)) = result {
             warn!(peer, %error, "closing a control connection");
-            self.mesh.disconnect(peer);
+            self.mesh.disconnect_peer(peer);
         }
     }
 

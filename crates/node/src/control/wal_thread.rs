@@ -120,9 +120,9 @@ fn execute_commands(
     let mut last_token = None;
     for command in commands {
         match command {
-            WalCommand::Append(record) => wal.append(&record.encode_record())?,
+            WalCommand::Append(record) => wal.append_record(&record.encode_record())?,
             WalCommand::Rewrite(records) => {
-                wal.rewrite(records.iter().map(WalRecord::encode_record))?
+                wal.rewrite_records(records.iter().map(WalRecord::encode_record))?
             }
             WalCommand::Sync(token) => last_token = Some(token),
             WalCommand::StoreEvidence(equivocation) => {
@@ -134,7 +134,7 @@ fn execute_commands(
     let Some(token) = last_token else {
         return Ok(None);
     };
-    wal.sync()?;
+    wal.sync_records()?;
     Ok(Some(SyncCompletion {
         token,
         duration: started_at.elapsed(),

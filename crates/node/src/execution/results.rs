@@ -213,7 +213,7 @@ impl ResultRecord {
 
     /// Reads the record at `height` of `store`.
     pub fn read_record(store: &HeightStore, height: u64) -> Result<Option<Self>> {
-        let Some(bytes) = store.get(height)? else {
+        let Some(bytes) = store.get_record(height)? else {
             return Ok(None);
         };
         let (version, expected) = (bytes.first().copied().unwrap_or(0), Self::FORMAT_VERSION);
@@ -328,7 +328,7 @@ impl ResultStore {
         let record = encode(&(ResultRecord::FORMAT_VERSION, certificates, batches));
         Ok(self
             .store
-            .put(certificates.results.statement.height, &record)?)
+            .put_record(certificates.results.statement.height, &record)?)
     }
 
     /// Returns the lowest height at which a read found a corrupt record.
@@ -337,6 +337,6 @@ impl ResultStore {
     }
 
     pub fn sync_records(&self) -> Result<()> {
-        Ok(self.store.sync()?)
+        Ok(self.store.sync_records()?)
     }
 }

@@ -112,7 +112,7 @@ pub enum ModelConfigError {
 }
 
 impl ModelConfig {
-    fn validate(&self) -> Result<(), ModelConfigError> {
+    fn validate_fields(&self) -> Result<(), ModelConfigError> {
         let honest_count = self.validator_count.saturating_sub(self.liar_count);
         if !(1..=MAX_HONEST_COUNT).contains(&honest_count) || self.liar_count >= self.get_quorum() {
             return Err(ModelConfigError::Committee {

@@ -27,7 +27,7 @@ struct Search<'a> {
 
 /// Visits every state that is reachable under `config`, or stops at the first fork.
 pub fn check_model(config: &ModelConfig) -> Result<ModelReport, ModelConfigError> {
-    config.validate()?;
+    config.validate_fields()?;
     let mut search = Search {
         config,
         fingerprinter: Fingerprinter::new(config.get_honest_count()),

@@ -38,16 +38,16 @@ fn write_store(directory: &Path) -> Vec<Location> {
     let (mut writer, ..) = open_store(directory);
     let mut locations = Vec::new();
     for batch in create_batches() {
-        let (id, location) = (batch.get_id(), writer.append(&batch).unwrap());
+        let (id, location) = (batch.get_id(), writer.append_batch(&batch).unwrap());
         locations.push(location);
         if id.height <= ORDERED_HEIGHT {
             writer.mark_ordered(id.lane, id.height, location);
         }
         if (id.lane, id.height) == (1, ORDERED_HEIGHT + 1) {
-            writer.checkpoint(5, &[ORDERED_HEIGHT; 2]).unwrap();
+            writer.write_checkpoint(5, &[ORDERED_HEIGHT; 2]).unwrap();
         }
     }
-    writer.sync().unwrap();
+    writer.sync_batches().unwrap();
     locations
 }
 
@@ -91,7 +91,7 @@ fn restart_recovers_the_checkpoint_and_the_tail() {
         for (lane, height) in [(0, 0), (2, 1), (0, u64::MAX)] {
             assert_eq!(reader.read_ordered(lane, height).unwrap(), None);
         }
-        writer.checkpoint(5, &recovered.lane_heights).unwrap();
+        writer.write_checkpoint(5, &recovered.lane_heights).unwrap();
     }
 }
 
@@ -105,10 +105,10 @@ fn corrupt_batch_is_never_served_and_its_repair_is_durable() {
     assert_eq!(list_pending(&recovered), [(1, 9), (0, 10), (1, 10)]);
     assert!(reader.read_ordered(0, 1).unwrap_err().is_corruption());
 
-    let location = writer.append(&create_batches()[0]).unwrap();
+    let location = writer.append_batch(&create_batches()[0]).unwrap();
     writer.mark_ordered(0, 1, location);
     assert_ordered_batches(&reader);
-    writer.checkpoint(5, &recovered.lane_heights).unwrap();
+    writer.write_checkpoint(5, &recovered.lane_heights).unwrap();
     drop(writer);
     assert_ordered_batches(&open_store(directory.path()).1);
 }
@@ -134,7 +134,7 @@ fn lost_index_or_checkpoint_makes_every_batch_pending() {
                 (0, BATCH_COUNT)
             );
             for ((_, location), batch) in recovered.pending.iter().zip(create_batches()) {
-                assert_eq!(&reader.read(*location).unwrap(), batch.get_bytes());
+                assert_eq!(&reader.read_batch(*location).unwrap(), batch.get_bytes());
             }
         },
     );
@@ -145,15 +145,15 @@ fn failed_checkpoint_stops_the_writer() {
     let directory = tempfile::tempdir().unwrap();
     let (mut writer, ..) = open_store(directory.path());
     fs::create_dir(directory.path().join("checkpoint")).unwrap();
-    writer.checkpoint(0, &[0, 0]).unwrap();
+    writer.write_checkpoint(0, &[0, 0]).unwrap();
     let error = (0..30_000)
         .find_map(|_| {
             std::thread::sleep(std::time::Duration::from_millis(1));
-            writer.sync().err()
+            writer.sync_batches().err()
         })
         .expect("the checkpoint fails");
     assert!(error.to_string().contains("checkpoint"), "{error}");
-    assert!(writer.append(&create_batches()[0]).is_err());
+    assert!(writer.append_batch(&create_batches()[0]).is_err());
 }
 
 #[test]

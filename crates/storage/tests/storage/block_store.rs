@@ -27,15 +27,15 @@ fn write_store(directory: &Path) {
     for blocks in create_blocks(BLOCK_COUNT).chunks(400) {
         blocks
             .iter()
-            .for_each(|block| assert!(store.put(block).unwrap()));
-        store.sync().unwrap();
+            .for_each(|block| assert!(store.put_block(block).unwrap()));
+        store.sync_blocks().unwrap();
     }
 }
 
 fn assert_complete(store: &BlockStore) {
     assert_eq!(store.get_contiguous_height(), BLOCK_COUNT as u64);
     for block in create_blocks(BLOCK_COUNT) {
-        assert_eq!(store.get(block.header.height).unwrap(), Some(block));
+        assert_eq!(store.get_block(block.header.height).unwrap(), Some(block));
     }
 }
 
@@ -52,18 +52,18 @@ fn blocks_in_any_order_and_a_later_certificate_survive_a_restart() {
     let results = [
         &blocks[3], &blocks[0], &blocks[0], &certified, &blocks[3], &blocks[2],
     ]
-    .map(|block| store.put(block).unwrap());
+    .map(|block| store.put_block(block).unwrap());
     assert_eq!(results, [true, true, false, true, false, true]);
-    store.sync().unwrap();
+    store.sync_blocks().unwrap();
     drop(store);
 
     let store = BlockStore::open(directory.path()).unwrap();
     assert_eq!(
-        (store.get_contiguous_height(), store.get(2).unwrap()),
+        (store.get_contiguous_height(), store.get_block(2).unwrap()),
         (1, None)
     );
-    assert_eq!(store.get(4).unwrap(), Some(certified));
-    store.put(&blocks[1]).unwrap();
+    assert_eq!(store.get_block(4).unwrap(), Some(certified));
+    store.put_block(&blocks[1]).unwrap();
     assert_eq!(store.get_contiguous_height(), 4);
 }
 
@@ -76,8 +76,8 @@ fn conflicting_block_is_refused() {
         ..(*block.header).clone()
     });
     let store = BlockStore::open(directory.path()).unwrap();
-    store.put(&block).unwrap();
-    let result = store.put(&FinalizedBlock {
+    store.put_block(&block).unwrap();
+    let result = store.put_block(&FinalizedBlock {
         header,
         certificate: None,
     });
@@ -85,7 +85,7 @@ fn conflicting_block_is_refused() {
         result,
         Err(StorageError::ConflictingBlock { height: 1, .. })
     ));
-    assert_eq!(store.get(1).unwrap(), Some(block));
+    assert_eq!(store.get_block(1).unwrap(), Some(block));
 }
 
 #[test]
@@ -94,15 +94,18 @@ fn corrupt_block_is_listed_until_it_is_stored_again() {
     write_store(directory.path());
     flip_byte(&get_segment_path(&directory.path().join("segments"), 0), 60);
     let store = BlockStore::open(directory.path()).unwrap();
-    assert!(store.get(1).unwrap_err().is_corruption());
+    assert!(store.get_block(1).unwrap_err().is_corruption());
     assert_eq!(store.get_corrupt_heights(), [1].into());
-    assert!(store.put(&create_blocks(1)[0]).unwrap());
+    assert!(store.put_block(&create_blocks(1)[0]).unwrap());
     assert!(store.get_corrupt_heights().is_empty());
     drop(store);
 
     let store = BlockStore::open_read_only(directory.path()).unwrap();
     assert_complete(&store);
-    assert!(matches!(store.sync(), Err(StorageError::ReadOnly { .. })));
+    assert!(matches!(
+        store.sync_blocks(),
+        Err(StorageError::ReadOnly { .. })
+    ));
 }
 
 #[test]
@@ -111,7 +114,7 @@ fn lost_index_or_checkpoint_is_rebuilt() {
         for _ in 0..2 {
             let store = BlockStore::open(directory).unwrap();
             assert_complete(&store);
-            store.sync().unwrap();
+            store.sync_blocks().unwrap();
         }
     });
 }

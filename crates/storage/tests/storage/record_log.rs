@@ -25,9 +25,9 @@ fn write_log(directory: &Path, segment_bytes: u32, payloads: &[Vec<u8>]) -> Vec<
     let (mut log, ..) = open_log(directory, segment_bytes);
     let locations = payloads
         .iter()
-        .map(|payload| log.append(payload).unwrap())
+        .map(|payload| log.append_record(payload).unwrap())
         .collect();
-    log.sync().unwrap();
+    log.sync_records().unwrap();
     locations
 }
 
@@ -78,7 +78,7 @@ fn any_flipped_byte_loses_at_most_its_own_record() {
         let is_before_tail = damaged_index.is_some_and(|index| index + 1 < payloads.len());
         assert_eq!(damage.len(), usize::from(is_before_tail), "offset {offset}");
         for (location, payload) in locations.iter().zip(&payloads) {
-            match log.get_reader().read(*location) {
+            match log.get_reader().read_record(*location) {
                 Ok(actual) => assert_eq!(&actual, payload),
                 Err(error) => assert!(error.is_corruption()),
             }
@@ -138,7 +138,7 @@ fn positions_before_the_replay_position_are_never_reused() {
         apply_fault(&get_segment_path(directory.path(), 0));
         let (mut log, _) =
             RecordLog::open(directory.path(), LARGE_SEGMENT_BYTES, end, |_, _| Ok(())).unwrap();
-        assert!(log.append(b"new").unwrap().position >= end);
+        assert!(log.append_record(b"new").unwrap().position >= end);
     }
 }
 
@@ -146,15 +146,15 @@ fn positions_before_the_replay_position_are_never_reused() {
 fn failed_write_is_permanent_until_the_log_is_reopened() {
     let directory = tempfile::tempdir().unwrap();
     let (mut log, ..) = open_log(directory.path(), 32);
-    log.append(&[1; 40]).unwrap();
+    log.append_record(&[1; 40]).unwrap();
     let obstacle = get_segment_path(directory.path(), 1);
     fs::create_dir(&obstacle).unwrap();
-    let message = log.append(&[2]).unwrap_err().to_string();
+    let message = log.append_record(&[2]).unwrap_err().to_string();
     assert!(message.contains("0000000001.segment"), "{message}");
 
     fs::remove_dir(&obstacle).unwrap();
-    assert_eq!(log.append(&[2]).unwrap_err().to_string(), message);
-    assert_eq!(log.sync().unwrap_err().to_string(), message);
+    assert_eq!(log.append_record(&[2]).unwrap_err().to_string(), message);
+    assert_eq!(log.sync_records().unwrap_err().to_string(), message);
     drop(log);
     write_log(directory.path(), 32, &[vec![3]]);
     assert_eq!(open_log(directory.path(), 32).1, [vec![1; 40], vec![3]]);

@@ -11,8 +11,8 @@ const RECORDS: [&[u8]; 3] = [b"header", b"lock", b"blames"];
 fn write_records(directory: &Path) -> [usize; 3] {
     let (mut wal, _) = Wal::open(directory).unwrap();
     RECORDS.map(|record| {
-        wal.append(record).unwrap();
-        wal.sync().unwrap();
+        wal.append_record(record).unwrap();
+        wal.sync_records().unwrap();
         wal.get_size_bytes() as usize
     })
 }
@@ -28,7 +28,7 @@ fn write_torn_at_any_offset_of_the_preallocated_file_leaves_a_prefix() {
         Wal::open(directory.path())
             .unwrap()
             .0
-            .append(b"next")
+            .append_record(b"next")
             .unwrap();
         let (wal, records) = Wal::open(directory.path()).unwrap();
         let intact_count = end_offsets.partition_point(|end| *end <= length);
@@ -66,10 +66,10 @@ fn rewrite_replaces_all_records_and_an_interrupted_one_changes_nothing() {
     assert_eq!(records, RECORDS);
 
     let large_record = vec![5; 300_000];
-    wal.rewrite([b"checkpoint"]).unwrap();
-    wal.append(&large_record).unwrap();
-    wal.append(b"last").unwrap();
-    wal.sync().unwrap();
+    wal.rewrite_records([b"checkpoint"]).unwrap();
+    wal.append_record(&large_record).unwrap();
+    wal.append_record(b"last").unwrap();
+    wal.sync_records().unwrap();
     drop(wal);
     assert_eq!(
         Wal::open(directory.path()).unwrap().1,

@@ -46,14 +46,14 @@ impl<'a, M: WireMessage> Outbox<'a, M> {
         let (priority, frame) = message.into().encode_frame(self.coalition);
         for peer in peers {
             self.coalition.count_lie(name);
-            self.output.send(peer, priority, frame.clone());
+            self.output.send_frame(peer, priority, frame.clone());
         }
     }
 
     /// Makes the own node believe that `peer` sent `message`.
     pub fn deliver_message(&mut self, peer: usize, message: impl Into<M>) {
         let (_, frame) = message.into().encode_frame(self.coalition);
-        self.output.deliver(peer, frame.to_bytes());
+        self.output.deliver_frame(peer, frame.to_bytes());
     }
 }
 
@@ -142,7 +142,7 @@ impl<M: WireMessage> FrameFilter for StrategyFilter<M> {
         output: &mut FilterOutput,
     ) {
         let Some(active) = self.refresh_strategy(now) else {
-            return output.send(peer, priority, frame);
+            return output.send_frame(peer, priority, frame);
         };
         let coalition = &*active.coalition;
         active
@@ -157,11 +157,11 @@ impl<M: WireMessage> FrameFilter for StrategyFilter<M> {
             .strategy
             .filter_outbound(peer, message, &mut Outbox::new(coalition, output))
         {
-            Disposition::Forward => output.send(peer, priority, frame),
+            Disposition::Forward => output.send_frame(peer, priority, frame),
             Disposition::Discard(name) => coalition.count_lie(name),
             Disposition::Replace(name, message) => {
                 coalition.count_lie(name);
-                output.send(peer, priority, message.encode_frame(coalition).1);
+                output.send_frame(peer, priority, message.encode_frame(coalition).1);
             }
             Disposition::Delay(name, delay) => {
                 coalition.count_lie(name);
@@ -179,13 +179,13 @@ impl<M: WireMessage> FrameFilter for StrategyFilter<M> {
         output: &mut FilterOutput,
     ) {
         let Some(active) = self.refresh_strategy(now) else {
-            return output.deliver(peer, frame);
+            return output.deliver_frame(peer, frame);
         };
         let coalition = &*active.coalition;
         let message = M::decode_frame(frame.clone(), coalition);
         let mut outbox = Outbox::new(coalition, output);
         match active.strategy.filter_inbound(peer, &message, &mut outbox) {
-            Disposition::Forward | Disposition::Delay(..) => output.deliver(peer, frame),
+            Disposition::Forward | Disposition::Delay(..) => output.deliver_frame(peer, frame),
             Disposition::Discard(name) => coalition.count_lie(name),
             Disposition::Replace(name, message) => {
                 coalition.count_lie(name);

@@ -139,7 +139,11 @@ impl<'a> Simulation<'a> {
         }
         for block in &self.chain[..height as usize] {
             assert_eq!(
-                self.store.get(block.header.height).unwrap().unwrap().header,
+                self.store
+                    .get_block(block.header.height)
+                    .unwrap()
+                    .unwrap()
+                    .header,
                 block.header
             );
         }
@@ -150,7 +154,7 @@ impl<'a> Simulation<'a> {
 fn measure_catch_up(behaviors: &[Behavior]) -> Duration {
     let directory = tempfile::tempdir().unwrap();
     let mut simulation = Simulation::new(directory.path(), &CHAIN, behaviors, false);
-    simulation.store.put(CHAIN.last().unwrap()).unwrap();
+    simulation.store.put_block(CHAIN.last().unwrap()).unwrap();
     let duration = simulation.run_until_height(BLOCK_COUNT);
     println!(
         "{:?}: {duration:?}, {} requests",
@@ -206,7 +210,7 @@ fn uncertified_run_longer_than_the_window_is_fetched_from_its_top() {
     let directory = tempfile::tempdir().unwrap();
     let chain = create_chain(&NETWORK, 300, |height| height == 300);
     let mut simulation = Simulation::new(directory.path(), &chain, &[Behavior::Honest; 2], false);
-    simulation.store.put(&chain[299]).unwrap();
+    simulation.store.put_block(&chain[299]).unwrap();
     simulation.run_until_height(300);
 }
 
@@ -216,8 +220,8 @@ fn corrupt_records_are_fetched_again() {
     let store = BlockStore::open(directory.path()).unwrap();
     CHAIN
         .iter()
-        .for_each(|block| assert!(store.put(block).unwrap()));
-    store.sync().unwrap();
+        .for_each(|block| assert!(store.put_block(block).unwrap()));
+    store.sync_blocks().unwrap();
     drop(store);
     let path = directory.path().join("segments/0000000000.segment");
     let mut contents = std::fs::read(&path).unwrap();
@@ -232,7 +236,7 @@ fn corrupt_records_are_fetched_again() {
     );
     assert!(
         (1..=BLOCK_COUNT)
-            .filter(|height| simulation.store.get(*height).is_err())
+            .filter(|height| simulation.store.get_block(*height).is_err())
             .count()
             > 50
     );
@@ -243,7 +247,7 @@ fn corrupt_records_are_fetched_again() {
 fn headers_that_no_store_has_come_from_write_ahead_logs() {
     let directory = tempfile::tempdir().unwrap();
     let mut simulation = Simulation::new(directory.path(), &CHAIN[..5], &[Behavior::Honest], false);
-    simulation.store.put(&CHAIN[9]).unwrap();
+    simulation.store.put_block(&CHAIN[9]).unwrap();
     let mut requested_heights = Vec::new();
     for _ in 0..100 {
         simulation.run_tick();

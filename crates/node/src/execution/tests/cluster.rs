@@ -149,9 +149,9 @@ impl Cluster {
         .unwrap();
         std::fs::write(directory.get_accounts_path(), &self.accounts_file).unwrap();
         for (block, batches) in &self.blocks[block_store.get_contiguous_height() as usize..] {
-            block_store.put(block).unwrap();
+            block_store.put_block(block).unwrap();
             for batch in batches {
-                let location = writer.append(batch).unwrap();
+                let location = writer.append_batch(batch).unwrap();
                 writer.mark_ordered(batch.get_id().lane, batch.get_id().height, location);
             }
         }
@@ -165,7 +165,9 @@ impl Cluster {
             .iter()
             .map(|entry| entry.height)
             .collect();
-        writer.checkpoint(self.get_height(), &lane_heights).unwrap();
+        writer
+            .write_checkpoint(self.get_height(), &lane_heights)
+            .unwrap();
         Log::new(block_store, reader, self.get_height(), 1 << 20)
     }
 
