@@ -2,7 +2,7 @@
 
 The starting design had rules C0-C7 on paper. An abstract model had checked C0-C5 without disks, lanes or
 bounds on memory. These holes appeared while turning it into `crates/consensus`. Each entry says how it was found;
-"by reasoning" means that no run produced the failure first.
+"by reasoning" means that no run produced the failure first. `simulator.md` has the ones that the simulator found.
 
 ## Safety
 

@@ -95,6 +95,7 @@ fn list_sample_messages(probe: &Probe) -> Vec<Message> {
         },
         Message::HeaderRequest(block.hash),
         Message::Header(header),
+        Message::AnnounceEarly(batch),
     ]
 }
 
@@ -125,7 +126,7 @@ fn the_encodings_of_version_one_are_stable() {
         .map(|bytes| format!("{:?}", Digest::hash_value("test", &bytes)));
     assert_eq!(
         digests,
-        ["b2ae6cebfdad", "546a2e0e7041"],
+        ["ef3d6ad26c61", "546a2e0e7041"],
         "a changed encoding needs a new version"
     );
 }
@@ -175,7 +176,7 @@ proptest! {
     #[test]
     fn corrupted_messages_never_panic_a_follower_or_a_leader(
         view in prop::sample::select(vec![1, 6]),
-        edits in prop::collection::vec((0..26_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
+        edits in prop::collection::vec((0..27_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
     ) {
         let mut probe = Probe::start_in_view_one(CommitRule::Adaptive);
         let samples = list_sample_messages(&probe);
