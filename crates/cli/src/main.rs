@@ -11,7 +11,6 @@ mod local_network;
 mod output;
 mod payment_file;
 mod session;
-mod signals;
 mod supervisor;
 mod survey;
 mod table;

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use vatrena_node::signals::StopSignals;
 use vatrena_types::{Genesis, Outcome, Receipt, SecretKey, SettlementReceipt};
 
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, print_line, warn_on_error};
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session};
-use crate::signals::StopSignals;
 
 #[derive(clap::Args)]
 pub struct TransactionArguments {

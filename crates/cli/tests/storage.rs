@@ -3,12 +3,14 @@
 mod harness;
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
 use harness::cluster::Cluster;
 use harness::{Process, Signal};
+use rustix::fs::{CWD, Mode};
 
 const DAMAGED: &str = "validator-0";
 
@@ -157,4 +159,22 @@ fn second_process_on_one_directory_is_refused() {
             .assert_exit(1)
             .assert_contains("is locked by another process");
     }
+}
+
+#[test]
+fn sigterm_during_start_up_stops_the_node_cleanly() {
+    let cluster = Cluster::create_stopped(1);
+    // Start-up blocks on this FIFO until the test writes the configuration.
+    let config_path = cluster.get_path("validator-0/node.toml");
+    let config = fs::read(&config_path).unwrap();
+    fs::remove_file(&config_path).unwrap();
+    rustix::fs::mkfifoat(CWD, &config_path, Mode::RUSR | Mode::WUSR).unwrap();
+    let mut process = Process::spawn_command(&cluster.get_path(""), "node --dir validator-0");
+
+    let mut fifo = File::options().write(true).open(&config_path).unwrap();
+    process.send_signal(Signal::TERM);
+    fifo.write_all(&config).unwrap();
+    drop(fifo);
+    let exit_code = process.wait_for_exit().code();
+    assert_eq!(exit_code, Some(0), "{}", process.read_output());
 }

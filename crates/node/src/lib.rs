@@ -18,6 +18,7 @@ mod node;
 pub mod operator;
 pub mod queue;
 pub mod setup;
+pub mod signals;
 pub mod stages;
 pub mod status;
 

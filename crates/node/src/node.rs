@@ -3,7 +3,6 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
-use tokio::signal::unix::{SignalKind, signal};
 use vatrena_storage::{BatchStore, BlockStore};
 
 use crate::{
@@ -12,6 +11,7 @@ use crate::{
     context::Context,
     key_file::read_secret_key,
     log::Log,
+    signals::StopSignals,
 };
 
 /// A running validator or follower.
@@ -42,7 +42,6 @@ impl Node {
         let context = Arc::new(Context::new(directory, config, genesis, secret_key, log)?);
 
         let start_subsystems = || -> Result<()> {
-            // Each owner adds its start call here, in this order: chain, bulk, control, execution, api, operator.
             crate::chain::start_threads(&context)?;
             crate::bulk::start_bulk(&context, batch_writer, recovered, hooks.bulk)?;
             crate::control::start_threads(&context, hooks.control)?;
@@ -63,24 +62,6 @@ impl Node {
         &self.context
     }
 
-    /// Runs until SIGINT, SIGTERM, [`Context::request_stop`] or a failure, and then stops the node.
-    pub fn run_until_stopped(self) -> Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        runtime.block_on(async {
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let mut terminate = signal(SignalKind::terminate())?;
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-                () = self.context.wait_for_stop() => {}
-            }
-            anyhow::Ok(())
-        })?;
-        self.stop_threads()
-    }
-
     /// Stops every thread, and returns the failure that stopped the node earlier, if any.
     pub fn stop_threads(self) -> Result<()> {
         self.context.request_stop();
@@ -88,7 +69,24 @@ impl Node {
     }
 }
 
-/// Runs the node in `directory` until a signal or a failure.
-pub fn run_node(directory: &Path, hooks: Hooks) -> Result<()> {
-    Node::start_threads(directory, hooks)?.run_until_stopped()
+/// Runs the node in `directory` until SIGINT, SIGTERM, [`Context::request_stop`] or a failure.
+/// `handle_start` is called once all threads run. A signal during start-up takes effect after it.
+pub fn run_node(
+    directory: &Path,
+    hooks: Hooks,
+    handle_start: impl FnOnce(&Arc<Context>),
+) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
+    let node = Node::start_threads(directory, hooks)?;
+    handle_start(&node.context);
+    runtime.block_on(async {
+        tokio::select! {
+            () = signals.wait_for_signal() => tracing::info!("stopping on a signal"),
+            () = node.context.wait_for_stop() => {}
+        }
+    });
+    node.stop_threads()
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use vatrena_node::config::read_genesis;
 use vatrena_node::operator::logging::{LogFormat, install_logger};
-use vatrena_node::{Hooks, Node};
+use vatrena_node::{Hooks, run_node};
 
 use self::byzantine::Adversary;
 use self::shaping::Shaper;
@@ -58,9 +58,13 @@ pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
     // A validator that restarts during a fault is affected from its first message.
     apply_faults(read_faults().context("no list of faults on standard input")?);
     spawn_thread(move || std::iter::from_fn(read_faults).for_each(apply_faults))?;
-    let node = Node::start_threads(&directory.get_node_directory(validator).0, hooks)?;
-    adversary.attach_node(node.get_context());
-    node.run_until_stopped()
+    run_node(
+        &directory.get_node_directory(validator).0,
+        hooks,
+        |context| {
+            adversary.attach_node(context);
+        },
+    )
 }
 
 fn spawn_thread(body: impl FnOnce() + Send + 'static) -> Result<()> {

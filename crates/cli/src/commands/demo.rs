@@ -4,12 +4,12 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use vatrena_node::setup::PortBlock;
+use vatrena_node::signals::StopSignals;
 
 use super::{balance, pay, verify};
 use crate::local_network::{LocalNetwork, NetworkOptions};
 use crate::output::{Exit, print_line};
 use crate::session::ConnectionArguments;
-use crate::signals::StopSignals;
 use crate::supervisor::Supervisor;
 use crate::transact::TransactionArguments;
 

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use vatrena_node::signals::StopSignals;
 use vatrena_types::MAX_VALIDATORS;
 
 use crate::local_network::{LocalNetwork, NetworkOptions};
 use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
-use crate::signals::StopSignals;
 use crate::supervisor::Supervisor;
 
 #[derive(clap::Args)]

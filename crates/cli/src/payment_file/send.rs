@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
+use vatrena_node::signals::StopSignals;
 use vatrena_types::Outcome;
 
 use super::plan::{Plan, Status};
 use crate::output::{create_progress_bar, print_diagnostic};
 use crate::session::{Instruction, Resolution, Session};
-use crate::signals::StopSignals;
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may
 /// leave a gap.

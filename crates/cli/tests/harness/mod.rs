@@ -131,10 +131,14 @@ impl Process {
         self.child.try_wait().unwrap().is_none()
     }
 
+    pub fn send_signal(&self, signal: Signal) {
+        send_signal(self.child.id(), signal);
+    }
+
     /// Sends `signal` unless the process has exited, and waits for its exit.
     pub fn stop_with(&mut self, signal: Signal) -> ExitStatus {
         if self.is_running() {
-            send_signal(self.child.id(), signal);
+            self.send_signal(signal);
         }
         self.wait_for_exit()
     }
