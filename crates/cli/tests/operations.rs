@@ -3,6 +3,7 @@
 mod harness;
 
 use std::path::Path;
+use std::time::Duration;
 
 use harness::{Devnet, PORTS_PER_NODE, Signal, find_free_ports, run_command, wait_until};
 
@@ -96,4 +97,20 @@ fn evidence_refuses_another_kind_of_file() {
         .run_command("evidence --genesis genesis.toml client.toml")
         .assert_exit(1)
         .assert_contains("client.toml");
+}
+
+#[test]
+fn status_names_a_validator_that_pauses_without_disconnecting() {
+    let devnet = Devnet::start(3);
+    wait_until("a warning names the paused validator", || {
+        devnet.signal_validator(1, Signal::STOP);
+        std::thread::sleep(Duration::from_millis(300));
+        devnet.signal_validator(1, Signal::CONT);
+        std::thread::sleep(Duration::from_millis(300));
+        let status = devnet.run_command("status --dir validator-0").stdout;
+        status.contains("Paused or short of CPU: member-1")
+            || status
+                .lines()
+                .any(|line| line.contains("Late:") && line.contains("member-1"))
+    });
 }

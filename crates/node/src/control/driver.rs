@@ -170,6 +170,7 @@ impl Driver {
                     self.handle_input(Input::Connected(peer as ValidatorIndex))?
                 }
                 MeshEvent::Disconnected(peer) => {
+                    self.links.handle_disconnection(peer);
                     self.timely_peers.remove(peer as ValidatorIndex);
                     self.handle_input(Input::Disconnected(peer as ValidatorIndex))?;
                 }
@@ -201,9 +202,10 @@ impl Driver {
         }
         match Message::decode_bounded(&payload, self.context.committee.get_size()) {
             Ok(message) => {
-                let now = Instant::now();
+                let (now, unix_time_ms) = (Instant::now(), get_unix_time_ms());
                 self.links
-                    .record_delay(peer_index, timestamp_us, now, get_unix_time_ms());
+                    .record_delay(peer_index, timestamp_us, now, unix_time_ms);
+                self.links.record_gap(peer_index, now, unix_time_ms);
                 self.handle_input_at(now, Input::Message { peer, message })?;
             }
             Err(error) => self.links.record_invalid_message(peer_index, &error),

@@ -36,6 +36,8 @@ pub(super) struct Links {
     /// Shared by all lazy messages until it passes, so that one wake-up sends them all.
     lazy_deadline: Instant,
     reports: Vec<ControlLinkReport>,
+    /// When the last consensus message of each peer's current connection was handled.
+    last_message_times: Vec<Option<Instant>>,
 }
 
 impl Links {
@@ -50,6 +52,7 @@ impl Links {
             leader: 0,
             lazy_deadline: Instant::now(),
             reports: vec![ControlLinkReport::default(); peer_count],
+            last_message_times: vec![None; peer_count],
         };
         (0..peer_count).for_each(|peer| links.update_receive_limit(peer));
         links
@@ -151,6 +154,22 @@ impl Links {
                 delay_ms, delta_ms, "a control message breached the delay bound"
             );
         }
+    }
+
+    /// Records a gap of over 2Δ since the previous message of `peer`. The messages of a stalled
+    /// sender show no delay, since it dates them when it runs again.
+    pub fn record_gap(&mut self, peer: usize, now: Instant, unix_time_ms: u64) {
+        let max_gap = 2 * self.delta;
+        if let Some(previous) = self.last_message_times[peer].replace(now)
+            && now - previous > max_gap
+        {
+            let gaps = &mut self.reports[peer].message_gaps;
+            gaps.record_sample(now - previous, max_gap, unix_time_ms);
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, peer: usize) {
+        self.last_message_times[peer] = None;
     }
 
     /// Counts an invalid message. The log gets the 1st, 2nd, 4th, 8th... of each peer.

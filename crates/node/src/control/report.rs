@@ -25,6 +25,8 @@ pub struct ControlLinkReport {
     pub round_trip_us: Option<u64>,
     /// The delay of the validator's consensus messages, from its decision to their handling here.
     pub delay: LatencyStatistics,
+    /// The gaps of over 2Δ between its consensus messages. A running validator sends one every Δ.
+    pub message_gaps: LatencyStatistics,
     /// Messages that could not be decoded or verified.
     pub invalid_message_count: u64,
     /// Connections that were refused because another one already used the validator's key.

@@ -137,6 +137,21 @@ impl Diagnosis<'_> {
             self.warn_about(&late, "delta_breach", format!("{summary}. Late"));
         }
 
+        // A late message also leaves a gap, whose cause the findings above already name.
+        let get_gap_us =
+            |link: &ControlLinkReport| summarize_recent(report, &link.message_gaps).max_us;
+        let mut stalled = self.select_links(|link| get_gap_us(link) > 0);
+        stalled.retain(|index| !late.contains(index));
+        let gaps_us = stalled
+            .iter()
+            .map(|&index| get_gap_us(&control.links[index]));
+        let message = format!(
+            "No heartbeat arrived for up to {} ms in the last {RECENT_SECONDS} s, although one is \
+             due every Δ = {delta_ms} ms. Paused or short of CPU",
+            gaps_us.max().unwrap_or(0).div_ceil(1_000)
+        );
+        self.warn_about(&stalled, "validator_stall", message);
+
         let wal_sync = summarize_recent(report, &control.wal_sync);
         if wal_sync.breach_count > 0 {
             let message = format!(
@@ -372,6 +387,19 @@ pub(super) mod tests {
         let describe =
             |finding: Finding| [vec![finding.code], finding.validators].concat().join(" ");
         diagnose_status(&report).into_iter().map(describe).collect()
+    }
+
+    #[test]
+    fn message_gap_names_the_sender_unless_its_messages_are_late() {
+        let findings = list_findings(|report| {
+            let (gap, max_gap) = (Duration::from_millis(150), Duration::from_millis(100));
+            for (index, age_ms) in [(1, 0), (2, 0), (3, 11_000)] {
+                let gaps = &mut get_link(report, index).message_gaps;
+                gaps.record_sample(gap, max_gap, NOW_MS - age_ms);
+            }
+            record_breach(report, 2, 0);
+        });
+        assert_eq!(findings, ["delta_breach bank-2", "validator_stall bank-1"]);
     }
 
     #[test]

@@ -72,6 +72,7 @@ function describeMember(report, member, link, isLate) {
   if (!link) return ["", report.control ? "this node" : "–"];
   if (!link.is_connected) return ["critical", "disconnected"];
   if (isLate) return ["critical", "late"];
+  if (isNamed("validator_stall")) return ["critical", "stalling"];
   if (!member.is_bulk_connected) return ["warning", "no bulk link"];
   if (isNamed("slow_bulk")) return ["warning", "slow bulk link"];
   return ["healthy", "timely"];
