@@ -11,6 +11,7 @@ use std::process::Command;
 use harness::cluster::Cluster;
 use harness::{Process, Signal};
 use rustix::fs::{CWD, Mode};
+use vatrena_node::config::read_genesis;
 
 const DAMAGED: &str = "validator-0";
 
@@ -177,4 +178,17 @@ fn sigterm_during_start_up_stops_the_node_cleanly() {
     drop(fifo);
     let exit_code = process.wait_for_exit().code();
     assert_eq!(exit_code, Some(0), "{}", process.read_output());
+}
+
+#[test]
+fn data_directory_of_another_network_is_refused() {
+    let cluster = Cluster::create_stopped(1);
+    let genesis_path = cluster.get_path("validator-0/genesis.toml");
+    let mut genesis = read_genesis(&genesis_path).unwrap();
+    genesis.parameters.delta_ms += 1;
+    fs::write(genesis_path, genesis.format_toml()).unwrap();
+    cluster
+        .run_command("node --dir validator-0")
+        .assert_exit(1)
+        .assert_contains("validator-0/data belongs to the network with chain id");
 }

@@ -36,6 +36,10 @@ impl NodeDirectory {
         self.0.join("data")
     }
 
+    pub fn get_chain_id_path(&self) -> PathBuf {
+        self.get_data_directory().join("chain-id")
+    }
+
     pub fn get_batches_directory(&self) -> PathBuf {
         self.get_data_directory().join("batches")
     }

@@ -2,8 +2,9 @@
 
 use std::{path::Path, sync::Arc};
 
-use anyhow::Result;
-use vatrena_storage::{BatchStore, BlockStore};
+use anyhow::{Result, ensure};
+use vatrena_storage::{BatchStore, BlockStore, read_checksummed, write_checksummed};
+use vatrena_types::Digest;
 
 use crate::{
     Hooks,
@@ -13,6 +14,8 @@ use crate::{
     log::Log,
     signals::StopSignals,
 };
+
+const CHAIN_ID_FILE_VERSION: u32 = 1;
 
 /// A running validator or follower.
 pub struct Node {
@@ -28,6 +31,8 @@ impl Node {
         let secret_key = read_secret_key(&directory.get_key_path())?;
 
         let blocks = BlockStore::open(&directory.get_blocks_directory())?;
+        // The block store's lock keeps a second process from writing the file.
+        bind_data_directory(&directory, genesis.build_committee().get_chain_id())?;
         let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(
             &directory.get_batches_directory(),
             genesis.validators.len(),
@@ -55,6 +60,13 @@ impl Node {
             context.join_threads()?;
             return Err(error);
         }
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            chain_id = %context.committee.get_chain_id(),
+            api_address = %context.config.api_listen,
+            status_page = %format_args!("http://{}/", context.config.operator_listen),
+            "the node has started"
+        );
         Ok(Self { context })
     }
 
@@ -67,6 +79,29 @@ impl Node {
         self.context.request_stop();
         self.context.join_threads()
     }
+}
+
+/// Records `chain_id` in the data directory, and refuses a directory that has another one.
+fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()> {
+    let path = directory.get_chain_id_path();
+    let stored_id: Option<Digest> = match read_checksummed(&path, CHAIN_ID_FILE_VERSION) {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!(%error, "replacing the chain id file");
+            None
+        }
+        result => result?,
+    };
+    let Some(stored_id) = stored_id else {
+        return Ok(write_checksummed(&path, CHAIN_ID_FILE_VERSION, &chain_id)?);
+    };
+    ensure!(
+        stored_id == chain_id,
+        "{} belongs to the network with chain id {stored_id}, but {} has chain id {chain_id}; \
+         restore that network's genesis file, or move the data directory away",
+        directory.get_data_directory().display(),
+        directory.get_genesis_path().display(),
+    );
+    Ok(())
 }
 
 /// Runs the node in `directory` until SIGINT, SIGTERM, [`Context::request_stop`] or a failure.
