@@ -167,7 +167,11 @@ pub struct Devnet {
 impl Devnet {
     /// Creates a network and waits until it is ready.
     pub fn start(validator_count: u16) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::start_in(tempfile::tempdir().unwrap(), validator_count)
+    }
+
+    /// Creates or reopens the network in `directory`, and waits until it is ready.
+    pub fn start_in(directory: TempDir, validator_count: u16) -> Self {
         let (process, base_port) = spawn_devnet(directory.path(), validator_count);
         Self {
             process,

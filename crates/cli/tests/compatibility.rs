@@ -1,0 +1,230 @@
+//! Files that version 0.1.0 wrote, which every later version must read. See `fixtures/README.md`.
+
+mod harness;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use harness::{Devnet, Output, Signal, run_command, wait_until};
+use tempfile::TempDir;
+use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_node::config::{NodeConfig, read_genesis};
+use vatrena_node::key_file::read_secret_key;
+use vatrena_types::{Operation, Receipt, Transaction, TransactionBody};
+
+const VALIDATOR_COUNT: u16 = 3;
+const ARCHIVE_NAME: &str = "test-network.tar.gz";
+const FIRST_PAYMENT: &str = "pay --from alice --to bob --amount 12.50 --sequence 1 --remittance R1";
+
+fn get_fixture_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0")
+}
+
+fn extract_network() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    Output::capture_command(
+        Command::new("tar")
+            .args(["--extract", "--no-same-owner", "--file"])
+            .arg(get_fixture_directory().join(ARCHIVE_NAME))
+            .current_dir(directory.path()),
+    )
+    .assert_exit(0);
+    directory
+}
+
+#[test]
+fn old_receipts_verify() {
+    for (name, expected) in [
+        ("commit", "does not prove the outcome: alice pays 1.00 EUR"),
+        ("settlement", "settled: alice pays 12.50 EUR to bob"),
+        ("rejection", "rejected (insufficient_funds): carol pays"),
+    ] {
+        let arguments = format!("verify --genesis genesis.toml {name}.receipt");
+        run_command(&get_fixture_directory(), &arguments)
+            .assert_exit(0)
+            .assert_contains(expected);
+    }
+}
+
+#[test]
+fn old_data_directories_pass_the_audit() {
+    let directory = extract_network();
+    for index in 0..VALIDATOR_COUNT {
+        let arguments = format!("audit --genesis genesis.toml validator-{index}");
+        run_command(directory.path(), &arguments)
+            .assert_exit(0)
+            .assert_contains("10 transactions (9 settled)");
+    }
+}
+
+#[test]
+fn old_network_resumes_without_rebuilding_anything() {
+    let directory = extract_network();
+    let mut devnet = Devnet::start_in(directory, VALIDATOR_COUNT);
+    assert_eq!(devnet.read_balance("bob"), "1000013.50");
+    assert_eq!(devnet.read_balance("carol"), "70.00");
+
+    // This payment is below the snapshot, so only an index run can locate it.
+    devnet
+        .run_command("lookup --payer alice --sequence 1 --receipt lookup.receipt")
+        .assert_exit(0)
+        .assert_contains("settled: alice pays 12.50 EUR to bob");
+    devnet
+        .run_command("verify --genesis genesis.toml lookup.receipt")
+        .assert_exit(0);
+    devnet
+        .run_command("lookup --payer carol --sequence 1")
+        .assert_exit(3);
+
+    devnet.run_command(FIRST_PAYMENT).assert_exit(0);
+    devnet
+        .run_command("pay --from carol --to bob --amount 5 --sequence 2")
+        .assert_exit(0);
+    assert_eq!(devnet.read_balance("bob"), "1000018.50");
+    let expected_log = fs::read_to_string(get_fixture_directory().join("log.jsonl")).unwrap();
+    let log = devnet.read_log();
+    for (index, line) in expected_log.lines().enumerate() {
+        let expected: serde_json::Value = serde_json::from_str(line).unwrap();
+        assert_eq!(log[index]["hash"], expected["hash"]);
+    }
+
+    // A node rebuilds a derived file that it cannot read, and only its log shows that.
+    assert!(devnet.process.stop_with(Signal::TERM).success());
+    for index in 0..VALIDATOR_COUNT {
+        let node_log = devnet.read_file(&format!("validator-{index}/node.log"));
+        assert!(node_log.contains("execution resumes"), "{node_log}");
+        for unexpected in [
+            "resumes height=0",
+            "corrupt",
+            "ignoring",
+            "WARN vatrena_storage",
+        ] {
+            assert!(!node_log.contains(unexpected), "{unexpected} in {node_log}");
+        }
+        devnet
+            .run_command(&format!("audit --genesis genesis.toml validator-{index}"))
+            .assert_exit(0);
+    }
+}
+
+#[test]
+#[ignore = "writes the fixture of the current version"]
+fn write_fixture() {
+    let mut devnet = Devnet::start(VALIDATOR_COUNT);
+    let run_payment = |devnet: &Devnet, arguments: &str, exit_code| {
+        devnet.run_command(arguments).assert_exit(exit_code);
+    };
+    run_payment(
+        &devnet,
+        &format!("{FIRST_PAYMENT} --receipt settlement.receipt"),
+        0,
+    );
+    for arguments in [
+        "account open carol --member member-0",
+        "account set-limit carol --amount 10",
+        "issue carol --amount 100",
+        "redeem carol --amount 30",
+        "account freeze carol",
+        "account unfreeze carol",
+        "account rotate-key carol --as-member",
+    ] {
+        run_payment(&devnet, arguments, 0);
+    }
+    let overdraft =
+        "pay --from carol --to bob --amount 81 --sequence 1 --receipt rejection.receipt";
+    run_payment(&devnet, overdraft, 3);
+
+    // After a restart above a snapshot, the index writes a run for the blocks below it.
+    restart_with_snapshot_interval(&mut devnet, 1);
+    wait_for_files(&devnet, "snapshots/previous");
+    restart_with_snapshot_interval(&mut devnet, NodeConfig::default().snapshot_interval_blocks);
+    wait_for_files(&devnet, "sequence-index");
+    devnet.write_file("commit.receipt", commit_payment(&devnet).encode_file());
+    assert_eq!(devnet.read_balance("bob"), "1000013.50");
+    devnet.write_file("log.jsonl", devnet.run_command("log --json").stdout);
+    let height = devnet.read_log().len();
+    wait_until("two more blocks exist", || {
+        devnet.read_log().len() >= height + 2
+    });
+    assert!(devnet.process.stop_with(Signal::TERM).success());
+
+    let output_directory = get_fixture_directory().with_file_name(env!("CARGO_PKG_VERSION"));
+    fs::create_dir(&output_directory).expect("an existing fixture is never replaced");
+    let loose_files = [
+        "genesis.toml",
+        "log.jsonl",
+        "commit.receipt",
+        "settlement.receipt",
+        "rejection.receipt",
+    ];
+    for name in loose_files {
+        fs::copy(
+            devnet.get_directory().join(name),
+            output_directory.join(name),
+        )
+        .unwrap();
+    }
+    devnet.write_file(
+        "TEST-KEYS",
+        "Every key here is public. Use it for tests only.\n",
+    );
+    Output::capture_command(
+        Command::new("tar")
+            .args(["--create", "--gzip", "--sort=name", "--file"])
+            .arg(output_directory.join(ARCHIVE_NAME))
+            .args(["log", "jsonl", "pid", "receipt"].map(|suffix| format!("--exclude=*.{suffix}")))
+            .arg(".")
+            .current_dir(devnet.get_directory()),
+    )
+    .assert_exit(0);
+}
+
+fn restart_with_snapshot_interval(devnet: &mut Devnet, interval_blocks: u64) {
+    for index in 0..VALIDATOR_COUNT {
+        let name = format!("validator-{index}/node.toml");
+        let mut config: NodeConfig = toml::from_str(&devnet.read_file(&name)).unwrap();
+        config.snapshot_interval_blocks = interval_blocks;
+        devnet.write_file(&name, toml::to_string(&config).unwrap());
+    }
+    devnet.restart_network();
+}
+
+/// Waits until `data/{name}` of every validator is a file, or a directory with an entry.
+fn wait_for_files(devnet: &Devnet, name: &str) {
+    for index in 0..VALIDATOR_COUNT {
+        let path = devnet
+            .get_directory()
+            .join(format!("validator-{index}/data/{name}"));
+        wait_until(&format!("{} is written", path.display()), || {
+            path.is_file() || fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some())
+        });
+    }
+}
+
+/// Settles 1.00 from alice to bob, and returns the commit receipt, which no command writes.
+#[tokio::main(flavor = "current_thread")]
+async fn commit_payment(devnet: &Devnet) -> Receipt {
+    let genesis = read_genesis(&devnet.get_directory().join("genesis.toml")).unwrap();
+    let key = read_secret_key(&devnet.get_directory().join("keys/alice.key")).unwrap();
+    let body = TransactionBody {
+        chain_id: genesis.build_committee().get_chain_id(),
+        key: key.get_public_key(),
+        payer: "alice".parse().unwrap(),
+        sequence: 2,
+        expires_at_ms: vatrena_node::context::get_unix_time_ms() + 60_000,
+        operation: Operation::Pay {
+            payee: "bob".parse().unwrap(),
+            currency: "EUR".parse().unwrap(),
+            amount: 100,
+        },
+    };
+    let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+    let mut submission = client.submit(Transaction::sign_body(body, b"", &key).unwrap());
+    let receipt = submission.wait_for_commit().await.unwrap().receipt.clone();
+    submission.wait_for_settlement().await.unwrap();
+    wait_until("the balance has the payment", || {
+        devnet.read_balance("bob") == "1000013.50"
+    });
+    Receipt::Commit(receipt)
+}
