@@ -49,6 +49,11 @@ impl Default for ClientConfig {
 
 impl ClientConfig {
     pub fn read_file(path: &Path) -> Result<Self> {
+        ensure!(
+            path.exists(),
+            "{} does not exist; pass --config or set VATRENA_CONFIG to the path of a client.toml",
+            path.display()
+        );
         let parse_file = || -> Result<Self> {
             let config: Self = toml::from_str(&fs::read_to_string(path)?)?;
             let timeout_s = config.timeout_s;

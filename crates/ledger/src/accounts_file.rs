@@ -44,7 +44,7 @@ pub enum AccountsFileError {
     DigestMismatch { actual: Digest, expected: Digest },
     #[error("{FILE_NAME} has no column {0}: expected the comma-separated header {header}", header = COLUMNS.join(","))]
     MissingColumn(&'static str),
-    #[error("{FILE_NAME} is malformed: {0}")]
+    #[error("{FILE_NAME} is malformed")]
     Syntax(#[from] csv::Error),
     #[error("{FILE_NAME} line {line}: {reason}")]
     Row { line: u64, reason: String },

@@ -12,7 +12,7 @@ use crate::preface::Refusal;
 /// Why [`Mesh::bind`](crate::Mesh::bind) failed.
 #[derive(Debug, Error)]
 pub enum BindError {
-    #[error("cannot listen on {address}: {source}")]
+    #[error("cannot listen on {address}")]
     Listen {
         address: SocketAddr,
         source: io::Error,
@@ -24,7 +24,7 @@ pub enum BindError {
     },
     #[error("max_frame_bytes {0} exceeds the wire format's limit of 16777215")]
     FrameLimit(usize),
-    #[error("cannot create the event queue: {0}")]
+    #[error("cannot create the event queue")]
     EventQueue(#[from] io::Error),
 }
 

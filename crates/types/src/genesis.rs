@@ -15,7 +15,7 @@ const MAX_WINDOW_ROUNDS: u64 = 1_024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
-    #[error("malformed genesis file: {0}")]
+    #[error("malformed genesis file")]
     Syntax(#[from] toml::de::Error),
     #[error("genesis version {0} is not supported, expected {GENESIS_VERSION}")]
     UnsupportedVersion(u32),

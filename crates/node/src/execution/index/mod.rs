@@ -76,7 +76,7 @@ pub enum Lookup {
 
 #[derive(Debug, thiserror::Error)]
 pub enum IndexError {
-    #[error("cannot access index path {path}: {source}")]
+    #[error("cannot access index path {path}")]
     Io { path: PathBuf, source: io::Error },
     #[error("index run {path} is corrupt")]
     Corrupt { path: PathBuf },
