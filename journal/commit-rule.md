@@ -18,6 +18,23 @@ from a batch's creation to its finalization at its owner:
 
 The baseline is 2 ms faster when nobody is down, because its echoes travel alongside its votes instead of before them.
 
+## With processes
+
+Commit a861c58 with only `--commit-rule` changed: the traffic and links of `workloads/local-crash.toml` at 8,000
+payments a second, 16 validators, on a dedicated 32-core machine. One validator is killed at 4 s and six more at 9 s.
+Three alternating runs with different seeds; each cell is commit p50 / p99 in ms of one second (the third, seventh and
+fourteenth), as the range over the runs.
+
+| Rule | 0 down | 1 down | 7 down |
+|---|---|---|---|
+| `alter_bft` | 107-119 / 133-143 | 209-221 / 234-245 | 243-248 / 272-278 |
+| `wide` | 116-122 / 140-147 | 117-123 / 142-147 | 240-241 / 268-270 |
+| `narrow` | 114-123 / 139-149 | 116-125 / 141-152 | 190-193 / 218-219 |
+| `adaptive` | 117-120 / 141-144 | 118-123 / 143-148 | 187-194 / 212-224 |
+
+`adaptive` saves AlterBFT's 2Δ with one validator down and Δ with seven, and costs 5 ms on average when all are up.
+`narrow` tolerates one absent validator of 16, so these runs do not show its wait with two to four down.
+
 ## Votes go to the leader
 
 The paper design broadcasts votes and commit votes: 3n² messages per block, and each validator verifies two quorums
