@@ -60,7 +60,7 @@ None broke safety. Each is fixed.
 **A lane stopped for good after a restart** (about 4 seeds in 1,000). A gap was requested only at the moment its child was
 stored. One found on disk, or beyond the bound of 32 requests, never was. Lanes are now scanned every 500 ms.
 
-**A poll's transit time counted as clock skew** (up to 9 in 1,000). The design accepts polls "dated within
+**A poll's transit time counted as clock skew** (up to 9 in 1,000). The starting design accepts polls "dated within
 `max_clock_skew`". With clocks almost that far apart, a timely validator ignored a timely leader and then blamed it.
 
 **Retried fetches filled the server's queue** (3 in 10,000). Once the queue took longer than the 100 ms timeout, it held
@@ -90,11 +90,26 @@ stops the load in half of its runs.
 
 ## Failures that changed the check, not the code
 
-Each check was narrowed only by the case named.
-
 | Failure | Why it is not a bug | Change |
 |---|---|---|
 | A timestamp one second ahead was committed | Two validators had wrong clocks one after the other, never more than f at a time. No rule can prevent that | At most f clocks are ever wrong in a run. `docs/protocol.md` states the limit |
 | A validator signed in a view that its status had left | The status was in flight when its disk was lost, so nobody knew of it | After a lost disk, only views that the timely validators entered count |
 | A timely leader was blamed in round 0 | A validator that was cut off during the view change held a higher lock, and then another failed | Excused unless q validators were timely throughout. `docs/protocol.md` states the limit |
 | A lane took over 11 s to recover from a ten-minute outage | Its owner had sealed 2,400 batches that nobody else had, and a hash chain is fetched 32 per round trip | Like the client API, the load admits nothing without a live quorum |
+
+## Second reading of the changed checks
+
+The verdicts are model-labelled, by a model that wrote neither the checks nor their changes. The question for each was
+whether it excuses more than the failure that prompted it.
+
+| Change | Verdict | Now |
+|---|---|---|
+| At most f clocks are ever wrong | Too wide. It is right for the timestamp bound, but it also removed schedules within the fault model from the tests of P1 and P2 | A scenario with `has_rolling_clock_jumps` allows them. A future timestamp waives only that bound and progress. 3,000 such seeds passed, at least one with a future timestamp; the test runs 200 |
+| A lost disk forgets a status that the timely validators had not acted on | Sufficient. The check on signing a rival is unchanged, and only P7 needs the status, where a lost disk counts as a liar | Unchanged |
+| A blame in round 0 is excused unless q validators were timely | Too wide. It excused every reason, including silence and equivocation | Only no progress, censorship and a slow leader, which a rejected round 0 can cause |
+| No load without a live quorum | Too wide. It applied to every partition and start-up, and took effect after 3Δ, while the client API admits for up to about 3 s without finality | The load stops only 10 s into a ten-minute outage |
+| The progress timeout includes the transfer time | Too wide. It allowed for sending every batch of the run to every validator again | Only the copies that are missing when the faults end |
+| `fork_outside_the_fault_model_is_reported` starts the equivocation 1 s after the partitions | Sufficient. The test stages a fork for the benchmark's checker to find, and its assertions are unchanged | Unchanged |
+| `relays_keep_a_hot_lane_within_the_uplink_and_avoid_bad_relays` lets the bad relays fetch | Right, since they must hold a batch to acknowledge it. But they also served fetches, and nothing showed that one was ever selected | They serve nothing, and the test asserts that a forwarded batch was dropped |
+
+With these checks, seeds 0 to 59,999 pass. The stricter checks found no bug.

@@ -2,7 +2,7 @@
 
 mod cluster;
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use cluster::Cluster;
@@ -211,12 +211,19 @@ fn repairs_an_ordered_batch() {
 fn relays_keep_a_hot_lane_within_the_uplink_and_avoid_bad_relays() {
     const LINK_BYTES_PER_SECOND: f64 = 4e6;
     let mut cluster = Cluster::with_link(16, Dissemination::Relay, LINK_BYTES_PER_SECOND);
-    // Validators 1 to 4 acknowledge, but forward nothing. The lane carries 0.5 MB/s.
-    cluster.filter = Box::new(|sender, _, message| match (sender, message) {
-        (1..=4, Message::Batch { .. }) => None,
+    // Validators 1 to 4 acknowledge, but forward and serve nothing. The lane carries 0.5 MB/s.
+    let dropped_count = Rc::new(Cell::new(0));
+    let filter_count = dropped_count.clone();
+    cluster.filter = Box::new(move |sender, _, message| match (sender, message) {
+        (1..=4, Message::Fetched { .. }) => None,
+        (1..=4, Message::Batch { .. }) => {
+            filter_count.update(|count| count + 1);
+            None
+        }
         (_, message) => Some(message),
     });
     let tip = cluster.append_chain(0, None, 50, 60);
+    assert_ne!(dropped_count.get(), 0, "no bad relay was ever selected");
     let sent_before = cluster.nodes[0].sent_bytes;
     let tip = cluster.append_chain(0, Some(tip), 25, 60);
     let sent_bytes = cluster.nodes[0].sent_bytes - sent_before;

@@ -282,6 +282,23 @@ fn timestamps_stay_monotonic_and_bounded_when_clocks_jump() {
     });
 }
 
+/// The timestamp bound does not hold here, but P1 and P2 must.
+#[test]
+fn clocks_that_jump_one_after_another_cause_no_fork_or_loss() {
+    let marks = [Mark::FaultInjected(FaultKind::ClockJump)];
+    assert_seeds_pass(0..200, &marks, |seed| Scenario {
+        has_rolling_clock_jumps: true,
+        fault_kinds: vec![
+            FaultKind::ClockJump,
+            FaultKind::ClockJump,
+            FaultKind::PowerLoss,
+            FaultKind::ForcedViewChange,
+        ],
+        leader_strategies: vec![LeaderStrategy::Forking],
+        ..build_scenario(seed, 3 + seed as usize % 2 * 2, seed as usize % 2)
+    });
+}
+
 #[test]
 fn commits_resume_within_seconds_after_ten_minutes_without_a_quorum() {
     for seed in 0..3 {

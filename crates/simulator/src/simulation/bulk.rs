@@ -14,6 +14,9 @@ use super::{
     network::Plane,
 };
 
+/// How long the load continues without a quorum. The client API refuses sooner, for lack of finality.
+const OUTAGE_ADMISSION_TIME: Duration = Duration::from_secs(10);
+
 /// Batches draw from these, because signing a transaction costs more than a simulated block. The
 /// first stands for a transaction whose signature is invalid.
 static TRANSACTIONS: LazyLock<Vec<Transaction>> = LazyLock::new(|| {
@@ -37,7 +40,8 @@ impl World {
 
     pub fn handle_batch_timer(&mut self, host: HostIndex) {
         if self.scenario.has_final_load || self.now < self.scenario.fault_period {
-            // Like the client API, admits nothing without a live quorum.
+            let is_in_long_outage = self.scenario.quorum_outage.is_some()
+                && self.now > self.scenario.fault_period + OUTAGE_ADMISSION_TIME;
             let live_count = self
                 .get_process(host)
                 .consensus
@@ -45,7 +49,7 @@ impl World {
                 .live_peers
                 .len()
                 + 1;
-            if live_count >= self.committee.get_quorum() {
+            if !is_in_long_outage || live_count >= self.committee.get_quorum() {
                 self.seal_batch(host);
             }
             self.schedule_next_batch(host);

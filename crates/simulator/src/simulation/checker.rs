@@ -219,7 +219,11 @@ impl World {
         let max_skew_ms = self.scenario.parameters.max_clock_skew_ms;
         let max_timestamp_ms = get_true_wall_ms(self.now) + max_skew_ms + max_skew_ms / 2;
         let timestamps_ms = parent.timestamp_ms + 1..=max_timestamp_ms.max(parent.timestamp_ms + 1);
-        if !timestamps_ms.contains(&header.timestamp_ms) {
+        if header.timestamp_ms > *timestamps_ms.end() && self.scenario.has_rolling_clock_jumps {
+            // A limit that `docs/protocol.md` states. The other safety checks continue.
+            self.coverage.add_mark(Mark::FutureTimestampCommitted);
+            self.progress.waive_liveness();
+        } else if !timestamps_ms.contains(&header.timestamp_ms) {
             self.report_failure(Failure::Timestamp {
                 block,
                 timestamp_ms: header.timestamp_ms,

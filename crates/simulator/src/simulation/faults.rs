@@ -159,7 +159,7 @@ impl World {
                 _,
             ) => true,
             // Wall clocks never affect agreement. But q validators whose clocks are wrong one after
-            // another can certify a wrong timestamp, so at most f are ever wrong in a run.
+            // another can certify a wrong timestamp, so by default at most f are ever wrong in a run.
             (FaultKind::ClockJump, _) => {
                 let has_jumped =
                     |index: HostIndex| index == host || self.hosts[index].health.has_clock_jumped;
@@ -168,7 +168,8 @@ impl World {
                     .iter()
                     .filter(|&index| has_jumped(index.into()))
                     .count();
-                wrong_count + self.liars.len() <= self.committee.get_fault_limit()
+                (self.scenario.has_rolling_clock_jumps
+                    || wrong_count + self.liars.len() <= self.committee.get_fault_limit())
                     && self.hosts[host].clock.wall_jump_ms == 0
                     && self.is_within_fault_limit(host)
             }

@@ -1,11 +1,15 @@
 //! The liveness checks: honest leaders stay in office, and every honest lane advances once the
 //! faults have ended, although the liars continue.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use vatrena_consensus::BlameReason;
 
-use super::{Failure, Mark, World, event::Event, host::HostIndex};
+use super::{
+    Failure, Mark, World,
+    event::Event,
+    host::{Host, HostIndex},
+};
 
 /// Covers bulk messages that were already slow, and the fixed timeouts of the lanes.
 const BASE_RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,6 +26,10 @@ pub(super) struct Progress {
     fault_end: Duration,
     /// The last time at which more than f validators were faulty, or a disk was slow.
     excused_until: Duration,
+    /// Whether a future timestamp was committed, which suspends ordering.
+    is_waived: bool,
+    /// The batches that validators lacked at `fault_end`, summed over the validators.
+    missing_copy_count: Option<usize>,
     /// Per validator, the lane height of a batch that it sealed after `fault_end`.
     probe_heights: Vec<Option<u64>>,
     /// Set when the run ends: from `fault_end` until all honest validators had every probe.
@@ -33,6 +41,8 @@ impl Progress {
         Self {
             fault_end: fault_period,
             excused_until: Duration::ZERO,
+            is_waived: false,
+            missing_copy_count: None,
             probe_heights: vec![None; validator_count],
             recovery_time: None,
         }
@@ -45,6 +55,10 @@ impl Progress {
     pub fn excuse_blames(&mut self, until: Duration) {
         self.excused_until = self.excused_until.max(until);
     }
+
+    pub fn waive_liveness(&mut self) {
+        self.is_waived = true;
+    }
 }
 
 impl World {
@@ -52,9 +66,25 @@ impl World {
         IDLE_BLOCK_INTERVAL + TERM_DELTAS * self.delta
     }
 
-    /// Returns how long one validator takes to serve every batch to every peer once.
+    fn count_missing_copies(&self) -> usize {
+        let count_missing_batches = |host: &Host| {
+            let stored_ids: BTreeSet<_> = host
+                .disk
+                .batches
+                .iter_entries()
+                .map(|batch| batch.id)
+                .collect();
+            self.transcript
+                .batches
+                .len()
+                .saturating_sub(stored_ids.len())
+        };
+        self.hosts.iter().map(count_missing_batches).sum()
+    }
+
+    /// Returns how long one validator takes to serve every missing copy once.
     fn get_transfer_time(&self) -> Duration {
-        let copy_count = self.transcript.batches.len() * self.scenario.validator_count;
+        let copy_count = self.progress.missing_copy_count.unwrap_or(0);
         let size_bytes = (copy_count * SERVED_BYTES_PER_BATCH) as f64;
         Duration::from_secs_f64(size_bytes / self.scenario.link_bytes_per_second)
     }
@@ -72,6 +102,9 @@ impl World {
         if self.now <= self.progress.fault_end {
             return;
         }
+        if self.progress.missing_copy_count.is_none() {
+            self.progress.missing_copy_count = Some(self.count_missing_copies());
+        }
         for host in self.honest.iter().map(usize::from) {
             if self.progress.probe_heights[host].is_none() {
                 self.progress.probe_heights[host] = self.seal_batch(host).map(|id| id.height);
@@ -81,7 +114,10 @@ impl World {
         let timeout = BASE_RECOVERY_TIMEOUT
             + self.get_max_term() * self.liars.len() as u32
             + self.get_transfer_time();
-        match self.find_missing_probe() {
+        match self
+            .find_missing_probe()
+            .filter(|_| !self.progress.is_waived)
+        {
             None => {
                 self.check_durability();
                 self.progress.recovery_time = Some(elapsed);
@@ -133,11 +169,16 @@ impl World {
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
         let is_timely =
             |host: HostIndex| self.hosts[host].health.timely_since.is_some_and(is_settled);
+        let may_follow_rejected_round = matches!(
+            reason,
+            BlameReason::NoProgress | BlameReason::Censorship(_) | BlameReason::SlowLeader(_)
+        );
         if self.honest.contains(leader)
+            && !self.progress.is_waived
             && is_timely(leader.into())
             && is_timely(host)
             && is_settled(self.progress.excused_until)
-            && self.can_certify_round_zero(view)
+            && (!may_follow_rejected_round || self.can_certify_round_zero(view))
         {
             self.report_failure(Failure::HonestLeaderBlamed {
                 validator: self.hosts[host].get_validator(),

@@ -86,6 +86,7 @@ pub enum Mark {
     LiarLed(LeaderStrategy),
     RivalBlocksSigned,
     ForgedBlockCommitted,
+    FutureTimestampCommitted,
     /// After the first commit. Start-up itself takes at least one view change.
     ViewChanged,
     EquivocationDetected,

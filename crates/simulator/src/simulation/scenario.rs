@@ -142,6 +142,8 @@ pub struct Scenario {
     pub fault_interval: Duration,
     /// The probability that a validator that has just signed something suffers a short fault.
     pub reactive_fault_percent: u64,
+    /// Whether more than f clocks may jump, one after another. That can commit a future timestamp.
+    pub has_rolling_clock_jumps: bool,
     /// Faults start before this time. Liars never stop.
     pub fault_period: Duration,
     /// After `fault_period`, more than f validators are down for this long.
@@ -299,6 +301,7 @@ impl Scenario {
             max_bulk_delay: random.draw_scaled_duration(8 * delta, 5),
             slow_link_delay: delta * random.choose_item(&[0, 0, 0, 0, 0, 0, 0, 10]),
             batch_interval: delta * random.choose_item(&[1, 2, 4, 4, 16]),
+            has_rolling_clock_jumps: false,
             has_final_load: random.draw_percent(50) && !has_narrow_links,
             fault_model,
             fault_kinds,
