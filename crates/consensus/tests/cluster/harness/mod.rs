@@ -3,6 +3,8 @@
 //! Every message and log record passes through its encoding, and every finalized block is checked
 //! against those of the other validators.
 
+mod events;
+
 use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hash, Hasher},
@@ -11,13 +13,14 @@ use std::{
 };
 
 use vatrena_consensus::{
-    Action, BlameReason, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, SyncToken,
-    WalRecord,
+    BlameReason, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, WalRecord,
 };
 use vatrena_types::{
     BatchId, BlockHeader, CommitRule, Committee, Digest, Parameters, Signer, ValidatorIndex,
     testing::{TestNetwork, derive_key},
 };
+
+use self::events::Scheduled;
 
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
 const SYNC_LATENCY: Duration = Duration::from_millis(1);
@@ -29,29 +32,6 @@ pub const fn milliseconds(count: u64) -> Duration {
 
 /// Returns the extra delay of a message from the first validator to the second, or `None` to drop it.
 pub type Filter = Box<dyn FnMut(ValidatorIndex, ValidatorIndex, &mut Message) -> Option<Duration>>;
-
-enum Scheduled {
-    /// An input that is lost if the validator restarts.
-    Input {
-        target: ValidatorIndex,
-        instance: u64,
-        input: Input,
-    },
-    /// A message that is lost if its connection closes.
-    Delivery {
-        sender: ValidatorIndex,
-        target: ValidatorIndex,
-        connection: u64,
-        message: Message,
-    },
-    Sync {
-        target: ValidatorIndex,
-        instance: u64,
-        token: SyncToken,
-        records: Vec<WalRecord>,
-    },
-    Traffic,
-}
 
 #[derive(Default)]
 pub struct Validator {
@@ -379,230 +359,5 @@ impl Cluster {
             monotonic: self.now,
             wall_ms: WALL_ORIGIN_MS + self.now.as_millis() as u64,
         }
-    }
-
-    /// Advances time by one millisecond, handles what is due, and then ticks.
-    fn run_step(&mut self) {
-        self.now += milliseconds(1);
-        while let Some(entry) = self
-            .queue
-            .first_entry()
-            .filter(|entry| entry.key().0 <= self.now)
-        {
-            let scheduled = entry.remove();
-            self.handle_scheduled(scheduled);
-        }
-        for index in self.list_running() {
-            let get_deadline = |cluster: &Self| {
-                cluster
-                    .get_validator(index)
-                    .machine
-                    .as_ref()
-                    .unwrap()
-                    .get_next_deadline()
-            };
-            if get_deadline(self) <= self.now {
-                self.apply_input(index, Input::Tick);
-                assert!(
-                    get_deadline(self) > self.now,
-                    "validator {index} asks for a tick in the past"
-                );
-            }
-        }
-    }
-
-    fn handle_scheduled(&mut self, scheduled: Scheduled) {
-        match scheduled {
-            Scheduled::Input {
-                target,
-                instance,
-                input,
-            } => {
-                if self.get_validator(target).instance == instance {
-                    self.apply_input(target, input);
-                }
-            }
-            Scheduled::Delivery {
-                sender,
-                target,
-                connection,
-                message,
-            } => {
-                if self
-                    .links
-                    .get(&(sender, target))
-                    .is_some_and(|link| link.0 == connection)
-                {
-                    self.apply_input(
-                        target,
-                        Input::Message {
-                            peer: sender,
-                            message,
-                        },
-                    );
-                }
-            }
-            Scheduled::Sync {
-                target,
-                instance,
-                token,
-                records,
-            } => {
-                let validator = &mut self.validators[usize::from(target)];
-                if validator.instance == instance && validator.machine.is_some() {
-                    validator.synced_records = records;
-                    self.apply_input(target, Input::Synced(token));
-                }
-            }
-            Scheduled::Traffic => {
-                let running = self.list_running();
-                for &lane in running
-                    .iter()
-                    .filter(|lane| self.active_lanes.contains(lane))
-                    .collect::<Vec<_>>()
-                {
-                    let batch_times = &mut self.validators[usize::from(lane)].batch_times;
-                    batch_times.push(self.now);
-                    let batch = get_batch_id(lane, batch_times.len() as u64);
-                    for &holder in &running {
-                        let delay = if holder == lane {
-                            SYNC_LATENCY
-                        } else {
-                            self.bulk_delay
-                                + self.bulk_jitter.mul_f64(draw_fraction((batch, holder)))
-                        };
-                        self.schedule_input(holder, delay, Input::Held(batch));
-                    }
-                }
-                self.schedule_event(self.now + BATCH_INTERVAL, Scheduled::Traffic);
-            }
-        }
-    }
-
-    fn schedule_event(&mut self, time: Duration, scheduled: Scheduled) {
-        self.sequence += 1;
-        self.queue.insert((time, self.sequence), scheduled);
-    }
-
-    fn schedule_input(&mut self, target: ValidatorIndex, delay: Duration, input: Input) {
-        let instance = self.get_validator(target).instance;
-        self.schedule_event(
-            self.now + delay,
-            Scheduled::Input {
-                target,
-                instance,
-                input,
-            },
-        );
-    }
-
-    pub fn apply_input(&mut self, index: ValidatorIndex, input: Input) {
-        let now = self.get_time();
-        let Some(machine) = &mut self.validators[usize::from(index)].machine else {
-            return;
-        };
-        machine.handle_input(now, input);
-        for action in std::iter::from_fn(|| machine.poll_action()).collect::<Vec<_>>() {
-            self.execute_action(index, action);
-        }
-    }
-
-    fn execute_action(&mut self, index: ValidatorIndex, action: Action) {
-        let validator = &mut self.validators[usize::from(index)];
-        let reencode_record =
-            |record: &WalRecord| WalRecord::decode_record(&record.encode_record()).unwrap();
-        match action {
-            Action::Send {
-                recipients,
-                message,
-                ..
-            } => {
-                let size = self.committee.get_size();
-                let message =
-                    Message::decode_bounded(&message.encode_bounded(size).unwrap(), size).unwrap();
-                for target in recipients.iter() {
-                    self.send_message(index, target, message.clone());
-                }
-            }
-            Action::AwaitFlush(token) => {
-                self.schedule_input(index, Duration::ZERO, Input::Flushed(token))
-            }
-            Action::AppendWal(record) => validator.written_records.push(reencode_record(&record)),
-            Action::RewriteWal(records) => {
-                validator.written_records = records.iter().map(reencode_record).collect()
-            }
-            Action::SyncWal(token) => {
-                let (instance, records) = (validator.instance, validator.written_records.clone());
-                self.schedule_event(
-                    self.now + SYNC_LATENCY,
-                    Scheduled::Sync {
-                        target: index,
-                        instance,
-                        token,
-                        records,
-                    },
-                );
-            }
-            Action::Finalized(block) => self.store_block(index, block.header),
-            Action::HeaderRecovered(header) => validator.recovered_headers.push(header),
-            Action::Report(event) => validator.events.push(event),
-            Action::SafetyViolation { .. } => panic!("validator {index} reports {action:?}"),
-            Action::Acknowledged { .. } | Action::Equivocation(_) => {}
-        }
-    }
-
-    fn send_message(
-        &mut self,
-        sender: ValidatorIndex,
-        target: ValidatorIndex,
-        mut message: Message,
-    ) {
-        if let Some(extra_delay) = (self.filter)(sender, target, &mut message)
-            && let Some((connection, last_arrival)) = self.links.get_mut(&(sender, target))
-        {
-            *last_arrival = (self.now + self.control_delay + extra_delay).max(*last_arrival);
-            let (time, connection) = (*last_arrival, *connection);
-            self.schedule_event(
-                time,
-                Scheduled::Delivery {
-                    sender,
-                    target,
-                    connection,
-                    message,
-                },
-            );
-        }
-    }
-
-    fn store_block(&mut self, index: ValidatorIndex, header: BlockHeader) {
-        let hash = *self.chain.entry(header.height).or_insert(header.get_hash());
-        assert_eq!(hash, header.get_hash(), "fork at height {}", header.height);
-        let validator = &mut self.validators[usize::from(index)];
-        assert!(
-            header.height > validator.emitted_height,
-            "height {} does not ascend",
-            header.height
-        );
-        let lane_height = header.lanes[usize::from(index)].height as usize;
-        let created = validator
-            .batch_times
-            .get(validator.latencies.len()..lane_height)
-            .unwrap_or_default();
-        validator
-            .latencies
-            .extend(created.iter().map(|created_at| self.now - *created_at));
-        validator.emitted_height = header.height;
-        validator.stored_blocks.insert(header.height, header);
-        while validator
-            .stored_blocks
-            .contains_key(&(validator.contiguous_height + 1))
-        {
-            validator.contiguous_height += 1;
-        }
-        let input = Input::LogStored {
-            contiguous_height: validator.contiguous_height.min(self.stored_height_limit),
-            emitted_height: validator.emitted_height.min(self.stored_height_limit),
-        };
-        self.schedule_input(index, SYNC_LATENCY, input);
     }
 }
