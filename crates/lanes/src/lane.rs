@@ -61,6 +61,17 @@ pub(crate) struct Entry<L> {
 }
 
 impl<L: Copy> Entry<L> {
+    /// Creates the entry of an own or recovered batch, which no peer sent.
+    pub fn new_local(signed_header: SignedBatchHeader) -> Self {
+        Self {
+            signed_header,
+            state: BatchState::Verifying {
+                sender: None,
+                need: None,
+            },
+        }
+    }
+
     fn get_location(&self) -> Option<L> {
         match self.state {
             BatchState::Stored { location, .. } => Some(location),

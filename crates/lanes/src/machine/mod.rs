@@ -16,7 +16,7 @@ use crate::{
     Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
     dissemination::Disseminator,
     fetcher::Fetcher,
-    lane::{BatchState, Entry, Lane, Sender},
+    lane::{Entry, Lane, Sender},
     peers::Peers,
     rate::RateMeter,
     resumption::Resumption,
@@ -112,16 +112,7 @@ impl<L: Copy> Lanes<L> {
             let id = signed_header.header.compute_id();
             let lane = &mut machine.lanes[usize::from(id.lane)];
             if lane.get_entry(&id).is_none() {
-                lane.insert_entry(
-                    &id,
-                    Entry {
-                        signed_header,
-                        state: BatchState::Verifying {
-                            sender: None,
-                            need: None,
-                        },
-                    },
-                );
+                lane.insert_entry(&id, Entry::new_local(signed_header));
                 machine.actions.extend(
                     lane.mark_stored(&id, location)
                         .into_iter()

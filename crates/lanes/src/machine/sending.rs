@@ -7,9 +7,7 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, BatchRange, Message, PeerIndex, Priority, ReadRequest,
-    lane::{BatchState, Entry},
-    resumption::Step,
+    Action, BatchRange, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
 };
 
 /// Added to four median round trips to give the time after which an unfinalized tip is sent again.
@@ -31,16 +29,7 @@ impl<L: Copy> Lanes<L> {
             self.own_progress_at = now;
         }
         self.last_sealed = Some(id);
-        lane.insert_entry(
-            &id,
-            Entry {
-                signed_header,
-                state: BatchState::Verifying {
-                    sender: None,
-                    need: None,
-                },
-            },
-        );
+        lane.insert_entry(&id, Entry::new_local(signed_header));
         let get_lane_rate = |peer: PeerIndex| self.traffic[peer].live_rate.get_rate(now);
         for (peer, relay_targets) in
             self.disseminator
