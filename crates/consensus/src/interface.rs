@@ -181,8 +181,6 @@ pub struct ConsensusStatus {
     pub is_view_active: bool,
     pub lock: Option<BlockRef>,
     pub finalized_height: u64,
-    /// The validators whose blame of the current view has arrived.
-    pub blamers: ValidatorSet,
     /// The peers that have finished start-up and were heard within 3Δ.
     pub live_peers: ValidatorSet,
     pub timely_peers: ValidatorSet,

@@ -39,18 +39,6 @@ pub struct LaneStatus {
     pub fork_count: Gauge,
 }
 
-/// What the client API counts.
-#[derive(Debug, Default)]
-pub struct ApiStatus {
-    pub connection_count: Gauge,
-    /// Connections closed because of `max_api_connections`, since the process started.
-    pub rejected_connection_count: Gauge,
-    /// Transactions sealed into the own lane, since the process started.
-    pub accepted_count: Gauge,
-    /// Transactions refused for any cause, since the process started.
-    pub refused_count: Gauge,
-}
-
 /// Each field is written by the thread named in its section.
 #[derive(Debug, Default)]
 pub struct Status {
@@ -75,15 +63,11 @@ pub struct Status {
     pub assembled_bytes: Gauge,
     pub bulk_bytes_sent: Gauge,
     pub bulk_bytes_received: Gauge,
-    pub fetched_bytes: Gauge,
     /// The median over the connected validators; 0 until measured.
     pub median_bulk_round_trip_us: Gauge,
 
     // Every thread but control, which keeps its own statistics.
     pub stages: crate::stages::StageLatencies,
-
-    // API threads.
-    pub api: ApiStatus,
 
     // Execution thread.
     pub executed_height: Gauge,

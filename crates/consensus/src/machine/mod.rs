@@ -185,7 +185,6 @@ impl Consensus {
             is_view_active: self.view.activated_at.is_some(),
             lock: self.get_locked_block(),
             finalized_height: self.finality.tip.height,
-            blamers: self.blames.get_blamers(self.view.number),
             live_peers: self.peers.get_live(),
             timely_peers: self.peers.get_timely(),
             header_count: self.headers.get_header_count(),

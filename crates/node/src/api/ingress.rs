@@ -233,7 +233,7 @@ impl Sealer<'_> {
             .sealed_batches
             .append_batch(context, transactions, tickets)
         {
-            Ok(()) => context.status.api.accepted_count.add(count as u64),
+            Ok(()) => {}
             Err((error @ AppendError::NotReady, tickets)) => self
                 .deliveries
                 .add_refusals(tickets, &refuse_as_unavailable(error)),

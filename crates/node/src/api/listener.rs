@@ -130,27 +130,16 @@ async fn accept_connections(
         };
         // Closing at once lets the client fail over at once.
         let Ok(permit) = connection_permits.clone().try_acquire_owned() else {
-            api.context.status.api.rejected_connection_count.add(1);
             continue;
         };
         let (connection_api, acceptor, budget) = (api.clone(), acceptor.clone(), budget.clone());
         api.shards[shard_index].spawn(async move {
-            let (api, permits) = (connection_api, permit.semaphore().clone());
-            let publish_count = || {
-                api.context
-                    .status
-                    .api
-                    .connection_count
-                    .set((max_connections - permits.available_permits()) as u64)
-            };
-            publish_count();
             if let Err(error) =
-                serve_connection(&api, shard_index, &acceptor, &budget, stream).await
+                serve_connection(&connection_api, shard_index, &acceptor, &budget, stream).await
             {
                 tracing::debug!("client connection ended: {error:#}");
             }
             drop(permit);
-            publish_count();
         });
     }
 }

@@ -285,7 +285,6 @@ impl<'a> Deliveries<'a> {
 
     pub fn add_refusals(&mut self, tickets: impl IntoIterator<Item = Ticket>, refusal: &Refusal) {
         for ticket in tickets {
-            self.api.context.status.api.refused_count.add(1);
             self.add_final(ticket, Event::Refusal(refusal.clone()));
         }
     }

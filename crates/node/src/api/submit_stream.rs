@@ -88,7 +88,6 @@ impl SubmitStream {
                 }
             });
         if let Err(refusal) = result {
-            self.api.context.status.api.refused_count.add(1);
             self.session.push_response(tag, Event::Refusal(refusal));
         }
     }

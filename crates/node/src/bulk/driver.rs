@@ -210,12 +210,7 @@ impl Driver {
 
     fn handle_lanes_message(&mut self, now: Duration, peer: PeerIndex, payload: Bytes) {
         match Message::decode(payload) {
-            Ok(message) => {
-                if let Message::Fetched { bytes } = &message {
-                    self.context.status.fetched_bytes.add(bytes.len() as u64);
-                }
-                self.lanes.handle_input(now, Input::Message(peer, message));
-            }
+            Ok(message) => self.lanes.handle_input(now, Input::Message(peer, message)),
             Err(error) => tracing::debug!(peer, %error, "ignoring a bulk frame"),
         }
     }
