@@ -6,7 +6,7 @@ bounds on memory. These holes appeared while turning it into `crates/consensus`.
 
 ## Safety
 
-**A status sent before the view change is durable breaks P7.** By reasoning. The design broadcasts the status at
+**A status sent before the view change is durable breaks P7.** By reasoning. The starting design broadcasts the status at
 once, and counts q statuses for activation. A validator can send its status for view v + 1, lose power, restart in
 view v among peers that are still there, and commit-vote a block that its status omitted. Without Δ, nothing else
 protects that block, and nobody has lied. Sending the status after the sync fixes that, but puts a disk inside
@@ -35,7 +35,7 @@ having seen no rival, and a restarted validator has lost the echoes it saw.
 **Replayed log records are not necessarily durable.** By reasoning. After a crash of the process alone, the tail is in
 the page cache. The machine now syncs once before it relies on anything that it replayed.
 
-**The design's argument for one chain skipped a case.** Found while writing the proof. It shows one certificate per
+**The starting design's argument for one chain skipped a case.** Found while writing the proof. It shows one certificate per
 round, but a certified block's parent need not be certified. The proof now runs over *supported* blocks, those with
 q - f correct votes. No rule changed.
 
@@ -46,7 +46,7 @@ a rolling restart would lose the quorum. Heartbeats now say that the sender abst
 25 ms, which passes the rounds in 1.6 s, and resigns at once if fewer than q live validators vote. A liar can use this
 to cause 40 empty blocks a second, as it already could by announcing batches.
 
-**A run of dead leaders exceeded 2 s.** The design blames the next leader on entering its view, one message delay
+**A run of dead leaders exceeded 2 s.** The starting design blames the next leader on entering its view, one message delay
 each. Virtual time from killing the next 31 leaders of 64 to a new finalized block, Δ = 50 ms:
 
 | One-way delay | One view at a time | Blaming the whole run at once (chosen) | One dead leader |

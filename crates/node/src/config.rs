@@ -81,7 +81,7 @@ pub struct NodeConfig {
     /// The rate of the link to the other validators, in each direction.
     pub bulk_mbit_s: u64,
     /// The maximum time for which a transaction waits for its batch to be sealed. By default 20 ms,
-    /// and more in a committee of over 45, since every batch costs two messages per validator.
+    /// and more in a committee of over 48, since every batch costs two messages per validator.
     pub batch_interval_ms: Option<u64>,
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
     /// peer, capped at Δ/2. A longer wait saves packets and delays commits; see
