@@ -44,8 +44,8 @@ pub enum AccountsFileError {
     DigestMismatch { actual: Digest, expected: Digest },
     #[error("{FILE_NAME} has no column {0}: expected the comma-separated header {header}", header = COLUMNS.join(","))]
     MissingColumn(&'static str),
-    #[error("{FILE_NAME} is malformed")]
-    Syntax(#[from] csv::Error),
+    #[error("{FILE_NAME} is malformed: {0}")]
+    Syntax(csv::Error),
     #[error("{FILE_NAME} line {line}: {reason}")]
     Row { line: u64, reason: String },
     #[error(transparent)]
@@ -135,9 +135,12 @@ pub(crate) fn open_accounts(
         .zip(0..)
         .collect();
     let mut reader = csv::Reader::from_reader(contents);
-    let column_indexes = find_columns(reader.headers()?)?;
+    let column_indexes = find_columns(reader.headers().map_err(AccountsFileError::Syntax)?)?;
     let mut record = StringRecord::new();
-    while reader.read_record(&mut record)? {
+    while reader
+        .read_record(&mut record)
+        .map_err(AccountsFileError::Syntax)?
+    {
         let fields = column_indexes.map(|index| record[index].trim());
         if fields.iter().any(|field| !field.is_empty()) {
             let line = record.position().map_or(0, csv::Position::line);

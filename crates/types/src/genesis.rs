@@ -15,8 +15,8 @@ const MAX_WINDOW_ROUNDS: u64 = 1_024;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
-    #[error("malformed genesis file")]
-    Syntax(#[from] toml::de::Error),
+    #[error("malformed genesis file: {0}")]
+    Syntax(toml::de::Error),
     #[error("genesis version {0} is not supported, expected {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("genesis {name} is {value}, expected {minimum} to {maximum}")]
@@ -137,7 +137,7 @@ pub struct Genesis {
 impl Genesis {
     /// Parses and validates a genesis file.
     pub fn parse_toml(text: &str) -> Result<Self, GenesisError> {
-        let genesis: Self = toml::from_str(text)?;
+        let genesis: Self = toml::from_str(text).map_err(GenesisError::Syntax)?;
         genesis.validate_fields()?;
         Ok(genesis)
     }
