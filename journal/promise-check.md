@@ -1,0 +1,70 @@
+# Independent check of the promises
+
+## Problem
+
+The benchmark's history checker uses the product's own client library, decoders and proof verification, so a mistake
+in those is invisible to it. It also sees only what the library lets through, not what a validator actually sent.
+`tools/promise-check` is a second checker, written without reading the first. Its [README](../tools/promise-check/README.md)
+lists the promises of the design, the README and `docs/`, what violates each one, and which ones it does not check.
+
+The decoders and proof verification were written from `docs/formats.md`, and accepted real data at the first attempt.
+`docs/ledger.md` did not exist yet, so the precedence of rejections in the replay was read from `crates/ledger`. The replay
+is therefore a separate implementation, but not a separate specification; it agrees with the page as later written.
+
+## Result
+
+`tools/promise-check/run` at `f42a7e3097d090a0513a42d7c041bc40cc518f3e`: **no violation** in 12 scenarios of 4, 5 and 7
+validators. It took 118 s after the build, on a shared 32-core virtual machine with a load average of about 60, with the
+validators' data on tmpfs.
+
+| Applied or compared | Count |
+|---|---|
+| Faults; lies that validators sent | 200; 65,194 |
+| Blocks; transactions replayed, each with its signature | 12,615; 242,832 |
+| Commit receipts; settlement receipts | 45,700; 50,190 |
+| Account proofs; lookups; claims of absence | 4,690; 6,642; 2,204 |
+| Repeats that had no effect; overdrafts; wrong keys; expired payments | 27,866; 8,046; 854; 629 |
+| Calls of the CLI; of the Python library; payments reported as unknown | 2,448; 1,751; 60 |
+| Audited disks | 56 |
+
+Another 80 scenarios ran on earlier commits, with 3 to 7 validators and other seeds; three had 6,000 background payments a
+second instead of 500. Two of them failed, both on the second finding below.
+
+## Findings
+
+Neither lost data or moved money wrongly. Both were answers of an honest validator that contradicted `ledger.proto`.
+
+| Finding | Seen in | Fix |
+|---|---|---|
+| The absence of an account had timestamp 0 instead of its block's | The first run | `GetAccount` builds an absence as `GetSettlement` does |
+| A validator refused a copy that it had ordered. While it rebuilt its sequence index or repaired a batch, it answered a duplicate with a commit proof and then `UNAVAILABLE`, which promises that the copy will not be ordered | 2 of 4 `damaged-files` scenarios | `e43b5b5`: a new answer, `unreadable_settlement`. The same seeds and four more scenarios then passed, with 15 such answers |
+
+## Does the checker see a violation?
+
+The tests plant each kind of violation in a real record, and certify the false statements with the validators' keys. Three
+defects were also put into real runs:
+
+| Defect | Reported |
+|---|---|
+| The ledger skips the check of the payer's key | P6, 220 times. `vatrena audit` passed, since it shares that code |
+| The Rust client accepts a stale height, with two `stale_read` liars | P3, twice |
+| All five validators lose their disks, which is outside the model | P1 333 times, P2 916 times |
+
+## Wrong guesses and mistakes of the checker
+
+- Two of the first nine scenarios, both with seven validators, reported thousands of lost blocks. The collector read seven logs on threads of one
+  Python process, at about 3,000 items a second in all, and the benchmark stopped the validators after a fixed time. Every
+  disk passed its audit. The collector now uses a process per validator, and the validators run until it has finished.
+  The limit of 10 s per step is unchanged, and the same seeds pass.
+- `vatrena log --json` seemed to print invalid JSON. Python's `splitlines` also splits at U+0085 inside a string.
+- Three scenarios did not start, because their `availability_ttl_ms` was below the minimum for their Δ.
+- The scenarios that looked most dangerous, a single holder of the last bodies that restarts last and an equivocating
+  leader across crashes of all validators, found nothing. The only finding under faults came from damaged files.
+
+## Limits
+
+- SIGKILL keeps unsynced writes, so these runs say nothing about a missing `fsync`. That takes the recorder on separate
+  hosts with a real loss of power.
+- The lies are the ten behaviors of `vatrena-bench`, and the faults are timed at random. Attacks on a timer's edge are the
+  simulator's job.
+- No run was long enough to flush a full table of the sequence index (400,000 entries), or had more than 7 validators.
