@@ -1,12 +1,12 @@
 //! The client API of real validators, through the client library and through plain gRPC calls.
 
-use std::{
-    net::{Ipv4Addr, TcpListener},
-    time::Duration,
-};
+mod harness;
+
+use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{future::join_all, stream};
+use harness::{get_node_directory, write_node_directories};
 use tempfile::TempDir;
 use tonic::Code;
 use vatrena_client::{
@@ -16,11 +16,7 @@ use vatrena_client::{
     },
     transport::{Endpoint, RpcClient},
 };
-use vatrena_node::{
-    Hooks, Node,
-    config::{NodeConfig, NodeDirectory},
-    setup::write_node_directory,
-};
+use vatrena_node::{Hooks, Node, config::NodeConfig};
 use vatrena_types::{
     MAX_TRANSACTION_BYTES, Operation, Outcome, Transaction, TransactionBody, TransactionError,
     testing::{TestNetwork, derive_key, get_euro, parse_account},
@@ -44,38 +40,22 @@ impl Cluster {
 
     async fn start_with_config(base_config: NodeConfig) -> Self {
         let (mut network, directory) = (TestNetwork::new(VALIDATOR_COUNT), TempDir::new().unwrap());
-        let mut reserved_ports = Vec::new();
-        let mut configs = Vec::new();
-        for validator in &mut network.genesis.validators {
-            let [control_listen, bulk_listen, api_listen, operator_listen] = [(); 4].map(|()| {
-                reserved_ports.push(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
-                reserved_ports.last().unwrap().local_addr().unwrap()
-            });
-            validator.control_address = control_listen.to_string();
-            validator.bulk_address = bulk_listen.to_string();
-            validator.api_address = api_listen.to_string();
-            configs.push(NodeConfig {
-                control_listen,
-                bulk_listen,
-                api_listen,
-                operator_listen,
-                ..base_config.clone()
-            });
-        }
-        let start_node = |(index, config)| {
-            let node_directory = NodeDirectory(directory.path().join(format!("validator-{index}")));
-            write_node_directory(
-                &node_directory,
-                &network.genesis,
-                None,
-                config,
-                &derive_key(&format!("validator-{index}")),
-            )
-            .unwrap();
-            reserved_ports.drain(..4);
-            Node::start_threads(&node_directory.0, Hooks::default()).unwrap()
+        let root = directory.path();
+        let reserved_ports = write_node_directories(
+            root,
+            &mut network.genesis,
+            Ipv4Addr::LOCALHOST,
+            &base_config,
+        );
+        let start_node = |(index, listeners)| {
+            drop(listeners);
+            Node::start_threads(&get_node_directory(root, index).0, Hooks::default()).unwrap()
         };
-        let nodes = configs.iter().enumerate().map(start_node).collect();
+        let nodes = reserved_ports
+            .into_iter()
+            .enumerate()
+            .map(start_node)
+            .collect();
         let client = ClientGroup::new(&network.genesis).create_client(ClientOptions::default());
         let cluster = Self {
             network,
@@ -159,7 +139,7 @@ impl Cluster {
     fn restart_nodes(&mut self) {
         self.stop_nodes();
         let start_node = |index| {
-            let node_directory = self.directory.path().join(format!("validator-{index}"));
+            let node_directory = get_node_directory(self.directory.path(), index).0;
             Node::start_threads(&node_directory, Hooks::default()).unwrap()
         };
         self.nodes = (0..VALIDATOR_COUNT).map(start_node).collect();

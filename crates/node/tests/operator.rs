@@ -1,7 +1,9 @@
 //! Validators in one process, observed through their operator endpoints.
 
+mod harness;
+
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::SocketAddr,
     process::Command,
     sync::{
         Arc,
@@ -10,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use harness::{get_node_directory, write_node_directories};
 use tempfile::TempDir;
 use vatrena_consensus::{Message, SignedProposal};
 use vatrena_network::{FilterOutput, Frame, FrameFilter, Priority};
@@ -21,7 +24,6 @@ use vatrena_node::{
         wire::{ControlChannel, ControlFrame},
     },
     operator::StatusReport,
-    setup::write_node_directory,
 };
 use vatrena_types::{
     BlockRef, Digest, Proposal, Signer,
@@ -44,57 +46,27 @@ impl Cluster {
     /// socket takes a port between its selection and its use.
     fn create(host: [u8; 4]) -> Self {
         let mut network = TestNetwork::new(VALIDATOR_COUNT);
-        let listeners: Vec<_> = (0..4 * VALIDATOR_COUNT)
-            .map(|_| TcpListener::bind(SocketAddr::from((host, 0))).unwrap())
-            .collect();
-        let addresses: Vec<_> = listeners
-            .iter()
-            .map(|listener| listener.local_addr().unwrap())
-            .collect();
-        let address_blocks = addresses.as_chunks::<4>().0;
-        for (validator, [control, bulk, ..]) in
-            network.genesis.validators.iter_mut().zip(address_blocks)
-        {
-            (validator.control_address, validator.bulk_address) =
-                (control.to_string(), bulk.to_string());
-        }
         network.genesis.name = NETWORK_NAME.to_owned();
         network.committee = Arc::new(network.genesis.build_committee());
-        let mut cluster = Self {
-            network,
-            directory: TempDir::new().unwrap(),
-            operator_addresses: Vec::new(),
-            nodes: Vec::new(),
-        };
-        for (index, &[control_listen, bulk_listen, api_listen, operator_listen]) in
-            address_blocks.iter().enumerate()
-        {
-            let config = NodeConfig {
-                control_listen,
-                bulk_listen,
-                api_listen,
-                operator_listen,
-                ..NodeConfig::default()
-            };
+        for (index, signer) in network.signers.iter_mut().enumerate() {
             let key = derive_key(&format!("validator-{index}"));
-            write_node_directory(
-                &cluster.get_directory(index),
-                &cluster.network.genesis,
-                None,
-                &config,
-                &key,
-            )
-            .unwrap();
-            cluster.network.signers[index] =
-                Signer::new(cluster.network.committee.clone(), key).unwrap();
-            cluster.operator_addresses.push(operator_listen);
-            cluster.nodes.push(None);
+            *signer = Signer::new(network.committee.clone(), key).unwrap();
         }
-        cluster
+        let (directory, config) = (TempDir::new().unwrap(), NodeConfig::default());
+        let reserved_ports =
+            write_node_directories(directory.path(), &mut network.genesis, host.into(), &config);
+        Self {
+            network,
+            directory,
+            operator_addresses: (reserved_ports.iter())
+                .map(|[.., operator]| operator.local_addr().unwrap())
+                .collect(),
+            nodes: reserved_ports.iter().map(|_| None).collect(),
+        }
     }
 
     fn get_directory(&self, index: usize) -> NodeDirectory {
-        NodeDirectory(self.directory.path().join(index.to_string()))
+        get_node_directory(self.directory.path(), index)
     }
 
     fn start_node(&mut self, index: usize, filter: Option<Box<dyn FrameFilter>>) {
