@@ -18,7 +18,7 @@ const MIN_RELAY_COUNT: usize = 2;
 /// An owner whose median round trip exceeds its shortest by this much sends through its nearest
 /// peers. Directly, its batches would be ordered long before half the validators received them, and
 /// the execution of every block would wait for their fetch.
-const DETOUR_ROUND_TRIP: Duration = Duration::from_millis(400);
+const DISTANT_OWNER_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// How often a validator reports relayed batches to their owners.
 pub(crate) const DELIVERY_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Added to three median round trips to give the time in which a delivery is reported.
@@ -195,7 +195,7 @@ impl Disseminator {
             get_copy_count(DIRECT_EGRESS_SHARE),
             get_copy_count(RELAYED_EGRESS_SHARE).max(MIN_RELAY_COUNT),
         );
-        if peers.get_median_round_trip() > nearest_round_trip + DETOUR_ROUND_TRIP {
+        if peers.get_median_round_trip() > nearest_round_trip + DISTANT_OWNER_ROUND_TRIP {
             // As few relays as can carry the lane, so that only the shortest links are used.
             let relay_count = (2 * targets.len())
                 .div_ceil(relay_count)

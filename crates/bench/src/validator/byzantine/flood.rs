@@ -55,7 +55,7 @@ impl Strategy<ControlMessage> for ControlFlood {
         let coalition = outbox.coalition;
         self.burst_count += 1;
         let (nonce, view) = (self.burst_count, coalition.get_view());
-        let phantom = BatchId {
+        let fabricated = BatchId {
             lane: coalition.get_own_index(),
             height: u64::MAX / 2 + nonce,
             digest: Digest::hash_value("flood", &nonce),
@@ -76,9 +76,9 @@ impl Strategy<ControlMessage> for ControlFlood {
             ),
             Message::OwnerPoll(Poll {
                 timestamp_ms: get_unix_time_ms(),
-                candidates: vec![phantom],
+                candidates: vec![fabricated],
             }),
-            Message::Announce(phantom),
+            Message::Announce(fabricated),
             Message::Status {
                 view: view + nonce,
                 lock: None,

@@ -20,7 +20,7 @@ use super::wire::{BulkMessage, ControlMessage, LanesMessage};
 const LEADER_GRACE: Duration = Duration::from_secs(2);
 
 /// Returns an id at `height` of the own lane that no batch has.
-fn create_phantom_id(coalition: &Coalition, height: u64) -> BatchId {
+fn create_fabricated_id(coalition: &Coalition, height: u64) -> BatchId {
     BatchId {
         lane: coalition.get_own_index(),
         height,
@@ -28,8 +28,8 @@ fn create_phantom_id(coalition: &Coalition, height: u64) -> BatchId {
     }
 }
 
-/// A proposal that orders a phantom batch, in place of `original`.
-struct PhantomProposal {
+/// A proposal that orders a nonexistent batch, in place of `original`.
+struct FabricatedProposal {
     original: BlockRef,
     header: BlockHeader,
     proposal: SignedProposal,
@@ -37,11 +37,11 @@ struct PhantomProposal {
     attestations: Vec<SignedAttestation>,
 }
 
-impl PhantomProposal {
+impl FabricatedProposal {
     fn new(original: &BlockHeader, coalition: &Coalition) -> Self {
         let mut fields = BlockFields::clone(original);
         let entry = &mut fields.lanes[usize::from(coalition.get_own_index())];
-        let tip = create_phantom_id(coalition, entry.height + 1);
+        let tip = create_fabricated_id(coalition, entry.height + 1);
         (entry.height, entry.batch_count, entry.tip) =
             (tip.height, entry.batch_count + 1, tip.digest);
         let header = BlockHeader::new(fields);
@@ -78,28 +78,28 @@ pub struct Availability {
     attester: FalseAttester,
     /// The view that this validator leads, and the coalition's age at its first proposal.
     leadership: Option<(u64, Duration)>,
-    phantom: Option<PhantomProposal>,
+    fabricated: Option<FabricatedProposal>,
 }
 
 impl Availability {
     /// Returns the substitute of `header`. A view has at most one: nobody can extend it.
-    fn find_phantom(
+    fn find_fabricated_proposal(
         &mut self,
         header: &BlockHeader,
         coalition: &Coalition,
-    ) -> Option<&PhantomProposal> {
+    ) -> Option<&FabricatedProposal> {
         self.leadership.take_if(|(view, _)| *view != header.view);
         let (_, started_at) = *self
             .leadership
             .get_or_insert((header.view, coalition.get_age()));
-        self.phantom
-            .take_if(|phantom| phantom.original.view != header.view);
-        if self.phantom.is_none() && coalition.get_age() > started_at + LEADER_GRACE {
-            self.phantom = Some(PhantomProposal::new(header, coalition));
+        self.fabricated
+            .take_if(|fabricated| fabricated.original.view != header.view);
+        if self.fabricated.is_none() && coalition.get_age() > started_at + LEADER_GRACE {
+            self.fabricated = Some(FabricatedProposal::new(header, coalition));
         }
-        self.phantom
+        self.fabricated
             .as_ref()
-            .filter(|phantom| phantom.original == header.get_ref())
+            .filter(|fabricated| fabricated.original == header.get_ref())
     }
 }
 
@@ -118,7 +118,7 @@ impl Strategy<ControlMessage> for Availability {
             Message::Announce(tip) | Message::AnnounceEarly(tip)
                 if coalition.get_age().as_secs() % 2 == 1 =>
             {
-                let message = Message::Announce(create_phantom_id(coalition, tip.height));
+                let message = Message::Announce(create_fabricated_id(coalition, tip.height));
                 Disposition::Replace("phantom_announcements", message.into())
             }
             Message::Attest { attestation, .. } => {
@@ -128,17 +128,21 @@ impl Strategy<ControlMessage> for Availability {
                     })
             }
             Message::Proposal { header, .. } => {
-                let Some(phantom) = self.find_phantom(header, coalition) else {
+                let Some(fabricated) = self.find_fabricated_proposal(header, coalition) else {
                     return Disposition::Forward;
                 };
                 let availability = Message::Availability {
-                    poll: phantom.poll.compute_digest(),
-                    attestations: phantom.attestations.clone(),
+                    poll: fabricated.poll.compute_digest(),
+                    attestations: fabricated.attestations.clone(),
                 };
-                for message in [Message::CertifiedPoll(phantom.poll.clone()), availability] {
+                for message in [
+                    Message::CertifiedPoll(fabricated.poll.clone()),
+                    availability,
+                ] {
                     outbox.send_lie("false_availability_messages", [peer], message);
                 }
-                let (header, signature) = (phantom.header.clone(), phantom.proposal.signature);
+                let (header, signature) =
+                    (fabricated.header.clone(), fabricated.proposal.signature);
                 Disposition::Replace(
                     "phantom_proposals",
                     Message::Proposal { header, signature }.into(),
@@ -147,9 +151,9 @@ impl Strategy<ControlMessage> for Availability {
             &Message::Echo {
                 proposal,
                 finalized_height,
-            } => match &self.phantom {
-                Some(phantom) if phantom.original == proposal.block => {
-                    let proposal = phantom.proposal;
+            } => match &self.fabricated {
+                Some(fabricated) if fabricated.original == proposal.block => {
+                    let proposal = fabricated.proposal;
                     Disposition::Replace(
                         "phantom_echoes",
                         Message::Echo {
@@ -164,9 +168,9 @@ impl Strategy<ControlMessage> for Availability {
             // The original header would be evidence of equivocation, which ends the view sooner.
             Message::Header(header)
                 if self
-                    .phantom
+                    .fabricated
                     .as_ref()
-                    .is_some_and(|phantom| phantom.original == header.get_ref()) =>
+                    .is_some_and(|fabricated| fabricated.original == header.get_ref()) =>
             {
                 Disposition::Discard("withheld_headers")
             }
