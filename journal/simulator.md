@@ -112,4 +112,4 @@ whether it excuses more than the failure that prompted it.
 | `fork_outside_the_fault_model_is_reported` starts the equivocation 1 s after the partitions | Sufficient. The test stages a fork for the benchmark's checker to find, and its assertions are unchanged | Unchanged |
 | `relays_keep_a_hot_lane_within_the_uplink_and_avoid_bad_relays` lets the bad relays fetch | Right, since they must hold a batch to acknowledge it. But they also served fetches, and nothing showed that one was ever selected | They serve nothing, and the test asserts that a forwarded batch was dropped |
 
-With these checks, seeds 0 to 59,999 pass. The stricter checks found no bug.
+With these checks, seeds 0 to 99,999 pass at commit 06fa04a. The stricter checks found no bug.
