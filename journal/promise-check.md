@@ -5,7 +5,7 @@
 The benchmark's history checker uses the product's own client library, decoders and proof verification, so a mistake
 in those is invisible to it. It also sees only what the library lets through, not what a validator actually sent.
 `tools/promise-check` is a second checker, written without reading the first. Its [README](../tools/promise-check/README.md)
-lists the promises of the design, the README and `docs/`, what violates each one, and which ones it does not check.
+lists the promises of the starting design, the README and `docs/`, what violates each one, and which ones it does not check.
 
 The decoders and proof verification were written from `docs/formats.md`, and accepted real data at the first attempt.
 `docs/ledger.md` did not exist yet, so the precedence of rejections in the replay was read from `crates/ledger`. The replay
