@@ -14,14 +14,20 @@ use crate::{
     BatchRange, Message, PeerIndex, message::MAX_LIST_LENGTH, peers::Peers, rate::RateMeter,
 };
 
-/// The estimated bytes that may be requested and not yet received.
-const WINDOW_BYTES: f64 = 24e6;
+/// The estimated bytes that may be requested and not yet received: this much time at the ingress
+/// rate, and at most the maximum.
+const WINDOW_SECONDS: f64 = 0.15;
+const MAX_WINDOW_BYTES: f64 = 24e6;
+/// While this share of the ingress rate is in use, a late answer is probably queued on the way here,
+/// and asking again would add a duplicate to that queue. Its timeout restarts, a few times at most.
+const SATURATED_INGRESS_SHARE: f64 = 0.75;
+const MAX_TIMEOUT_RESTARTS: u32 = 16;
 const MAX_PENDING_BATCHES: u64 = 8_192;
 const MAX_BATCHES_PER_RANGE: u64 = 32;
-/// The share of the downlink that live and fetched batches together may fill during catch-up.
-const CATCH_UP_LINK_SHARE: f64 = 0.8;
-/// The share of the downlink that catch-up gets whatever the live rate.
-const MIN_CATCH_UP_LINK_SHARE: f64 = 0.1;
+/// The share of the ingress rate that live and fetched batches together may fill during catch-up.
+const CATCH_UP_INGRESS_SHARE: f64 = 0.94;
+/// The share of the ingress rate that catch-up gets whatever the live rate.
+const MIN_CATCH_UP_INGRESS_SHARE: f64 = 0.1;
 const URGENT_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 const CATCH_UP_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 /// After every source has failed, the request pauses; the pause doubles up to the maximum.
@@ -97,6 +103,7 @@ pub(crate) struct Request {
     /// The peers asked since the last pause.
     asked_peers: Vec<PeerIndex>,
     retry_delay: Duration,
+    timeout_restart_count: u32,
 }
 
 impl Request {
@@ -125,12 +132,12 @@ pub(crate) struct Fetcher {
     pending_batch_count: u64,
     mean_batch_bytes: f64,
     fetch_rate: RateMeter,
-    link_bytes_per_second: f64,
+    ingress_bytes_per_second: f64,
     next_decay: Duration,
 }
 
 impl Fetcher {
-    pub fn new(peer_count: usize, link_bytes_per_second: f64) -> Self {
+    pub fn new(peer_count: usize, ingress_bytes_per_second: f64) -> Self {
         Self {
             requests: BTreeMap::new(),
             timers: BTreeSet::new(),
@@ -140,7 +147,7 @@ impl Fetcher {
             pending_batch_count: 0,
             mean_batch_bytes: 65_536.0,
             fetch_rate: RateMeter::default(),
-            link_bytes_per_second,
+            ingress_bytes_per_second,
             next_decay: Duration::ZERO,
         }
     }
@@ -171,6 +178,7 @@ impl Fetcher {
             pending_peers: Vec::new(),
             asked_peers: Vec::new(),
             retry_delay: MIN_RETRY_DELAY,
+            timeout_restart_count: 0,
         });
         request.need = need.merge_with(Some(request.need));
         if request.pending_peers.is_empty() {
@@ -209,15 +217,17 @@ impl Fetcher {
             .map(|(id, _)| *id)
     }
 
-    /// Credits `peer` with a fetched batch that was still needed.
-    pub fn record_answer(
-        &mut self,
-        now: Duration,
-        peer: PeerIndex,
-        id: &BatchId,
-        size_bytes: usize,
-    ) {
+    pub fn set_ingress_rate(&mut self, bytes_per_second: f64) {
+        self.ingress_bytes_per_second = bytes_per_second;
+    }
+
+    /// Counts a fetched batch, needed or not, toward the ingress rate.
+    pub fn count_bytes(&mut self, now: Duration, size_bytes: usize) {
         self.fetch_rate.add_bytes(now, size_bytes);
+    }
+
+    /// Credits `peer` with a fetched batch that was still needed.
+    pub fn record_answer(&mut self, peer: PeerIndex, id: &BatchId, size_bytes: usize) {
         self.mean_batch_bytes += (size_bytes as f64 - self.mean_batch_bytes) / 64.0;
         self.sources[peer].penalty /= 2;
         self.recent_holders.insert(id.lane, peer);
@@ -293,14 +303,20 @@ impl Fetcher {
         live_bytes_per_second: f64,
         get_gap: impl Fn(BatchId, u64) -> BatchRange,
     ) -> Vec<(PeerIndex, Message)> {
-        self.fire_timers(now);
-        let catch_up_limit = (CATCH_UP_LINK_SHARE * self.link_bytes_per_second
+        let used_rate = live_bytes_per_second + self.fetch_rate.get_rate(now);
+        self.fire_timers(
+            now,
+            peers,
+            used_rate > SATURATED_INGRESS_SHARE * self.ingress_bytes_per_second,
+        );
+        let window_bytes = (WINDOW_SECONDS * self.ingress_bytes_per_second).min(MAX_WINDOW_BYTES);
+        let catch_up_limit = (CATCH_UP_INGRESS_SHARE * self.ingress_bytes_per_second
             - live_bytes_per_second)
-            .max(MIN_CATCH_UP_LINK_SHARE * self.link_bytes_per_second);
+            .max(MIN_CATCH_UP_INGRESS_SHARE * self.ingress_bytes_per_second);
         let is_rate_limited = self.fetch_rate.get_rate(now) > catch_up_limit;
         while let Some(&(_, id)) = self.ready.first()
             && self.pending_batch_count < MAX_PENDING_BATCHES
-            && self.pending_batch_count as f64 * self.mean_batch_bytes < WINDOW_BYTES
+            && self.pending_batch_count as f64 * self.mean_batch_bytes < window_bytes
             && !(is_rate_limited && self.requests[&id].need.is_catch_up())
         {
             let mut request = self.take_request(&id).expect("a ready request exists");
@@ -337,7 +353,7 @@ impl Fetcher {
         messages
     }
 
-    fn fire_timers(&mut self, now: Duration) {
+    fn fire_timers(&mut self, now: Duration, peers: &Peers, is_saturated: bool) {
         if now >= self.next_decay {
             self.next_decay = now + PENALTY_DECAY_INTERVAL;
             self.sources
@@ -348,10 +364,18 @@ impl Fetcher {
             && deadline <= now
         {
             let mut request = self.take_request(&id).expect("a timer has a request");
-            for peer in request.pending_peers.drain(..) {
-                self.penalize_source(peer, 2);
+            if is_saturated
+                && !request.pending_peers.is_empty()
+                && request.timeout_restart_count < MAX_TIMEOUT_RESTARTS
+            {
+                request.timeout_restart_count += 1;
+                request.deadline = Some(now + get_timeout(&request, peers));
+            } else {
+                for peer in request.pending_peers.drain(..) {
+                    self.penalize_source(peer, 2);
+                }
+                (request.deadline, request.timeout_restart_count) = (None, 0);
             }
-            request.deadline = None;
             self.put_request(id, request);
         }
     }

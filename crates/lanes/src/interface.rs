@@ -65,8 +65,11 @@ pub enum Input<L> {
     Connected(PeerIndex),
     Disconnected(PeerIndex),
     RoundTrip(PeerIndex, Duration),
-    /// The bytes per second to which the output is paced. Initially the whole link rate.
-    EgressRate(f64),
+    /// The bytes per second to which each direction is paced. Initially the whole link rate.
+    PacedRates {
+        egress: f64,
+        ingress: f64,
+    },
     /// Whether the send queue to the peer is too long to add served batches.
     Congested(PeerIndex, bool),
     Message(PeerIndex, Message),

@@ -132,7 +132,10 @@ impl<L: Copy> Lanes<L> {
                 self.server.clear_client(peer);
             }
             Input::RoundTrip(peer, round_trip) => self.peers.set_round_trip(peer, round_trip),
-            Input::EgressRate(rate) => self.disseminator.set_egress_rate(rate),
+            Input::PacedRates { egress, ingress } => {
+                self.disseminator.set_egress_rate(egress);
+                self.fetcher.set_ingress_rate(ingress);
+            }
             Input::Congested(peer, is_congested) => self.server.set_congested(peer, is_congested),
             Input::Message(peer, message) => self.handle_message(now, peer, message),
             Input::OwnBatch(signed_header, bytes) => {

@@ -58,6 +58,7 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub(super) fn receive_fetched_batch(&mut self, now: Duration, peer: PeerIndex, bytes: Bytes) {
+        self.fetcher.count_bytes(now, bytes.len());
         let Some((id, signed_header)) = self.decode_header(&bytes) else {
             return;
         };
@@ -67,7 +68,7 @@ impl<L: Copy> Lanes<L> {
             serves_ordered_batch: need.is_some_and(|need| need.purpose != Purpose::Ancestor),
         };
         if self.accept_batch(now, sender, id, signed_header, &bytes) && need.is_some() {
-            self.fetcher.record_answer(now, peer, &id, bytes.len());
+            self.fetcher.record_answer(peer, &id, bytes.len());
             self.traffic[usize::from(id.lane)].is_late |=
                 need.is_some_and(|need| !need.is_catch_up());
         }

@@ -278,8 +278,10 @@ impl Driver {
     fn apply_shares(&mut self, now: Duration, shares: BulkShares) {
         let config = &self.context.config;
         shares.apply_to(&mut self.mesh, config.bulk_mbit_s);
-        let egress_rate = config.get_link_bytes_per_second() * shares.egress_percent as f64 / 100.0;
-        self.lanes.handle_input(now, Input::EgressRate(egress_rate));
+        let [egress, ingress] = [shares.egress_percent, shares.ingress_percent]
+            .map(|percent| config.get_link_bytes_per_second() * percent as f64 / 100.0);
+        self.lanes
+            .handle_input(now, Input::PacedRates { egress, ingress });
     }
 
     /// Feeds stored headers to the state machine, and returns whether its look-ahead filled up.
