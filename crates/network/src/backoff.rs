@@ -15,6 +15,11 @@ use crate::mesh::Mesh;
 /// Leaves room for packet headers, acknowledgements and control messages.
 const MAX_PERCENT: u64 = 85;
 const MIN_PERCENT: u64 = 10;
+/// A host that is short of CPU also delays every probe, but moderately, whereas a link's queue grows
+/// until it is full. Throttled below the ledger's rate, such a host would fall behind for good. So
+/// the share goes below this only after a delay of `SEVERE_DELAY_THRESHOLDS` thresholds.
+const MODERATE_MIN_PERCENT: u64 = 40;
+const SEVERE_DELAY_THRESHOLDS: u32 = 3;
 const REDUCTION_FACTOR: f64 = 0.75;
 /// Once the queue is gone, the rate resumes at this multiple of what the link carried.
 const RESUMPTION_FACTOR: f64 = 0.9;
@@ -77,6 +82,8 @@ struct ShareController {
     percent: f64,
     used_percents: [f64; USAGE_WINDOW],
     updates_since_reduction: u32,
+    /// `MIN_PERCENT` from a severe delay until the share has recovered.
+    min_percent: u64,
     trial: Option<Trial>,
     /// The part of the delay that reductions did not remove.
     ignored_delay: Duration,
@@ -89,6 +96,7 @@ impl ShareController {
             percent: MAX_PERCENT as f64,
             used_percents: [0.0; USAGE_WINDOW],
             updates_since_reduction: u32::MAX,
+            min_percent: MODERATE_MIN_PERCENT,
             trial: None,
             ignored_delay: Duration::ZERO,
         }
@@ -103,6 +111,11 @@ impl ShareController {
             false => self.ignored_delay.min(delay),
         };
         let excess = delay - self.ignored_delay;
+        if excess > SEVERE_DELAY_THRESHOLDS * self.threshold {
+            self.min_percent = MIN_PERCENT;
+        } else if self.percent >= MAX_PERCENT as f64 {
+            self.min_percent = MODERATE_MIN_PERCENT;
+        }
         let delay_updates = 2.0 * delay.div_duration_f64(BulkBackoff::UPDATE_INTERVAL);
         let settling_updates = SETTLING_UPDATE_COUNT.saturating_add(delay_updates as u32);
         if excess > self.threshold && self.updates_since_reduction > settling_updates {
@@ -114,7 +127,9 @@ impl ShareController {
             let is_recovering = self.updates_since_reduction > RECOVERY_UPDATE_COUNT;
             self.percent *= if is_recovering { 1.03 } else { 1.005 };
         }
-        self.percent = self.percent.clamp(MIN_PERCENT as f64, MAX_PERCENT as f64);
+        self.percent = self
+            .percent
+            .clamp(self.min_percent as f64, MAX_PERCENT as f64);
         self.percent as u64
     }
 
@@ -247,12 +262,15 @@ mod tests {
 
     #[test]
     fn reductions_that_do_not_lower_the_delay_are_undone() {
-        let mut controller = ShareController::new(THRESHOLD);
-        let percents: Vec<_> = (0..400)
-            .map(|_| controller.update_share(Duration::from_millis(40), 40.0))
-            .collect();
-        assert_eq!([percents[0], percents[3], percents[6]], [63, 30, 22]);
-        assert!(percents[10..].iter().all(|&percent| percent == MAX_PERCENT));
-        assert_eq!(controller.update_share(Duration::from_millis(80), 40.0), 63);
+        // Only the severe delay takes the share below `MODERATE_MIN_PERCENT`.
+        for (delay_ms, expected_percents) in [(40, [63, 40, 40]), (100, [63, 30, 22])] {
+            let mut controller = ShareController::new(THRESHOLD);
+            let mut update_share =
+                |delay_ms| controller.update_share(Duration::from_millis(delay_ms), 40.0);
+            let percents: Vec<_> = (0..400).map(|_| update_share(delay_ms)).collect();
+            assert_eq!([percents[0], percents[3], percents[6]], expected_percents);
+            assert!(percents[10..].iter().all(|&percent| percent == MAX_PERCENT));
+            assert_eq!(update_share(delay_ms + 40), 63);
+        }
     }
 }
