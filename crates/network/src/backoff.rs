@@ -11,6 +11,7 @@
 use std::time::{Duration, Instant};
 
 use crate::mesh::Mesh;
+use crate::steal_time::StealMeter;
 
 /// Leaves room for packet headers, acknowledgements and control messages.
 const MAX_PERCENT: u64 = 85;
@@ -18,8 +19,10 @@ const MIN_PERCENT: u64 = 10;
 /// A host that is short of CPU also delays every probe, but moderately, whereas a link's queue grows
 /// until it is full. Throttled below the ledger's rate, such a host would fall behind for good. So
 /// the share goes below this only after a delay of `SEVERE_DELAY_THRESHOLDS` thresholds.
-const MODERATE_MIN_PERCENT: u64 = 40;
+const MODERATE_MIN_PERCENT: u64 = 55;
 const SEVERE_DELAY_THRESHOLDS: u32 = 3;
+/// A host that loses this share of its CPU time to the hypervisor sees severe delays without any queue.
+const STARVED_STEAL_SHARE: f64 = 0.1;
 const REDUCTION_FACTOR: f64 = 0.75;
 /// Once the queue is gone, the rate resumes at this multiple of what the link carried.
 const RESUMPTION_FACTOR: f64 = 0.9;
@@ -84,6 +87,8 @@ struct ShareController {
     updates_since_reduction: u32,
     /// `MIN_PERCENT` from a severe delay until the share has recovered.
     min_percent: u64,
+    /// Whether even a severe delay leaves the share at `MODERATE_MIN_PERCENT`.
+    keeps_moderate_share: bool,
     trial: Option<Trial>,
     /// The part of the delay that reductions did not remove.
     ignored_delay: Duration,
@@ -97,6 +102,7 @@ impl ShareController {
             used_percents: [0.0; USAGE_WINDOW],
             updates_since_reduction: u32::MAX,
             min_percent: MODERATE_MIN_PERCENT,
+            keeps_moderate_share: false,
             trial: None,
             ignored_delay: Duration::ZERO,
         }
@@ -111,9 +117,9 @@ impl ShareController {
             false => self.ignored_delay.min(delay),
         };
         let excess = delay - self.ignored_delay;
-        if excess > SEVERE_DELAY_THRESHOLDS * self.threshold {
+        if !self.keeps_moderate_share && excess > SEVERE_DELAY_THRESHOLDS * self.threshold {
             self.min_percent = MIN_PERCENT;
-        } else if self.percent >= MAX_PERCENT as f64 {
+        } else if self.keeps_moderate_share || self.percent >= MAX_PERCENT as f64 {
             self.min_percent = MODERATE_MIN_PERCENT;
         }
         let delay_updates = 2.0 * delay.div_duration_f64(BulkBackoff::UPDATE_INTERVAL);
@@ -166,6 +172,7 @@ impl ShareController {
 pub struct BulkBackoff {
     link_mbit_s: u64,
     last_update: (Instant, BulkUsage),
+    steal: StealMeter,
     egress: ShareController,
     ingress: ShareController,
 }
@@ -179,12 +186,22 @@ impl BulkBackoff {
         Self {
             link_mbit_s,
             last_update: (Instant::now(), BulkUsage::default()),
+            steal: StealMeter::default(),
             egress: ShareController::new(delta / 2),
             ingress: ShareController::new(delta / 2),
         }
     }
 
     pub fn update_shares(&mut self, control_mesh: &mut Mesh, usage: BulkUsage) -> BulkShares {
+        // Without a validator to spare, the whole network runs at this one's rate.
+        let validator_count = control_mesh.get_peer_count();
+        let connected_count = (0..validator_count)
+            .filter(|&peer| control_mesh.is_connected(peer))
+            .count();
+        let keeps_moderate_share = self.steal.measure_share() > STARVED_STEAL_SHARE
+            || connected_count <= validator_count / 2;
+        self.egress.keeps_moderate_share = keeps_moderate_share;
+        self.ingress.keeps_moderate_share = keeps_moderate_share;
         let (outbound, inbound) = (0..control_mesh.get_peer_count())
             .filter_map(|peer| control_mesh.take_queueing_delay(peer))
             .map(|delay| (delay.outbound, delay.inbound))
@@ -263,8 +280,15 @@ mod tests {
     #[test]
     fn reductions_that_do_not_lower_the_delay_are_undone() {
         // Only the severe delay takes the share below `MODERATE_MIN_PERCENT`.
-        for (delay_ms, expected_percents) in [(40, [63, 40, 40]), (100, [63, 30, 22])] {
-            let mut controller = ShareController::new(THRESHOLD);
+        for (delay_ms, keeps_moderate_share, expected_percents) in [
+            (40, false, [63, 55, 55]),
+            (100, true, [63, 55, 55]),
+            (100, false, [63, 30, 22]),
+        ] {
+            let mut controller = ShareController {
+                keeps_moderate_share,
+                ..ShareController::new(THRESHOLD)
+            };
             let mut update_share =
                 |delay_ms| controller.update_share(Duration::from_millis(delay_ms), 40.0);
             let percents: Vec<_> = (0..400).map(|_| update_share(delay_ms)).collect();

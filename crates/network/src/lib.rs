@@ -33,6 +33,7 @@ mod preface;
 mod probe;
 mod send_queue;
 mod socket;
+mod steal_time;
 pub mod tls;
 mod token_bucket;
 
