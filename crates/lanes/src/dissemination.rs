@@ -37,6 +37,8 @@ struct FanOut {
     relay_count: usize,
     /// The number of nearest fit targets among which the relays rotate.
     candidate_count: usize,
+    /// Whether each relay forwards to all targets, not to a share of them.
+    is_redundant: bool,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -205,6 +207,8 @@ impl Disseminator {
                 direct_count: 0,
                 relay_count,
                 candidate_count: relay_count,
+                // A light lane then reaches everyone at the pace of the faster relay.
+                is_redundant: relay_count == MIN_RELAY_COUNT,
             });
         }
         (direct_count < targets.len()).then_some(FanOut {
@@ -215,6 +219,7 @@ impl Disseminator {
             },
             relay_count,
             candidate_count: targets.len().div_ceil(2).max(MIN_RELAY_COUNT),
+            is_redundant: false,
         })
     }
 
@@ -257,11 +262,12 @@ impl Disseminator {
         let relayed: Vec<_> = others
             .skip(fan_out.direct_count.saturating_sub(relay_count))
             .collect();
+        let share_count = if fan_out.is_redundant { 1 } else { relay_count };
         let get_share = |relay_rank: usize| {
             relayed
                 .iter()
-                .skip(relay_rank)
-                .step_by(relay_count)
+                .skip(relay_rank % share_count)
+                .step_by(share_count)
                 .map(|&peer| peer as ValidatorIndex)
                 .collect()
         };

@@ -271,8 +271,10 @@ fn a_distant_owner_sends_through_its_nearest_peers() {
     for peer in (3..9).flat_map(|peer| [peer; 20]) {
         cluster.deliver_input(0, Input::RoundTrip(peer, Duration::from_secs(4)));
     }
-    cluster.filter =
-        Box::new(|sender, receiver, message| (sender != 0 || receiver < 3).then_some(message));
+    cluster.filter = Box::new(
+        |sender, receiver, message| // Only the two nearest peers are reachable, and one of them forwards nothing.
+ ((sender != 0 || receiver < 3) && sender != 2).then_some(message),
+    );
     let tip = cluster.append_chain(0, None, 3, 1);
     cluster.run_for_ms(22);
     assert_eq!(cluster.count_holders(tip), 9);
