@@ -38,25 +38,14 @@ pub(crate) fn discard_cached_pages(file: &File, path: &Path) -> Result<()> {
 }
 
 /// Advises the kernel to drop the clean cached pages of `file`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub(crate) fn evict_pages(file: &File) {
-    advise_kernel(file, 0, 0, libc::POSIX_FADV_DONTNEED);
-}
-
-/// Starts to read a range of `file` into the page cache.
-pub(crate) fn prefetch_pages(file: &File, offset: u64, length: u64) {
-    advise_kernel(file, offset, length, libc::POSIX_FADV_WILLNEED);
-}
-
-fn advise_kernel(file: &File, offset: u64, length: u64, advice: libc::c_int) {
-    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
-    unsafe {
-        libc::posix_fadvise(
-            std::os::fd::AsRawFd::as_raw_fd(file),
-            offset as _,
-            length as _,
-            advice,
-        )
-    };
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+        // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
 }
 
 /// Replaces the file at `path`. After a crash it has either the old or the new `contents`.

@@ -11,18 +11,11 @@ use parking_lot::Mutex;
 
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
-use crate::files::{
-    DirectoryLock, discard_cached_pages, evict_pages, prefetch_pages, sync_directory,
-};
+use crate::files::{DirectoryLock, discard_cached_pages, evict_pages, sync_directory};
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
-
-/// A reader of the log visits the records of each block out of file order, which defeats the kernel's
-/// read-ahead. So each read that crosses a multiple of the unit prefetches one unit at the distance.
-const PREFETCH_UNIT_BYTES: u64 = 128 << 10;
-const PREFETCH_DISTANCE_BYTES: u64 = 8 << 20;
 
 /// With one more record of the largest size, offsets still fit in 32 bits.
 const MAX_SEGMENT_BYTES: u32 = 2 << 30;
@@ -284,11 +277,6 @@ impl RecordReader {
             checksum,
         } = location;
         let file = self.files.open_file(segment)?;
-        let [start, end] = [offset.into(), u64::from(offset) + u64::from(length)]
-            .map(|position: u64| position.next_multiple_of(PREFETCH_UNIT_BYTES));
-        if end > start {
-            prefetch_pages(&file, start + PREFETCH_DISTANCE_BYTES, end - start);
-        }
         let payload = read_payload(
             &file,
             Extent {
