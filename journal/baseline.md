@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline is commit `a861c58b868e067ed5e086b143ff4fff9ddc488b`: the complete system with AlterBFT's commit rule and
+The baseline is commit `a861c58b868e067ed5e086b143ff4fff9ddc488b`, tagged `baseline`: the complete system with AlterBFT's commit rule and
 direct broadcast as its defaults. Signatures, TLS, execution and `fsync` are on, with the data on tmpfs.
 
 ```sh
@@ -31,6 +31,8 @@ settlement receipt 30 s after the last phase.
 | `smoke` | 510 | 103, 103, 104 | 134, 133, 131 | 147, 145, 144 | 0 |
 | `local` | 29,998 | 319, 214, 167 | 989, 546, 483 | 1,181, 679, 599 | 0 |
 | `local-64` | 3,829, 4,986, 4,826 | 3,512, 920, 1,405 | 12,280, 2,179, 3,342 | 13,664, 2,806, 3,850 | 0 |
+
+On the Zen 5 machine once it was idle, `local` took 150, 173 and 161 ms at p99, and `local-64` 2,116.
 
 ## Roofline
 

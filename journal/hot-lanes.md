@@ -46,7 +46,8 @@ With four members on 1-3 s links, most validators assembled a block 40-60 ms aft
 without them. A slow lane is ordered once half the validators have a batch, a second before the rest; duplicates keep
 those lanes busy; so most blocks waited for a fetch. Such an owner now relays through its two nearest peers, and
 everyone gets the batch within 50 ms. Assembly minus finality at p50 went from 51-57 ms (four runs) to 7-30 ms (three),
-and settlement minus commit from 107-112 ms to 43-98.
+and settlement minus commit from 107-112 ms to 43-98. Having both relays forward to everyone (`5b1df8e`) then took the
+settle p99 of `local` from 305-321 ms to 186-205.
 
 ## Budget
 

@@ -24,7 +24,7 @@ Commit latency after 5 s, one run each unless a range is given.
 | The leader leaves the narrow setting; early announcements | 262 | 437 |
 | CUBIC | 216-224 | 304-375 |
 | 35 ms blocks; distant owners relay | 226 | 331 |
-| 60 s runs instead of 15 s | 229-245 | 349-470 |
+| 60 s runs instead of 15 s | 215-245 | 325-470 |
 
 ## The back-off did more harm than the queue it guards against
 
@@ -61,6 +61,11 @@ When every validator is needed, each step waits for the slowest of 33, and a val
 others does not vote on its timer. At Δ = 50 ms, 1.5% of messages were late; honest leaders were blamed seven times in
 30 s, and p99 was 4.3 s. At Δ = 100 ms, 0.1% were late, no leader changed after the one that was killed, and p99 was 0.8 s.
 
+## Readers of the whole log fall behind
+
+The four readers of `main` are 14-19 s behind at p50. The guess was cold reads of old segments, so `c1d7dbc` prefetched
+ahead of a reader. The lag did not change, and the commit was reverted. The cause is not known.
+
 ## Mistakes in measuring
 
 - A script that chose the hosts with the least steal read "0 stopped" as the steal figure. Two clusters were believed
@@ -68,6 +73,8 @@ others does not vote on its timer. At Δ = 50 ms, 1.5% of messages were late; ho
 - Consecutive runs with one seed share a chain id. A host that was still draining the previous run served its log to the
   next network, which finalized blocks whose bodies then disappeared. That run was discarded, and each run has its own seed.
 - The short runs cut the time for catching up to a few seconds, so the checker reported the slow members as behind
-  (P5). Only runs with the full drain are quoted as free of violations.
+  (P5). Only runs with the full drain are quoted as free of violations. In the last `main` run, validator 60, a slow member
+  on a host with 49% steal, was at height 941 of 1,631 after 35 s. Restarted on the same disks, all 64 logs were complete.
+- Three hosts' results were not collected in the series at `c1d7dbc`. Client figures are whole; three logs went unchecked.
 - The first power cut of all 16 validators at full load lost nothing, but the backlog took 45 s to drain, with 7.7 million
   retries (`admission-control.md`).
