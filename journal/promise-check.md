@@ -13,22 +13,25 @@ is therefore a separate implementation, but not a separate specification; it agr
 
 ## Result
 
-`tools/promise-check/run` at `f42a7e3097d090a0513a42d7c041bc40cc518f3e`: **no violation** in 12 scenarios of 4, 5 and 7
-validators. It took 118 s after the build, on a shared 32-core virtual machine with a load average of about 60, with the
-validators' data on tmpfs.
+`tools/promise-check/run` at `e0c2abdcbd64f109e26880ce88566208c59b9b92`: **no violation** in 12 scenarios of 4, 5 and 7
+validators, on a shared 32-core virtual machine with the validators' data on tmpfs.
 
 | Applied or compared | Count |
 |---|---|
-| Faults; lies that validators sent | 200; 65,194 |
-| Blocks; transactions replayed, each with its signature | 12,615; 242,832 |
-| Commit receipts; settlement receipts | 45,700; 50,190 |
-| Account proofs; lookups; claims of absence | 4,690; 6,642; 2,204 |
-| Repeats that had no effect; overdrafts; wrong keys; expired payments | 27,866; 8,046; 854; 629 |
-| Calls of the CLI; of the Python library; payments reported as unknown | 2,448; 1,751; 60 |
+| Faults; lies that validators sent | 200; 65,301 |
+| Blocks; transactions replayed, each with its signature | 12,938; 248,072 |
+| Commit receipts; settlement receipts | 50,572; 55,393 |
+| Account proofs; lookups; claims of absence | 4,786; 6,917; 2,247 |
+| Repeats that had no effect; overdrafts; wrong keys; expired payments | 29,430; 9,519; 1,007; 687 |
+| Calls of the CLI; of the Python library; payments reported as unknown | 2,613; 1,868; 59 |
 | Audited disks | 56 |
 
-Another 80 scenarios ran on earlier commits, with 3 to 7 validators and other seeds; three had 6,000 background payments a
-second instead of 500. Two of them failed, both on the second finding below.
+The same 12 passed at `f42a7e3`. Another 80 scenarios ran on earlier commits, with 3 to 7 validators and other seeds; three had
+6,000 background payments a second instead of 500. Two of them failed, both on the second finding below.
+
+On separate hosts, at `c1d7dbc`, the checker recorded while the power of 7 validators was cut and their unsynced writes were
+dropped: no violation in 9,629 commit receipts, 2,415 blocks and 790 account proofs. The benchmark's own checker found none in
+a power cut of all 64 validators at 150,000 payments a second, with 5,993,584 payments. Neither was repeated at `e0c2abd`.
 
 ## Findings
 
@@ -63,8 +66,7 @@ defects were also put into real runs:
 
 ## Limits
 
-- SIGKILL keeps unsynced writes, so these runs say nothing about a missing `fsync`. That takes the recorder on separate
-  hosts with a real loss of power.
+- SIGKILL keeps unsynced writes, so only the runs on separate hosts say anything about a missing `fsync`.
 - The lies are the ten behaviors of `vatrena-bench`, and the faults are timed at random. Attacks on a timer's edge are the
   simulator's job.
 - No run was long enough to flush a full table of the sequence index (400,000 entries), or had more than 7 validators.
