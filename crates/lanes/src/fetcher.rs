@@ -14,10 +14,13 @@ use crate::{
     BatchRange, Message, PeerIndex, message::MAX_LIST_LENGTH, peers::Peers, rate::RateMeter,
 };
 
-/// The estimated bytes that may be requested and not yet received: this much time at the ingress
-/// rate, and at most the maximum.
-const WINDOW_SECONDS: f64 = 0.15;
+/// The estimated bytes that may be requested and not yet received: the median round trip plus this
+/// margin at the ingress rate, within these bounds.
+const WINDOW_MARGIN: Duration = Duration::from_millis(150);
+/// Admits a full range of batches while their size is still the initial estimate.
+const MIN_WINDOW_BYTES: f64 = MAX_BATCHES_PER_RANGE as f64 * INITIAL_MEAN_BATCH_BYTES;
 const MAX_WINDOW_BYTES: f64 = 24e6;
+const INITIAL_MEAN_BATCH_BYTES: f64 = 65_536.0;
 /// While this share of the ingress rate is in use, a late answer is probably queued on the way here,
 /// and asking again would add a duplicate to that queue. Its timeout restarts, a few times at most.
 const SATURATED_INGRESS_SHARE: f64 = 0.75;
@@ -145,7 +148,7 @@ impl Fetcher {
             sources: vec![Source::default(); peer_count],
             recent_holders: BTreeMap::new(),
             pending_batch_count: 0,
-            mean_batch_bytes: 65_536.0,
+            mean_batch_bytes: INITIAL_MEAN_BATCH_BYTES,
             fetch_rate: RateMeter::default(),
             ingress_bytes_per_second,
             next_decay: Duration::ZERO,
@@ -304,12 +307,16 @@ impl Fetcher {
         get_gap: impl Fn(BatchId, u64) -> BatchRange,
     ) -> Vec<(PeerIndex, Message)> {
         let used_rate = live_bytes_per_second + self.fetch_rate.get_rate(now);
-        self.fire_timers(
-            now,
-            peers,
-            used_rate > SATURATED_INGRESS_SHARE * self.ingress_bytes_per_second,
-        );
-        let window_bytes = (WINDOW_SECONDS * self.ingress_bytes_per_second).min(MAX_WINDOW_BYTES);
+        let is_saturated = used_rate > SATURATED_INGRESS_SHARE * self.ingress_bytes_per_second;
+        self.fire_timers(now, peers, is_saturated);
+        // On a saturated link the round trip includes the queue, which a larger window would extend.
+        let window = if is_saturated {
+            WINDOW_MARGIN
+        } else {
+            WINDOW_MARGIN + peers.get_median_round_trip()
+        };
+        let window_bytes = (window.as_secs_f64() * self.ingress_bytes_per_second)
+            .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         let catch_up_limit = (CATCH_UP_INGRESS_SHARE * self.ingress_bytes_per_second
             - live_bytes_per_second)
             .max(MIN_CATCH_UP_INGRESS_SHARE * self.ingress_bytes_per_second);

@@ -93,6 +93,16 @@ fn generated_scenarios_pass_and_take_the_rare_paths() {
     assert_seeds_pass(0..300, &marks, Scenario::generate);
 }
 
+/// In these seeds a validator fetches over 200 kB/s links, which a window of one request would starve.
+#[test]
+fn catch_up_completes_on_narrow_links() {
+    for seed in [1_669, 18_976, 74_233] {
+        let scenario = Scenario::generate(seed);
+        assert_eq!(scenario.link_bytes_per_second, 200_000.0);
+        run_passing_scenario(&scenario);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
