@@ -49,6 +49,20 @@ than their timeout, so each was sent again to another peer, and the duplicates f
 repeated while the ingress rate is used up, and the window follows that rate. On one machine, with a validator on
 20 Mbit/s under a 33 Mbit/s ledger, a 12 s run ended after 37 s instead of 44 and 52.
 
+That window, 150 ms at the ingress rate, ignored the round trip. CI's 300 seeds passed, but 40 of 100,000 missed the
+progress bound. It may also be why slow members were so often behind on 64 hosts; the fix has not run there. With seven
+validators on one machine, a 12 s load, and the time until the run ended:
+
+| Window | Failing seeds | One member on 20 Mbit/s | One member 1-1.5 s away, down for 8 s |
+|---|---|---|---|
+| 150 ms | 40 | 33-36 s (five runs) | 48, 53 s |
+| Plus the median round trip | 4 | | |
+| And at least 2 MB | 0 | 37, 44 s | 25, 25 s |
+| Without the round trip while saturated, since it includes the queue (`1acb3b3`) | 0 | 35, 35, 36 s | 25, 26 s |
+
+`local` took 176, 162 and 159 ms at p99 before, and 148, 147 and 145 after. The runs were not alternated, so that is not
+evidence of a gain.
+
 ## Admission made commits wait for settlement
 
 With 33 validators up and one of them replaying its log after a restart, results got no certificate for 5 s. The admission

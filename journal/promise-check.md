@@ -13,25 +13,25 @@ is therefore a separate implementation, but not a separate specification; it agr
 
 ## Result
 
-`tools/promise-check/run` at `e0c2abdcbd64f109e26880ce88566208c59b9b92`: **no violation** in 12 scenarios of 4, 5 and 7
+`tools/promise-check/run` at `1acb3b37f8008663ffe03136a3a6eff9473bb989`: **no violation** in 12 scenarios of 4, 5 and 7
 validators, on a shared 32-core virtual machine with the validators' data on tmpfs.
 
 | Applied or compared | Count |
 |---|---|
-| Faults; lies that validators sent | 200; 65,301 |
-| Blocks; transactions replayed, each with its signature | 12,938; 248,072 |
-| Commit receipts; settlement receipts | 50,572; 55,393 |
-| Account proofs; lookups; claims of absence | 4,786; 6,917; 2,247 |
-| Repeats that had no effect; overdrafts; wrong keys; expired payments | 29,430; 9,519; 1,007; 687 |
-| Calls of the CLI; of the Python library; payments reported as unknown | 2,613; 1,868; 59 |
-| Audited disks | 56 |
+| Faults; lies that validators sent | 200; 64,139 |
+| Blocks; transactions replayed, each with its signature | 12,808; 245,263 |
+| Commit receipts; settlement receipts | 48,955; 54,056 |
+| Account proofs; lookups; claims of absence | 4,811; 6,727; 2,156 |
+| Repeats that had no effect; overdrafts; wrong keys; expired payments | 27,887; 8,513; 952; 595 |
+| Calls of the CLI; of the Python library; payments reported as unknown | 2,584; 1,865; 52 |
+| Audited disks | 57 |
 
-The same 12 passed at `f42a7e3`. Another 80 scenarios ran on earlier commits, with 3 to 7 validators and other seeds; three had
+The same 12 passed at `f42a7e3` and `e0c2abd`. Another 80 scenarios ran on earlier commits, with 3 to 7 validators and other seeds; three had
 6,000 background payments a second instead of 500. Two of them failed, both on the second finding below.
 
 On separate hosts, at `c1d7dbc`, the checker recorded while the power of 7 validators was cut and their unsynced writes were
 dropped: no violation in 9,629 commit receipts, 2,415 blocks and 790 account proofs. The benchmark's own checker found none in
-a power cut of all 64 validators at 150,000 payments a second, with 5,993,584 payments. Neither was repeated at `e0c2abd`.
+a power cut of all 64 validators at 150,000 payments a second, with 5,993,584 payments. Neither was repeated at `1acb3b3`.
 
 ## Findings
 
