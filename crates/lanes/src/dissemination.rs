@@ -6,9 +6,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use vatrena_flow::RateMeter;
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
-use crate::{Dissemination, PeerIndex, peers::Peers, rate::RateMeter};
+use crate::{Dissemination, PeerIndex, peers::Peers};
 
 /// The share of the egress rate for own batches while the direct copies reach half a quorum.
 const DIRECT_EGRESS_SHARE: f64 = 0.8;

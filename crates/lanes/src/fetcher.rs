@@ -8,11 +8,10 @@ use std::{
     time::Duration,
 };
 
+use vatrena_flow::RateMeter;
 use vatrena_types::{BatchId, ValidatorIndex};
 
-use crate::{
-    BatchRange, Message, PeerIndex, message::MAX_LIST_LENGTH, peers::Peers, rate::RateMeter,
-};
+use crate::{BatchRange, Message, PeerIndex, message::MAX_LIST_LENGTH, peers::Peers};
 
 /// The estimated bytes that may be requested and not yet received: the median round trip plus this
 /// margin at the ingress rate, within these bounds.

@@ -13,7 +13,6 @@ mod lane;
 mod machine;
 mod message;
 mod peers;
-mod rate;
 mod resumption;
 mod server;
 

@@ -5,9 +5,10 @@ use std::{
     time::Duration,
 };
 
+use vatrena_flow::RateMeter;
 use vatrena_types::{BatchId, ValidatorIndex};
 
-use crate::{BatchRange, PeerIndex, Priority, rate::RateMeter};
+use crate::{BatchRange, PeerIndex, Priority};
 
 /// The share of the uplink for answers, whoever asks and however often.
 const LINK_SHARE: f64 = 0.5;

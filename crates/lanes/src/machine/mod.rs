@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use vatrena_flow::RateMeter;
 use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex, ValidatorSet};
 
 use crate::{
@@ -18,7 +19,6 @@ use crate::{
     fetcher::Fetcher,
     lane::{Entry, Lane, Sender},
     peers::Peers,
-    rate::RateMeter,
     resumption::Resumption,
     server::Server,
 };

@@ -5,9 +5,9 @@ use std::time::Duration;
 /// Long enough to span ten batches of a lane, short enough to follow a failover.
 const TIME_CONSTANT_SECONDS: f64 = 0.2;
 
-/// An exponentially weighted byte rate. Used as a limit, it allows a burst of 0.2 s at that rate.
+/// An exponentially weighted byte rate.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct RateMeter {
+pub struct RateMeter {
     bytes_per_second: f64,
     updated_at: Duration,
 }
