@@ -55,7 +55,7 @@ impl ClientConfig {
             path.display()
         );
         let parse_file = || -> Result<Self> {
-            let config: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            let config: Self = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
             let timeout_s = config.timeout_s;
             ensure!(
                 (1..=MAX_TIMEOUT_S).contains(&timeout_s),

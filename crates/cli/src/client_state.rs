@@ -3,7 +3,7 @@
 //! Losing the file never causes a double payment. It only lets one read be older than an earlier one.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,8 @@ use vatrena_types::{AccountId, Digest};
 use crate::client_config::write_file;
 
 const STATE_VERSION: u32 = 1;
+/// Enough for the next sequences of 300,000 payers.
+const MAX_STATE_BYTES: u64 = 16 << 20;
 
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
@@ -76,7 +78,7 @@ impl StateFile {
     /// Reads the state. The state of another network counts as none.
     fn read_state(&self) -> Result<State> {
         let parse_file = || -> Result<Option<State>> {
-            let state: State = match fs::read_to_string(&self.path) {
+            let state: State = match read_state_text(&self.path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                 text => toml::from_str(&text?)?,
             };
@@ -113,6 +115,11 @@ impl StateFile {
         }
         Ok(result)
     }
+}
+
+fn read_state_text(path: &Path) -> std::io::Result<String> {
+    let content = vatrena_storage::read_bounded(path, MAX_STATE_BYTES)?;
+    String::from_utf8(content).map_err(std::io::Error::other)
 }
 
 #[cfg(test)]

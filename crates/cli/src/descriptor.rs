@@ -50,7 +50,7 @@ impl Descriptor {
     /// Reads and verifies a descriptor.
     pub fn read_file(path: &Path) -> Result<Self> {
         let parse_file = || -> Result<Self> {
-            let descriptor: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            let descriptor: Self = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
             descriptor.verify_signatures()?;
             Ok(descriptor)
         };

@@ -16,7 +16,7 @@ mod survey;
 mod table;
 mod transact;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use anyhow::Result;
 use clap::Parser;
@@ -88,7 +88,7 @@ enum Command {
     Archive(commands::archive::Arguments),
 }
 
-fn main() -> ExitCode {
+fn main() {
     let exit = run_command(Command::parse()).unwrap_or_else(|error| {
         if error.is::<ClosedOutput>() {
             return Exit::Success;
@@ -100,7 +100,18 @@ fn main() -> ExitCode {
             Exit::Error
         }
     });
-    ExitCode::from(exit as u8)
+    exit_process(exit)
+}
+
+/// Ends the process without running the exit handlers of C libraries.
+///
+/// Other threads may still run: a DNS lookup cannot be cancelled, and a runtime worker finishes its
+/// current poll. The exit handlers of aws-lc free its random generators, and a thread that is in a
+/// TLS handshake at that moment aborts the process.
+fn exit_process(exit: Exit) -> ! {
+    let _ = std::io::stdout().flush();
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(exit as i32) }
 }
 
 fn run_command(command: Command) -> Result<Exit> {

@@ -187,7 +187,7 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
 }
 
 fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Result<T> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = vatrena_storage::read_bounded_text(path)
+        .with_context(|| format!("cannot read {}", path.display()))?;
     parse_text(&text).with_context(|| format!("cannot use {}", path.display()))
 }

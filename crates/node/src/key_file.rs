@@ -1,8 +1,8 @@
 //! Secret key files: `vatrena-secret-key-1:` and the 32-byte Ed25519 seed in hexadecimal.
 
 use std::{
-    fs::{File, OpenOptions},
-    io::{Read, Write},
+    fs::OpenOptions,
+    io::Write,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::Path,
 };
@@ -29,11 +29,9 @@ pub fn write_secret_key(path: &Path, key: &SecretKey) -> Result<()> {
 /// Reads a key file, and refuses one that other users can access. Errors never quote its content.
 pub fn read_secret_key(path: &Path) -> Result<SecretKey> {
     let read_file = || {
-        let mut file = File::open(path)?;
-        let mode = file.metadata()?.permissions().mode() & 0o777;
+        let mode = path.metadata()?.permissions().mode() & 0o777;
         ensure!(mode & 0o077 == 0, "its mode is {mode:o}, expected 600");
-        let mut text = String::new();
-        file.read_to_string(&mut text)?;
+        let text = vatrena_storage::read_bounded_text(path)?;
         let seed = text
             .trim()
             .strip_prefix(PREFIX)

@@ -78,9 +78,12 @@ pub fn write_checksummed(path: &Path, version: u32, value: &impl BorshSerialize)
     write_atomically(path, &contents)
 }
 
+/// Far above any file that a node writes. It bounds the read of a file that a user names.
+const MAX_CHECKSUMMED_BYTES: u64 = 256 << 20;
+
 /// Reads a file of [`write_checksummed`]. Returns `None` if it does not exist.
 pub fn read_checksummed<T: BorshDeserialize>(path: &Path, version: u32) -> Result<Option<T>> {
-    let contents = match fs::read(path) {
+    let contents = match crate::read_bounded(path, MAX_CHECKSUMMED_BYTES) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         contents => contents.with_path("read", path)?,
     };

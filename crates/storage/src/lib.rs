@@ -21,6 +21,7 @@
 mod archive;
 mod batch_store;
 mod block_store;
+mod bounded_read;
 mod error;
 mod file_cache;
 mod files;
@@ -34,6 +35,7 @@ mod wal;
 pub use archive::{SealedSegment, archive_segment, list_sealed_segments};
 pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;
+pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
 pub use error::{Result, StorageError};
 pub use files::{
     DirectoryLock, create_directory, read_checksummed, sync_directory, write_atomically,

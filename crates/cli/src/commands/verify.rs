@@ -1,10 +1,8 @@
 //! `vatrena verify`: checks a receipt offline.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use vatrena_node::config::read_genesis;
 use vatrena_types::{Genesis, Receipt};
 
@@ -29,14 +27,7 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
 /// Verifies a receipt file and describes what it proves.
 pub fn verify_receipt_file(genesis: &Genesis, path: &Path) -> Result<String> {
     let read_receipt = || -> Result<Receipt> {
-        let mut content = Vec::new();
-        File::open(path)?
-            .take(MAX_RECEIPT_BYTES + 1)
-            .read_to_end(&mut content)?;
-        ensure!(
-            content.len() as u64 <= MAX_RECEIPT_BYTES,
-            "it has more than {MAX_RECEIPT_BYTES} bytes"
-        );
+        let content = vatrena_storage::read_bounded(path, MAX_RECEIPT_BYTES)?;
         let receipt = Receipt::decode_file(&content)?;
         receipt.verify_receipt(&genesis.build_committee())?;
         Ok(receipt)
