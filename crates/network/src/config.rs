@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use vatrena_types::{Digest, PublicKey, SecretKey};
 
+use crate::budget::ReceiveLimit;
 use crate::frame::{MAX_BULK_FRAME_BYTES, PRIORITY_COUNT};
 use crate::tls::Identity;
 
@@ -52,19 +53,6 @@ impl PeerConfig {
     }
 }
 
-/// A token bucket over the frames that one peer may deliver. Excess frames are delayed, not
-/// dropped: the mesh stops reading the peer's socket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReceiveLimit {
-    pub bytes_per_second: u64,
-    pub burst_bytes: u64,
-}
-
-impl ReceiveLimit {
-    /// Added to the length of each frame, so that the limit also bounds the frame rate.
-    pub const FRAME_COST_BYTES: usize = 512;
-}
-
 /// Settings of a mesh. Start from [`MeshConfig::new_control`] or [`MeshConfig::new_bulk`].
 #[derive(Clone, Debug)]
 pub struct MeshConfig {
@@ -80,10 +68,13 @@ pub struct MeshConfig {
     /// Capacity of each peer's send queue, indexed by [`Priority`](crate::Priority). An empty
     /// queue accepts any valid frame. Peers share the memory of a frame sent to several of them.
     pub queue_capacity_bytes: [usize; PRIORITY_COUNT],
-    /// Bytes read from one peer per [`poll_events`](crate::Mesh::poll_events) call.
-    pub read_budget_bytes: usize,
-    /// Frames delivered from one peer per [`poll_events`](crate::Mesh::poll_events) call.
-    pub read_budget_frames: usize,
+    /// The input, at the costs of [`ReceiveLimit`], after which the next peer is read.
+    pub turn_budget_bytes: usize,
+    /// The input of all peers after which [`poll_events`](crate::Mesh::poll_events) returns.
+    pub poll_budget_bytes: usize,
+    /// After a longer time without a poll, the mesh checks whether to report
+    /// [`InputInterrupted`](crate::Event::InputInterrupted).
+    pub stall_threshold: Option<Duration>,
     /// Initial receive limit of every peer.
     pub receive_limit: Option<ReceiveLimit>,
     /// Pacing of the sum of all outgoing frames.
@@ -109,6 +100,12 @@ pub struct MeshConfig {
 const CONTROL_DSCP: u8 = 46;
 
 impl MeshConfig {
+    /// Returns the longest own stall that cannot make a peer close its connection for silence. The
+    /// other half of `idle_timeout` covers the gap between probes and their delay.
+    pub fn get_max_stall(&self) -> Duration {
+        self.idle_timeout / 2
+    }
+
     /// Settings for the bulk plane, which tolerates one-way delays of several seconds.
     pub fn new_bulk(
         chain_id: Digest,
@@ -124,8 +121,9 @@ impl MeshConfig {
             peers,
             max_frame_bytes: MAX_BULK_FRAME_BYTES,
             queue_capacity_bytes: [16 << 20, 8 << 20, 8 << 20],
-            read_budget_bytes: 256 << 10,
-            read_budget_frames: 1024,
+            turn_budget_bytes: 256 << 10,
+            poll_budget_bytes: 2 << 20,
+            stall_threshold: None,
             receive_limit: None,
             egress_bytes_per_second: None,
             ingress_bytes_per_second: None,
@@ -151,8 +149,9 @@ impl MeshConfig {
             plane: Plane::Control,
             max_frame_bytes,
             queue_capacity_bytes: [256 * max_frame_bytes; PRIORITY_COUNT],
-            read_budget_bytes: 16 * max_frame_bytes,
-            read_budget_frames: 64,
+            turn_budget_bytes: 4 << 10,
+            poll_budget_bytes: 256 << 10,
+            stall_threshold: Some(delta / 2),
             handshake_timeout: (20 * delta).max(Duration::from_secs(5)),
             // Slightly below the heartbeat period of Δ, so that probes need no packet of their own.
             probe_interval: (3 * delta / 4).min(Duration::from_millis(100)),

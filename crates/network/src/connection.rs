@@ -1,39 +1,39 @@
 //! An authenticated connection: frames to TLS records and back.
 
-use std::collections::VecDeque;
-use std::io::{self, BufRead, IoSlice, Read, Write};
+use std::io::{self, IoSlice, Write};
 use std::time::Instant;
 
-use bytes::Bytes;
-
 use crate::config::{MeshConfig, Plane};
-use crate::decoder::{Decoded, Decoder};
+use crate::decoder::Decoded;
 use crate::error::ConnectionError;
 use crate::frame::{ChunkHeader, Priority};
 use crate::grant::{IssuedGrant, ReceivedGrant};
-use crate::handshake::{Authenticated, check_read};
+use crate::handshake::Authenticated;
 use crate::probe::{Clock, Prober};
+use crate::receiver::{BufferPool, Receiver, Step};
 use crate::send_queue::SendQueue;
-use crate::socket::{Transport, ignore_would_block};
+use crate::socket::Transport;
 
 /// Shorter pieces are concatenated before encryption, so that they share a TLS record.
 const MAX_COPIED_BYTES: usize = 8 << 10;
+/// The smallest read buffer.
+const MIN_READ_BYTES: usize = 16 << 10;
 
 /// The state that all connections of one mesh share.
 pub(crate) struct SharedState {
     pub(crate) config: MeshConfig,
     pub(crate) clock: Clock,
-    read_buffer: Vec<u8>,
+    read_buffers: BufferPool,
     write_buffer: Vec<u8>,
 }
 
 impl SharedState {
     pub(crate) fn new(config: MeshConfig, now: Instant) -> Self {
-        let read_buffer = vec![0; config.read_budget_bytes];
+        let read_buffers = BufferPool::new(config.turn_budget_bytes.max(MIN_READ_BYTES));
         Self {
             config,
             clock: Clock::new(now),
-            read_buffer,
+            read_buffers,
             write_buffer: Vec::new(),
         }
     }
@@ -43,28 +43,23 @@ pub(crate) struct Connection {
     pub(crate) transport: Transport,
     tls: Box<rustls::Connection>,
     pub(crate) send_queue: SendQueue,
-    decoder: Decoder,
-    /// Decoded frames that await delivery. The socket is read only while this is empty.
-    pub(crate) received_frames: VecDeque<Bytes>,
+    pub(crate) receiver: Receiver,
     pub(crate) prober: Prober,
     pub(crate) issued_grant: IssuedGrant,
     pub(crate) received_grant: ReceivedGrant,
-    /// Bytes read since the handshake.
-    pub(crate) received_bytes: u64,
+    /// Whether the socket is registered for input.
+    pub(crate) is_read_interest_set: bool,
     pub(crate) last_received_at: Instant,
     /// Set while encrypted bytes wait for the socket.
     pub(crate) write_blocked_since: Option<Instant>,
 }
 
 impl Connection {
-    pub(crate) fn new(
-        authenticated: Authenticated,
-        now: Instant,
-        shared: &SharedState,
-    ) -> Result<Self, ConnectionError> {
+    pub(crate) fn new(authenticated: Authenticated, now: Instant, shared: &SharedState) -> Self {
         let Authenticated {
             mut transport,
             mut tls,
+            records,
             ..
         } = authenticated;
         // `write_frames` encrypts only when no record is pending, which bounds the buffer.
@@ -72,70 +67,50 @@ impl Connection {
         if let Some(link) = &mut transport.link {
             link.handle_established(now);
         }
-        let mut connection = Self {
+        Self {
             transport,
             tls,
             send_queue: SendQueue::new(shared.config.queue_capacity_bytes),
-            decoder: Decoder::new(shared.config.max_frame_bytes),
-            received_frames: VecDeque::new(),
+            receiver: Receiver::new(shared.config.max_frame_bytes, records),
             prober: Prober::default(),
             issued_grant: IssuedGrant::default(),
             received_grant: ReceivedGrant::default(),
-            received_bytes: 0,
+            is_read_interest_set: true,
             last_received_at: now,
             write_blocked_since: None,
-        };
-        // Frames may have arrived together with the end of the handshake.
-        connection.decode_plaintext(shared)?;
-        Ok(connection)
+        }
     }
 
-    /// Reads once, up to `max_bytes`. Returns the byte count, or `None` if the socket is drained.
-    pub(crate) fn read_frames(
+    /// Runs one step of the [`Receiver`], and handles a probe that it yields.
+    pub(crate) fn run_receive_step(
         &mut self,
         now: Instant,
-        max_bytes: usize,
         shared: &mut SharedState,
-    ) -> Result<Option<usize>, ConnectionError> {
-        let buffer = &mut shared.read_buffer[..max_bytes];
-        let Some(byte_count) = check_read(self.transport.read(buffer))? else {
+    ) -> Result<Option<Step>, ConnectionError> {
+        let pool = &mut shared.read_buffers;
+        let Some(step) = self
+            .receiver
+            .run_step(&mut self.transport, &mut self.tls, pool)?
+        else {
             return Ok(None);
         };
         self.last_received_at = now;
-        self.received_bytes += byte_count as u64;
-        let mut records = &shared.read_buffer[..byte_count];
-        while !records.is_empty() {
-            check_read(self.tls.read_tls(&mut records))?;
-            self.tls.process_new_packets()?;
-            self.decode_plaintext(shared)?;
+        if let Some(Decoded::Probe(probe)) = step.decoded {
+            let now = Instant::now();
+            self.prober.handle_probe(probe, now, shared.clock);
+            // A grant must not let a peer hold back control messages.
+            if shared.config.plane == Plane::Bulk {
+                self.received_grant.set_rate(probe.grant, now);
+            }
         }
-        Ok(Some(byte_count))
+        Ok(Some(step))
     }
 
-    fn decode_plaintext(&mut self, shared: &SharedState) -> Result<(), ConnectionError> {
-        let (clock, plane) = (shared.clock, shared.config.plane);
-        let mut reader = self.tls.reader();
-        while let Some(mut plaintext) = ignore_would_block(reader.fill_buf())? {
-            let byte_count = plaintext.len();
-            if byte_count == 0 {
-                return Err(ConnectionError::ClosedByPeer);
-            }
-            while let Some(decoded) = self.decoder.decode_next(&mut plaintext)? {
-                match decoded {
-                    Decoded::Frame(message) => self.received_frames.push_back(message),
-                    Decoded::Probe(probe) => {
-                        let now = Instant::now();
-                        self.prober.handle_probe(probe, now, clock);
-                        // A grant must not let a peer hold back control messages.
-                        if plane == Plane::Bulk {
-                            self.received_grant.set_rate(probe.grant, now);
-                        }
-                    }
-                }
-            }
-            reader.consume(byte_count);
-        }
-        Ok(())
+    /// Returns the count of bytes that have reached this host, or the maximum if the stream has ended.
+    pub(crate) fn get_arrived_bytes(&self) -> u64 {
+        (self.transport.get_unread_bytes()).map_or(u64::MAX, |byte_count| {
+            self.receiver.received_bytes + byte_count
+        })
     }
 
     /// Writes pending records. Returns whether the socket accepted all of them.

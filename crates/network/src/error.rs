@@ -48,6 +48,8 @@ pub(crate) enum ConnectionError {
     Tls(#[from] rustls::Error),
     #[error("protocol violation: {0}")]
     Decode(#[from] DecodeError),
+    #[error("protocol violation: a TLS record of {0} bytes has no data")]
+    EmptyRecord(usize),
     #[error("closed by the peer")]
     ClosedByPeer,
     #[error("closed by this node")]
@@ -72,7 +74,11 @@ impl ConnectionError {
     pub(crate) fn is_rejection(&self) -> bool {
         matches!(
             self,
-            Self::Tls(_) | Self::Decode(_) | Self::Refused(_) | Self::RefusedByPeer(_)
+            Self::Tls(_)
+                | Self::Decode(_)
+                | Self::EmptyRecord(_)
+                | Self::Refused(_)
+                | Self::RefusedByPeer(_)
         )
     }
 }

@@ -18,6 +18,7 @@ use crate::config::MeshConfig;
 use crate::error::ConnectionError;
 use crate::hooks::LinkLayer;
 use crate::preface::{self, ACCEPTED, PREFACE_BYTES, Refusal};
+use crate::record::RecordTracker;
 use crate::socket::{Transport, ignore_would_block};
 use crate::tls;
 
@@ -41,6 +42,7 @@ pub(crate) struct Authenticated {
     pub(crate) peer: usize,
     pub(crate) transport: Transport,
     pub(crate) tls: Box<rustls::Connection>,
+    pub(crate) records: RecordTracker,
 }
 
 impl Authenticated {
@@ -62,6 +64,7 @@ pub(crate) struct Handshake {
     pub(crate) is_outbound: bool,
     pub(crate) started_at: Instant,
     stage: Stage,
+    records: RecordTracker,
 }
 
 impl Handshake {
@@ -81,6 +84,7 @@ impl Handshake {
             is_outbound,
             started_at: now,
             stage,
+            records: RecordTracker::default(),
         }
     }
 
@@ -120,6 +124,7 @@ impl Handshake {
             peer,
             transport: self.transport,
             tls,
+            records: self.records,
         }
     }
 
@@ -224,9 +229,18 @@ impl Handshake {
                     return Ok(true);
                 }
             }
-            match check_read(tls.read_tls(&mut self.transport))? {
-                Some(byte_count) => received_bytes += byte_count,
-                None => break,
+            let mut buffer = [0; 1024];
+            let Some(byte_count) = check_read(self.transport.read(&mut buffer))? else {
+                break;
+            };
+            received_bytes += byte_count;
+            let mut input = &buffer[..byte_count];
+            while !input.is_empty() {
+                let mut part;
+                (part, input) = input.split_at(self.records.advance(input).0);
+                while !part.is_empty() {
+                    check_read(tls.read_tls(&mut part))?;
+                }
             }
             if let Err(error) = tls.process_new_packets() {
                 // The alert tells the peer the cause. The connection closes in either case.

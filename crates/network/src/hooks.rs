@@ -55,6 +55,11 @@ pub trait Link: Send {
         None
     }
 
+    /// Returns the bytes that the link has read from the socket and [`Link::read`] has not returned.
+    fn get_buffered_bytes(&self) -> usize {
+        0
+    }
+
     /// Called when the handshake has ended and frames start to flow.
     fn handle_established(&mut self, _now: Instant) {}
 }

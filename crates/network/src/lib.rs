@@ -16,6 +16,7 @@
 
 mod address;
 mod backoff;
+mod budget;
 mod config;
 mod connection;
 mod connector;
@@ -31,6 +32,8 @@ mod mesh;
 mod peer;
 mod preface;
 mod probe;
+mod receiver;
+mod record;
 mod send_queue;
 mod socket;
 mod steal_time;
@@ -38,7 +41,8 @@ pub mod tls;
 mod token_bucket;
 
 pub use backoff::{BulkBackoff, BulkShares, BulkUsage};
-pub use config::{MeshConfig, PeerConfig, Plane, ReceiveLimit};
+pub use budget::ReceiveLimit;
+pub use config::{MeshConfig, PeerConfig, Plane};
 pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};

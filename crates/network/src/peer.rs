@@ -1,13 +1,17 @@
 //! The state of one peer that outlives its connections.
 
+use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use mio::{Interest, Registry, Token};
 
-use crate::config::{MeshConfig, ReceiveLimit};
+use crate::budget::{ReceiveBudget, ReceiveLimit};
+use crate::config::MeshConfig;
 use crate::connection::{Connection, SharedState};
+use crate::connector::SOCKET_INTEREST;
+use crate::decoder::Decoded;
 use crate::error::ConnectionError;
-use crate::token_bucket::TokenBucket;
 
 /// Added to the wait of a throttled peer, so that it causes few wake-ups.
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(5);
@@ -26,23 +30,75 @@ pub struct PeerStatistics {
     pub last_error: Option<String>,
 }
 
+/// The outcome of reading from one peer.
+#[derive(Default)]
+pub(crate) struct Turn {
+    pub(crate) cost_bytes: usize,
+    /// False if the input is drained, or the peer is throttled or paused.
+    pub(crate) has_more_input: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Peer {
     pub(crate) connection: Option<Connection>,
     /// Excludes the bytes of the current connection.
     pub(crate) statistics: PeerStatistics,
-    receive_budget: Option<TokenBucket>,
-    /// Whether the last read stopped because `receive_budget` was empty.
-    is_throttled: bool,
+    receive_budget: Option<ReceiveBudget>,
+    /// Set when `receive_budget` is exhausted: the time at which reading resumes.
+    throttled_until: Option<Instant>,
     pub(crate) is_receive_paused: bool,
     /// When lazily sent frames must be written, or the peer's grant allows the next write.
     pub(crate) write_deadline: Option<Instant>,
 }
 
 impl Peer {
-    pub(crate) fn set_receive_limit(&mut self, limit: Option<ReceiveLimit>, now: Instant) {
-        let limit = limit.map(|limit| (limit.bytes_per_second, limit.burst_bytes));
-        TokenBucket::set_limit(&mut self.receive_budget, limit, now);
+    pub(crate) fn set_receive_limit(
+        &mut self,
+        limit: Option<ReceiveLimit>,
+        config: &MeshConfig,
+        now: Instant,
+    ) {
+        let previous = self.receive_budget.take();
+        self.receive_budget =
+            limit.map(|limit| ReceiveBudget::new(limit, config.idle_timeout, previous, now));
+        self.throttled_until = None;
+    }
+
+    /// Applies the burst cap, given that no input was waiting at `idle_at`.
+    pub(crate) fn cap_receive_budget(&mut self, idle_at: Instant) {
+        if let Some(budget) = &mut self.receive_budget {
+            budget.cap_balance(idle_at);
+        }
+    }
+
+    /// Whether the peer may have met a closed window although it sent within its limit.
+    pub(crate) fn is_window_at_risk(&mut self, now: Instant) -> bool {
+        let Some(Connection { transport, .. }) = &self.connection else {
+            return false;
+        };
+        let balance =
+            (self.receive_budget.as_mut()).map_or(usize::MAX, |budget| budget.get_balance(now));
+        self.throttled_until.is_none()
+            && transport.socket.is_receive_buffer_half_full()
+            && transport.get_unread_bytes().unwrap_or(0) <= balance as u64
+    }
+
+    /// Turns readiness events for input off while the peer is throttled, since each segment that
+    /// it sends would cause one.
+    pub(crate) fn update_interest(&mut self, registry: &Registry, index: usize) -> io::Result<()> {
+        let is_reading = self.throttled_until.is_none();
+        if let Some(connection) = &mut self.connection
+            && std::mem::replace(&mut connection.is_read_interest_set, is_reading) != is_reading
+        {
+            let interest = if is_reading {
+                SOCKET_INTEREST
+            } else {
+                Interest::WRITABLE
+            };
+            registry.reregister(connection.transport.get_stream(), Token(index), interest)?;
+            connection.transport.socket.is_readable = true;
+        }
+        Ok(())
     }
 
     pub(crate) fn get_statistics(&self) -> PeerStatistics {
@@ -63,14 +119,9 @@ impl Peer {
     }
 
     /// Returns when the peer needs service even if its socket reports nothing.
-    pub(crate) fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
+    pub(crate) fn get_next_deadline(&self) -> Option<Instant> {
         let connection = self.connection.as_ref()?;
-        let delivery_time = (self.is_throttled && !self.is_receive_paused).then(|| {
-            self.receive_budget
-                .as_ref()
-                .map_or(now, TokenBucket::get_ready_time)
-                + THROTTLE_INTERVAL
-        });
+        let delivery_time = self.throttled_until.filter(|_| !self.is_receive_paused);
         [
             connection.transport.get_link_deadline(),
             self.write_deadline,
@@ -81,49 +132,42 @@ impl Peer {
         .min()
     }
 
-    /// Passes received frames to `deliver`, within the read budgets and the receive limit. Returns
-    /// whether the peer used a whole read budget, so that more input may be pending.
+    /// Passes received frames to `deliver`, within the turn budget and the receive limit.
     pub(crate) fn receive_frames(
         &mut self,
         now: Instant,
         shared: &mut SharedState,
         mut deliver: impl FnMut(Bytes),
-    ) -> Result<bool, ConnectionError> {
+    ) -> Result<Turn, ConnectionError> {
+        let mut turn = Turn::default();
         let Some(connection) = &mut self.connection else {
-            return Ok(false);
+            return Ok(turn);
         };
         connection.transport.advance_link(now)?;
-        if self.is_receive_paused {
-            return Ok(false);
+        self.throttled_until.take_if(|time| *time <= now);
+        if self.is_receive_paused || self.throttled_until.is_some() {
+            return Ok(turn);
         }
-        let mut remaining_frames = shared.config.read_budget_frames;
-        let mut remaining_bytes = shared.config.read_budget_bytes;
         loop {
-            if remaining_frames == 0 {
-                return Ok(true);
+            if let Some(budget) = &mut self.receive_budget
+                && budget.get_balance(now) == 0
+            {
+                self.throttled_until = Some(budget.get_ready_time() + THROTTLE_INTERVAL);
+                return Ok(turn);
             }
-            self.is_throttled = self
-                .receive_budget
-                .as_mut()
-                .is_some_and(|budget| budget.refill_tokens(now) == 0);
-            if self.is_throttled {
-                return Ok(false);
+            if turn.cost_bytes >= shared.config.turn_budget_bytes {
+                turn.has_more_input = true;
+                return Ok(turn);
             }
-            if let Some(message) = connection.received_frames.pop_front() {
-                charge_bytes(&mut self.receive_budget, ReceiveLimit::FRAME_COST_BYTES);
-                remaining_frames -= 1;
+            let Some(step) = connection.run_receive_step(now, shared)? else {
+                return Ok(turn);
+            };
+            turn.cost_bytes += step.cost_bytes;
+            if let Some(budget) = &mut self.receive_budget {
+                budget.charge_cost(step.cost_bytes);
+            }
+            if let Some(Decoded::Frame(message)) = step.decoded {
                 deliver(message);
-                continue;
-            }
-            if remaining_bytes == 0 {
-                return Ok(true);
-            }
-            match connection.read_frames(now, remaining_bytes, shared)? {
-                Some(byte_count) => {
-                    charge_bytes(&mut self.receive_budget, byte_count);
-                    remaining_bytes -= byte_count;
-                }
-                None => return Ok(false),
             }
         }
     }
@@ -132,12 +176,13 @@ impl Peer {
     pub(crate) fn check_timeouts(
         &mut self,
         now: Instant,
+        has_input: bool,
         config: &MeshConfig,
     ) -> Result<(), ConnectionError> {
         let Some(connection) = &mut self.connection else {
             return Ok(());
         };
-        if self.is_receive_paused || self.is_throttled {
+        if has_input || self.is_receive_paused || self.throttled_until.is_some() {
             // The socket is not being read, so silence proves nothing.
             connection.last_received_at = now;
         }
@@ -153,11 +198,5 @@ impl Peer {
             }
             _ => Ok(()),
         }
-    }
-}
-
-fn charge_bytes(budget: &mut Option<TokenBucket>, byte_count: usize) {
-    if let Some(budget) = budget {
-        budget.consume_tokens(byte_count);
     }
 }

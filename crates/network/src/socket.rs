@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Instant;
 
 use mio::event::Event;
@@ -18,6 +19,9 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Takes a whole state exchange at once on a new connection, before the kernel has tuned the
 /// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
 const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;
+/// Holds what an honest peer sends during a stall of this node. The kernel caps it at
+/// `net.core.rmem_max`, and then doubles it.
+const CONTROL_RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 
 /// `TC_PRIO_INTERACTIVE`, the highest priority that needs no privilege. It selects the first band of
 /// the host's own queueing discipline, which the DSCP alone does not.
@@ -35,7 +39,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// A TCP stream that returns `WouldBlock` without a system call while it is known not to be ready.
 pub struct Socket {
     stream: TcpStream,
-    is_readable: bool,
+    pub(crate) is_readable: bool,
     is_writable: bool,
     /// The peer has closed or reset the stream, so no further readiness event will come.
     is_closing: bool,
@@ -58,6 +62,7 @@ impl Socket {
         match config.plane {
             Plane::Control => {
                 options.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
+                options.set_recv_buffer_size(CONTROL_RECEIVE_BUFFER_BYTES)?;
                 options.set_priority(CONTROL_SOCKET_PRIORITY)?;
             }
             Plane::Bulk => options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?,
@@ -70,6 +75,25 @@ impl Socket {
             sent_bytes: 0,
             received_bytes: 0,
         })
+    }
+
+    /// Whether unread segments occupy half of the receive buffer, from where the kernel starts to
+    /// close the window. Small segments occupy far more than their payload.
+    pub(crate) fn is_receive_buffer_half_full(&self) -> bool {
+        let mut counters = [0_u32; 2];
+        let mut length = size_of_val(&counters) as libc::socklen_t;
+        // SAFETY: the kernel writes at most `length` bytes, which is the size of `counters`.
+        let result = unsafe {
+            libc::getsockopt(
+                self.stream.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_MEMINFO,
+                counters.as_mut_ptr().cast(),
+                &mut length,
+            )
+        };
+        let [allocated_bytes, buffer_bytes] = counters;
+        result != 0 || allocated_bytes >= buffer_bytes / 2
     }
 }
 
@@ -155,6 +179,16 @@ impl Transport {
     /// Whether an outgoing connection attempt has ended, with or without success.
     pub(crate) fn is_writable(&self) -> bool {
         self.socket.is_writable
+    }
+
+    /// Returns the bytes that wait in the kernel and in the link, or `None` if the stream has ended.
+    pub(crate) fn get_unread_bytes(&self) -> Option<u64> {
+        let kernel_bytes = rustix::io::ioctl_fionread(&self.socket.stream).ok()?;
+        let link_bytes = self
+            .link
+            .as_ref()
+            .map_or(0, |link| link.get_buffered_bytes());
+        (!self.socket.is_closing).then_some(kernel_bytes + link_bytes as u64)
     }
 
     pub(crate) fn get_link_deadline(&self) -> Option<Instant> {

@@ -96,6 +96,7 @@ pub(super) fn run_load(
         mesh.poll_events(next_batch_at.saturating_duration_since(now), &mut events);
         for event in events.drain(..) {
             match event {
+                Event::BarrierPassed(_) | Event::InputInterrupted => {}
                 Event::Connected(peer) => state.is_connected[peer].store(true, Relaxed),
                 Event::Disconnected(peer) => state.is_connected[peer].store(false, Relaxed),
                 Event::Message(_, message) => {

@@ -289,7 +289,7 @@ impl Session<'_> {
                 bail!("lost the connection to {}", self.describe_peer(peer))
             }
             Event::Disconnected(peer) => self.is_ready[peer] = false,
-            Event::Connected(_) => {}
+            Event::Connected(_) | Event::BarrierPassed(_) | Event::InputInterrupted => {}
             Event::Message(peer, payload) => {
                 let name = self.survey.members[peer].name;
                 match decode(&payload).with_context(|| format!("{name} sent an invalid message"))? {

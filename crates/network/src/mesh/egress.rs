@@ -187,7 +187,7 @@ impl Mesh {
                         self.write_queue.push_index(peer);
                     }
                 }
-                self.deadlines[peer] = state.get_next_deadline(now);
+                self.deadlines[peer] = state.get_next_deadline();
             }
             Err(error) => self.close_connection(peer, error.into()),
         }

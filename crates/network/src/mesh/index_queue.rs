@@ -36,6 +36,14 @@ impl IndexQueue {
             .inspect(|&index| self.is_queued[index] = false)
     }
 
+    pub(super) fn contains(&self, index: usize) -> bool {
+        self.is_queued[index]
+    }
+
+    pub(super) fn iter_indexes(&self) -> impl Iterator<Item = usize> {
+        self.indexes.iter().copied()
+    }
+
     pub(super) fn get_length(&self) -> usize {
         self.indexes.len()
     }

@@ -32,7 +32,7 @@ impl Mesh {
             .filter_map(|peer| peer.connection.as_mut());
         let (demands, grants): (Vec<_>, Vec<_>) = connections
             .map(|connection| {
-                let received_bytes = connection.received_bytes;
+                let received_bytes = connection.receiver.received_bytes;
                 let grant = &mut connection.issued_grant;
                 (grant.measure_demand(received_bytes, elapsed), grant)
             })

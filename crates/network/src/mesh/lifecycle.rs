@@ -26,13 +26,15 @@ impl Mesh {
             self.pending_events.push(Event::Disconnected(peer));
         }
         self.deadlines[peer] = None;
+        self.barriers.release_peer(peer);
         self.connector.schedule_dial(peer, &error, Instant::now());
     }
 
     pub(super) fn maintain_connections(&mut self, now: Instant) {
         for peer in 0..self.peers.len() {
             self.resume_writes(peer, now);
-            if let Err(error) = self.peers[peer].check_timeouts(now, &self.shared.config) {
+            let (has_input, config) = (self.read_queue.contains(peer), &self.shared.config);
+            if let Err(error) = self.peers[peer].check_timeouts(self.idle_at, has_input, config) {
                 self.close_connection(peer, error);
             }
         }
@@ -95,12 +97,12 @@ impl Mesh {
         self.poll
             .registry()
             .reregister(socket, Token(peer), SOCKET_INTEREST)?;
-        let mut connection = Connection::new(stream, now, &self.shared)?;
+        let mut connection = Connection::new(stream, now, &self.shared);
         connection.issued_grant.set_rate(self.get_initial_grant());
         self.peers[peer].connection = Some(connection);
         self.peers[peer].statistics.connection_count += 1;
         self.pending_events.push(Event::Connected(peer));
-        self.read_queue.push_index(peer);
+        self.schedule_read(peer);
         self.write_queue.push_index(peer);
         debug!(plane = %self.shared.config.plane, peer, "peer connected");
         Ok(())

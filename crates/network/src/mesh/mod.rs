@@ -1,9 +1,11 @@
 //! The connections of one plane, and the event loop over them.
 
+mod barrier;
 mod egress;
 mod index_queue;
 mod ingress;
 mod lifecycle;
+mod reading;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -14,8 +16,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
 
+use self::barrier::Barriers;
 use self::index_queue::IndexQueue;
-use crate::config::{MeshConfig, ReceiveLimit};
+use crate::config::MeshConfig;
 use crate::connection::{Connection, SharedState};
 use crate::connector::Connector;
 use crate::error::BindError;
@@ -36,6 +39,12 @@ pub enum Event {
     Connected(usize),
     Disconnected(usize),
     Message(usize, Bytes),
+    /// All input that preceded the [`Mesh::begin_barrier`] call with this id has been reported. Each
+    /// id is reported once, in ascending order.
+    BarrierPassed(u64),
+    /// This mesh was not polled for so long that a peer may have met a closed receive window or
+    /// closed its connection. Messages sent in that time may be missing after the next barrier.
+    InputInterrupted,
 }
 
 /// Interrupts [`Mesh::poll_events`] from another thread.
@@ -65,6 +74,10 @@ pub struct Mesh {
     deadlines: Vec<Option<Instant>>,
     /// Peers that may have input.
     read_queue: IndexQueue,
+    /// A time at which no peer outside `read_queue` had unread input.
+    idle_at: Instant,
+    last_run_at: Instant,
+    barriers: Barriers,
     /// Peers that have output and whose socket is not known to be full.
     write_queue: IndexQueue,
     egress_budget: Option<TokenBucket>,
@@ -94,7 +107,7 @@ impl Mesh {
         let peer_count = config.peers.len();
         let create_peer = |_| {
             let mut peer = Peer::default();
-            peer.set_receive_limit(config.receive_limit, now);
+            peer.set_receive_limit(config.receive_limit, &config, now);
             peer
         };
         let mut mesh = Self {
@@ -104,6 +117,9 @@ impl Mesh {
             peers: (0..peer_count).map(create_peer).collect(),
             deadlines: vec![None; peer_count],
             read_queue: IndexQueue::new(peer_count),
+            idle_at: now,
+            last_run_at: now,
+            barriers: Barriers::default(),
             write_queue: IndexQueue::new(peer_count),
             egress_budget: None,
             grants_updated_at: now,
@@ -151,11 +167,6 @@ impl Mesh {
             .is_none_or(|age| age > max_age)
     }
 
-    /// Whether a peer used its whole read budget in the last poll, so that more frames may wait.
-    pub fn has_pending_input(&self) -> bool {
-        !self.read_queue.is_empty()
-    }
-
     /// Returns the queueing delay since the previous call.
     pub(crate) fn take_queueing_delay(&mut self, peer: usize) -> Option<QueueingDelay> {
         self.peers[peer]
@@ -197,30 +208,20 @@ impl Mesh {
             .sum()
     }
 
-    pub fn set_receive_limit(&mut self, peer: usize, limit: Option<ReceiveLimit>) {
-        self.peers[peer].set_receive_limit(limit, Instant::now());
-        self.read_queue.push_index(peer);
-    }
-
-    /// Stops or resumes reading from `peer`, so that TCP flow control pushes back on it. The
-    /// setting outlives connections.
-    pub fn set_receive_paused(&mut self, peer: usize, is_paused: bool) {
-        if std::mem::replace(&mut self.peers[peer].is_receive_paused, is_paused) != is_paused {
-            self.read_queue.push_index(peer);
-        }
-    }
-
     /// Flushes, waits up to `timeout` for input or a [`Waker`], and appends what happened to
     /// `events`. It may return earlier with no event.
     ///
-    /// Every peer gets one read budget per call, so each frame that reached the kernel before the
-    /// call is returned unless its sender is over budget.
+    /// One call handles about `poll_budget_bytes` of input, from the peers in turn.
+    /// [`Mesh::has_pending_input`] tells whether more remains.
     pub fn poll_events(&mut self, timeout: Duration, events: &mut Vec<Event>) {
         self.flush_frames();
+        let checked_at = self.detect_stall(Duration::ZERO);
+        let timeout = self.limit_timeout(timeout, checked_at);
         self.wait_for_readiness(timeout);
-        let now = Instant::now();
+        let now = self.detect_stall(timeout);
         self.handle_deadlines(now);
-        self.read_from_peers(now);
+        self.idle_at = checked_at;
+        self.read_from_peers();
         // Timeouts are checked after reading, so that a stall of this process closes nothing.
         let is_maintenance_due = now >= self.next_maintenance_at;
         if is_maintenance_due {
@@ -229,6 +230,7 @@ impl Mesh {
             self.maintain_connections(now);
         }
         self.advance_handshakes(now, is_maintenance_due);
+        self.advance_barriers();
         events.append(&mut self.pending_events);
     }
 
@@ -236,9 +238,9 @@ impl Mesh {
         self.peers[peer].connection.as_ref()
     }
 
-    fn wait_for_readiness(&mut self, timeout: Duration) {
-        let mut timeout = timeout;
-        if !self.pending_events.is_empty() || !self.read_queue.is_empty() {
+    /// Shortens `timeout` to the mesh's own next deadline.
+    fn limit_timeout(&self, mut timeout: Duration, now: Instant) -> Duration {
+        if self.has_pending_input() {
             timeout = Duration::ZERO;
         } else if !timeout.is_zero() {
             let filter_deadline = self
@@ -254,8 +256,12 @@ impl Mesh {
                 .fold(self.next_maintenance_at, |earliest, deadline| {
                     earliest.min(*deadline)
                 });
-            timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
+            timeout = timeout.min(deadline.saturating_duration_since(now));
         }
+        timeout
+    }
+
+    fn wait_for_readiness(&mut self, mut timeout: Duration) {
         // SIGCONT interrupts the wait. The retry finds the input that arrived during the stop.
         while let Err(error) = self.poll.poll(&mut self.readiness_events, Some(timeout)) {
             assert_eq!(
@@ -265,7 +271,8 @@ impl Mesh {
             );
             timeout = Duration::ZERO;
         }
-        for event in &self.readiness_events {
+        let events = std::mem::replace(&mut self.readiness_events, Events::with_capacity(0));
+        for event in &events {
             let Token(index) = event.token();
             match self.peers.get_mut(index) {
                 Some(Peer {
@@ -273,19 +280,20 @@ impl Mesh {
                     ..
                 }) => {
                     connection.transport.handle_readiness(event);
-                    self.read_queue.push_index(index);
+                    self.schedule_read(index);
                 }
                 Some(_) => {}
                 None => self.connector.handle_readiness(event),
             }
         }
+        self.readiness_events = events;
     }
 
     fn handle_deadlines(&mut self, now: Instant) {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|time| time <= now);
-        for (peer, &deadline) in self.deadlines.iter().enumerate() {
-            if is_due(deadline) {
-                self.read_queue.push_index(peer);
+        for peer in 0..self.peers.len() {
+            if is_due(self.deadlines[peer]) {
+                self.schedule_read(peer);
                 if self.peers[peer]
                     .write_deadline
                     .take_if(|time| *time <= now)
@@ -301,28 +309,6 @@ impl Mesh {
             let mut output = FilterOutput::default();
             filter.handle_timeout(now, &mut output);
             self.apply_filter_output(output);
-        }
-    }
-
-    fn read_from_peers(&mut self, now: Instant) {
-        let mut filter_output = FilterOutput::default();
-        for _ in 0..self.read_queue.get_length() {
-            let Some(peer) = self.read_queue.pop_index() else {
-                break;
-            };
-            let deliver = |message| match &mut self.frame_filter {
-                Some(filter) => filter.filter_inbound(now, peer, message, &mut filter_output),
-                None => self.pending_events.push(Event::Message(peer, message)),
-            };
-            let result = self.peers[peer].receive_frames(now, &mut self.shared, deliver);
-            self.apply_filter_output(std::mem::take(&mut filter_output));
-            match result {
-                Ok(true) => self.read_queue.push_index(peer),
-                Ok(false) => {}
-                Err(error) => self.close_connection(peer, error),
-            }
-            self.resume_writes(peer, now);
-            self.deadlines[peer] = self.peers[peer].get_next_deadline(now);
         }
     }
 

@@ -180,6 +180,7 @@ impl Driver {
 
     fn handle_event(&mut self, now: Duration, event: Event) {
         match event {
+            Event::BarrierPassed(_) | Event::InputInterrupted => {}
             Event::Connected(peer) => {
                 self.lanes.handle_input(now, Input::Connected(peer));
                 self.forward_event(Channel::Chain, PeerEvent::Connected(peer), 0);

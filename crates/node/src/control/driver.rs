@@ -166,6 +166,7 @@ impl Driver {
         for event in events.drain(..) {
             match event {
                 MeshEvent::Message(peer, message) => self.handle_frame(peer, message)?,
+                MeshEvent::BarrierPassed(_) | MeshEvent::InputInterrupted => {}
                 MeshEvent::Connected(peer) => {
                     self.handle_input(Input::Connected(peer as ValidatorIndex))?
                 }

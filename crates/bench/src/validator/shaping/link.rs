@@ -207,6 +207,10 @@ impl Link for ShapedLink {
         deadlines.into_iter().flatten().min()
     }
 
+    fn get_buffered_bytes(&self) -> usize {
+        self.queue.get_size_bytes()
+    }
+
     fn handle_established(&mut self, _now: Instant) {
         self.is_established = true;
     }

@@ -1,127 +1,21 @@
 //! Meshes connected over loopback, driven from the test's thread.
 
+mod barrier;
+mod support;
+
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use vatrena_network::{
-    Event, FilterOutput, Frame, FrameFilter, Link, LinkLayer, MAX_BULK_FRAME_BYTES, Mesh,
-    MeshConfig, MeshHooks, PeerConfig, Plane, Priority, ReceiveLimit, SendError, Socket,
+    Event, FilterOutput, Frame, FrameFilter, Link, LinkLayer, MAX_BULK_FRAME_BYTES, MeshConfig,
+    MeshHooks, Plane, Priority, ReceiveLimit, SendError, Socket,
 };
-use vatrena_types::{Digest, SecretKey};
+use vatrena_types::Digest;
 
-const PEER_COUNT: usize = 3;
-const TEST_TIMEOUT: Duration = Duration::from_secs(30);
-
-struct Node {
-    mesh: Mesh,
-    events: Vec<Event>,
-}
-
-impl Node {
-    fn list_messages(&self, sender: usize) -> Vec<Bytes> {
-        let messages = self.events.iter().filter_map(|event| match event {
-            Event::Message(peer, message) if *peer == sender => Some(message.clone()),
-            _ => None,
-        });
-        messages.collect()
-    }
-
-    fn has_error(&self, peer: usize, expected_text: &str) -> bool {
-        self.mesh
-            .get_statistics(peer)
-            .last_error
-            .is_some_and(|error| error.contains(expected_text))
-    }
-}
-
-fn create_key(index: usize) -> SecretKey {
-    SecretKey::from_seed([index as u8 + 1; 32])
-}
-
-/// Configures node `index`, which dials every node in `earlier_nodes`.
-fn create_config(index: usize, earlier_nodes: &[Node]) -> MeshConfig {
-    let create_peer = |peer| PeerConfig {
-        key: create_key(peer).get_public_key(),
-        dial_address: earlier_nodes
-            .get(peer)
-            .map(|node: &Node| node.mesh.get_local_address().unwrap().to_string()),
-    };
-    let peers = (0..PEER_COUNT).map(create_peer).collect();
-    MeshConfig::new_bulk(
-        Digest([7; 32]),
-        &create_key(index),
-        "127.0.0.1:0".parse().ok(),
-        peers,
-    )
-}
-
-fn start_node(config: MeshConfig, hooks: MeshHooks) -> Node {
-    Node {
-        mesh: Mesh::bind(config, hooks).unwrap(),
-        events: Vec::new(),
-    }
-}
-
-fn start_nodes(
-    count: usize,
-    configure: impl Fn(usize, &mut MeshConfig, &mut MeshHooks),
-) -> Vec<Node> {
-    let mut nodes = Vec::new();
-    for index in 0..count {
-        let (mut config, mut hooks) = (create_config(index, &nodes), MeshHooks::default());
-        configure(index, &mut config, &mut hooks);
-        nodes.push(start_node(config, hooks));
-    }
-    nodes
-}
-
-fn start_connected_nodes(
-    count: usize,
-    configure: impl Fn(usize, &mut MeshConfig, &mut MeshHooks),
-) -> Vec<Node> {
-    let mut nodes = start_nodes(count, configure);
-    let is_ready = |index, node: &Node| {
-        (0..count).all(|peer| peer == index || node.mesh.get_round_trip(peer).is_some())
-    };
-    poll_until(&mut nodes, |nodes| {
-        nodes
-            .iter()
-            .enumerate()
-            .all(|(index, node)| is_ready(index, node))
-    });
-    nodes
-}
-
-#[track_caller]
-fn poll_until(nodes: &mut [Node], mut condition: impl FnMut(&mut [Node]) -> bool) {
-    let deadline = Instant::now() + TEST_TIMEOUT;
-    while !condition(nodes) {
-        assert!(
-            Instant::now() < deadline,
-            "the condition did not hold within {TEST_TIMEOUT:?}"
-        );
-        for node in nodes.iter_mut() {
-            node.mesh
-                .poll_events(Duration::from_millis(1), &mut node.events);
-        }
-    }
-}
-
-fn poll_for(nodes: &mut [Node], duration: Duration) {
-    let end = Instant::now() + duration;
-    poll_until(nodes, |_| Instant::now() >= end);
-}
-
-fn create_frame(tag: u8, size_bytes: usize) -> Frame {
-    Frame {
-        head: vec![tag].into(),
-        body: (1..size_bytes).map(|index| (index % 251) as u8).collect(),
-    }
-}
+use self::support::*;
 
 #[test]
 fn frames_of_every_size_arrive_intact_in_both_directions() {
@@ -348,8 +242,10 @@ fn lazy_frame_waits_for_other_output_or_its_deadline() {
 }
 
 #[test]
-fn flooding_peer_gets_one_read_budget_per_poll() {
-    let mut nodes = start_connected_nodes(3, |_, config, _| config.read_budget_frames = 10);
+fn flooding_peer_does_not_delay_another() {
+    let mut nodes = start_connected_nodes(3, |_, config, _| {
+        (config.turn_budget_bytes, config.poll_budget_bytes) = (4 << 10, 16 << 10)
+    });
     for (sender, frame_count) in [(1, 2000), (2, 1)] {
         for _ in 0..frame_count {
             nodes[sender]

@@ -1,0 +1,78 @@
+//! Round-robin reading of the peers, within a budget per poll.
+
+use std::time::Duration;
+
+use super::{Event, Mesh};
+use crate::budget::ReceiveLimit;
+use crate::hooks::FilterOutput;
+
+impl Mesh {
+    /// Whether the next poll has work without waiting: input that the last one left, or a barrier.
+    pub fn has_pending_input(&self) -> bool {
+        !self.read_queue.is_empty()
+            || !self.pending_events.is_empty()
+            || self.barriers.is_any_open()
+    }
+
+    pub fn set_receive_limit(&mut self, peer: usize, limit: Option<ReceiveLimit>) {
+        self.schedule_read(peer);
+        self.peers[peer].set_receive_limit(limit, &self.shared.config, self.idle_at);
+    }
+
+    /// Stops or resumes reading from `peer`, so that TCP flow control pushes back on it. The
+    /// setting outlives connections.
+    pub fn set_receive_paused(&mut self, peer: usize, is_paused: bool) {
+        if std::mem::replace(&mut self.peers[peer].is_receive_paused, is_paused) != is_paused {
+            self.schedule_read(peer);
+        }
+    }
+
+    pub(super) fn schedule_read(&mut self, peer: usize) {
+        if !self.read_queue.contains(peer) {
+            self.peers[peer].cap_receive_budget(self.idle_at);
+            self.read_queue.push_index(peer);
+        }
+    }
+
+    /// Gives turns to the peers with input until the poll budget is spent. The next call continues
+    /// with the next peer.
+    pub(super) fn read_from_peers(&mut self) {
+        let mut spent_bytes = 0;
+        while spent_bytes < self.shared.config.poll_budget_bytes && !self.read_queue.is_empty() {
+            let now = self.detect_stall(Duration::ZERO);
+            let peer = self.read_queue.pop_index().expect("the queue has a peer");
+            let mut filter_output = FilterOutput::default();
+            let deliver = |message| match &mut self.frame_filter {
+                Some(filter) => filter.filter_inbound(now, peer, message, &mut filter_output),
+                None => self.pending_events.push(Event::Message(peer, message)),
+            };
+            let state = &mut self.peers[peer];
+            let result = (state.receive_frames(now, &mut self.shared, deliver)).and_then(|turn| {
+                state.update_interest(self.poll.registry(), peer)?;
+                Ok(turn)
+            });
+            self.apply_filter_output(filter_output);
+            match result {
+                Ok(turn) if turn.has_more_input => {
+                    spent_bytes += turn.cost_bytes;
+                    self.read_queue.push_index(peer);
+                    let connection = self.get_connection(peer);
+                    if let Some(bytes) = connection.and_then(|entry| entry.receiver.handled_bytes) {
+                        self.barriers.record_progress(peer, bytes);
+                    }
+                }
+                Ok(turn) => {
+                    spent_bytes += turn.cost_bytes;
+                    self.barriers.release_peer(peer);
+                }
+                Err(error) => {
+                    // The cost of a failed turn is unknown.
+                    spent_bytes += self.shared.config.poll_budget_bytes / 4;
+                    self.close_connection(peer, error);
+                }
+            }
+            self.resume_writes(peer, now);
+            self.deadlines[peer] = self.peers[peer].get_next_deadline();
+        }
+    }
+}

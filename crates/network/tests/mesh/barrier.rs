@@ -1,0 +1,143 @@
+//! Barriers, receive budgets across own stalls, and interruptions of the input.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use vatrena_network::{Event, MeshConfig, Plane, Priority, ReceiveLimit};
+
+use crate::support::*;
+
+const FRAME_BYTES: usize = 88;
+
+/// Starts control meshes whose polls handle a few frames each.
+fn start_control_nodes(configure: impl Fn(&mut MeshConfig)) -> Vec<Node> {
+    start_connected_nodes(3, |_, config, _| {
+        config.plane = Plane::Control;
+        (config.turn_budget_bytes, config.poll_budget_bytes) = (2 << 10, 8 << 10);
+        config.idle_timeout = 4 * TEST_TIMEOUT;
+        configure(config);
+    })
+}
+
+/// Writes frames to node 0. On loopback they are in its kernel buffer when the write returns.
+fn send_frames(node: &mut Node, frame_count: usize) {
+    for _ in 0..frame_count {
+        let frame = create_frame(0, FRAME_BYTES);
+        node.mesh.send_frame(0, Priority::Live, frame).unwrap();
+    }
+    node.mesh.flush_or_disconnect();
+}
+
+/// Polls only `node` until the barrier has passed, and discards the events after it.
+fn pass_barrier(node: &mut Node, id: u64) {
+    let find_event =
+        |node: &Node| (node.events.iter()).position(|event| *event == Event::BarrierPassed(id));
+    poll_until(std::slice::from_mut(node), |nodes| {
+        find_event(&nodes[0]).is_some()
+    });
+    node.events.truncate(find_event(node).unwrap());
+}
+
+#[test]
+fn barriers_of_an_idle_mesh_pass_in_order_in_one_poll() {
+    let mut nodes = start_control_nodes(|_| {});
+    let ids = [(); 3].map(|()| nodes[0].mesh.begin_barrier());
+    assert!(ids.is_sorted_by(|earlier, later| earlier < later));
+    assert!(nodes[0].mesh.has_pending_input());
+    let mut events = Vec::new();
+    nodes[0].mesh.poll_events(TEST_TIMEOUT, &mut events);
+    assert_eq!(events, ids.map(Event::BarrierPassed));
+}
+
+#[test]
+fn barrier_follows_every_earlier_frame_and_disconnection() {
+    let mut nodes = start_control_nodes(|_| {});
+    send_frames(&mut nodes[1], 400);
+    send_frames(&mut nodes[2], 300);
+    nodes[2].mesh.disconnect_peer(0);
+    let id = nodes[0].mesh.begin_barrier();
+    pass_barrier(&mut nodes[0], id);
+    assert_eq!(
+        [1, 2].map(|peer| nodes[0].list_messages(peer).len()),
+        [400, 300]
+    );
+    assert!(nodes[0].events.contains(&Event::Disconnected(2)));
+}
+
+#[test]
+fn later_frames_do_not_extend_a_barrier() {
+    let mut nodes = start_control_nodes(|_| {});
+    send_frames(&mut nodes[1], 200);
+    let id = nodes[0].mesh.begin_barrier();
+    let (receiver, senders) = nodes.split_first_mut().unwrap();
+    while !receiver.events.contains(&Event::BarrierPassed(id)) {
+        assert!(receiver.list_messages(1).len() < 250);
+        receiver
+            .mesh
+            .poll_events(Duration::ZERO, &mut receiver.events);
+        send_frames(&mut senders[0], 100);
+    }
+    assert!(receiver.list_messages(1).len() >= 200 && receiver.mesh.has_pending_input());
+}
+
+#[test]
+fn barrier_skips_a_peer_above_its_limit_but_no_backlog_of_an_own_stall() {
+    let mut nodes = start_control_nodes(|_| {});
+    for (peer, bytes_per_second) in [(1, 1_000_000), (2, 1)] {
+        let limit = ReceiveLimit {
+            bytes_per_second,
+            burst_bytes: 10_000,
+        };
+        nodes[0].mesh.set_receive_limit(peer, Some(limit));
+    }
+    poll_for(&mut nodes[..1], Duration::from_millis(10));
+    send_frames(&mut nodes[2], 200);
+    // Peer 1 stays within its rate, and sends twelve times its burst while node 0 does not poll.
+    for _ in 0..20 {
+        send_frames(&mut nodes[1], 10);
+        sleep(Duration::from_millis(10));
+    }
+    let id = nodes[0].mesh.begin_barrier();
+    pass_barrier(&mut nodes[0], id);
+    assert_eq!(nodes[0].list_messages(1).len(), 200);
+    assert!(nodes[0].list_messages(2).len() < 20);
+}
+
+#[test]
+fn stall_interrupts_the_input_only_if_a_peer_within_its_limit_filled_its_window() {
+    let threshold = Duration::from_millis(20);
+    let low_limit = ReceiveLimit {
+        bytes_per_second: 1_000,
+        burst_bytes: 10_000,
+    };
+    for (frame_bytes, limit, is_interruption_expected) in [
+        (100, None, false),
+        (2 << 20, Some(low_limit), false),
+        (2 << 20, None, true),
+    ] {
+        let mut nodes = start_control_nodes(|config| config.stall_threshold = Some(threshold));
+        nodes[0].mesh.set_receive_limit(1, limit);
+        let frame = create_frame(0, frame_bytes);
+        nodes[1].mesh.send_frame(0, Priority::Live, frame).unwrap();
+        poll_for(&mut nodes[1..], 10 * threshold);
+        let id = nodes[0].mesh.begin_barrier();
+        pass_barrier(&mut nodes[0], id);
+        assert_eq!(
+            nodes[0].events.contains(&Event::InputInterrupted),
+            is_interruption_expected
+        );
+    }
+}
+
+#[test]
+fn stall_near_the_idle_timeout_interrupts_the_input() {
+    let mut config = create_config(0, &[]);
+    config.stall_threshold = Some(Duration::from_millis(10));
+    config.idle_timeout = Duration::from_millis(100);
+    let max_stall = config.get_max_stall();
+    let mut node = start_node(config, Default::default());
+    sleep(max_stall);
+    let id = node.mesh.begin_barrier();
+    pass_barrier(&mut node, id);
+    assert!(node.events.contains(&Event::InputInterrupted));
+}
