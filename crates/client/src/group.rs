@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 use crate::{
-    Client, ClientOptions, ValidatorHealth, connection::Connection, context::GroupContext,
-    transport::Endpoint,
+    Client, ClientOptions, Credential, ValidatorHealth, connection::Connection,
+    context::GroupContext, transport::Endpoint,
 };
 
 /// A failed shared connection is not replaced until it is this old, which bounds the rate of
@@ -77,6 +77,20 @@ impl ClientGroup {
             context: Arc::new(GroupContext::new(genesis, endpoints.collect())),
             shared_connections: (0..node_count).map(|_| Mutex::new(None)).collect(),
         }
+    }
+
+    /// Makes every connection of the group present `credential`. Only a node with
+    /// `anonymous_access` serves a group that has none.
+    ///
+    /// # Panics
+    ///
+    /// If the group has a clone or a client.
+    pub fn with_credential(mut self, credential: Credential) -> Self {
+        let context = Arc::get_mut(&mut self.context).expect("the group has no clone or client");
+        for endpoint in &mut context.endpoints {
+            endpoint.set_credential(credential.clone());
+        }
+        self
     }
 
     /// Creates a client, which connects on first use.

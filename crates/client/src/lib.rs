@@ -23,6 +23,7 @@ mod certificates;
 mod client;
 mod connection;
 mod context;
+mod credential;
 mod error;
 mod failover;
 mod group;
@@ -35,6 +36,7 @@ mod submission;
 pub mod transport;
 
 pub use client::{Client, ClientOptions};
+pub use credential::{Credential, CredentialCertificate, CredentialError, Grant, Scope};
 pub use error::{NodeError, ReadError, SubmitError};
 pub use failover::ValidatorHealth;
 pub use group::{ClientGroup, GroupStatistics};

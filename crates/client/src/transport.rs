@@ -23,7 +23,7 @@ use vatrena_network::tls;
 use vatrena_types::PublicKey;
 
 use crate::{
-    NodeError,
+    Credential, NodeError,
     proto::{CertificateGroupId, ledger_client::LedgerClient},
 };
 
@@ -61,6 +61,7 @@ pub struct Endpoint {
     address: String,
     /// Differs per node, so that no node can claim the certificates that another one sends.
     pub(crate) certificate_group: CertificateGroupId,
+    credential: Option<Credential>,
     connector: OnceLock<TlsConnector>,
 }
 
@@ -70,8 +71,15 @@ impl Endpoint {
             key,
             address: address.to_owned(),
             certificate_group: rand::random(),
+            credential: None,
             connector: OnceLock::new(),
         }
+    }
+
+    /// Makes later connections present `credential`.
+    pub fn set_credential(&mut self, credential: Credential) {
+        self.credential = Some(credential);
+        self.connector = OnceLock::new();
     }
 
     /// Opens a connection, which stays open until the client and all its calls are dropped.
@@ -88,6 +96,9 @@ impl Endpoint {
         let connector = self.connector.get_or_init(|| {
             let mut config = tls::build_client_config(&self.key);
             config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+            if let Some(credential) = &self.credential {
+                config.client_auth_cert_resolver = credential.get_resolver();
+            }
             Arc::new(config).into()
         });
         let stream = connector.connect(tls::get_server_name(), stream).await?;

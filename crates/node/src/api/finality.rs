@@ -2,14 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use vatrena_storage::StorageError;
-use vatrena_types::{CommitCertificate, FinalizedBlock};
+use vatrena_types::FinalizedBlock;
 
 use super::ApiState;
 use crate::log::Log;
@@ -26,8 +25,8 @@ pub(super) struct RecentBlocks {
 #[derive(Default)]
 struct State {
     blocks: BTreeMap<u64, FinalizedBlock>,
-    /// The highest known certificate.
-    head: Option<Arc<CommitCertificate>>,
+    /// The highest known block with a certificate.
+    head: Option<FinalizedBlock>,
     last_finalized_at: Option<Instant>,
 }
 
@@ -36,16 +35,15 @@ impl RecentBlocks {
     pub fn new(log: &Log) -> Result<Self, StorageError> {
         let mut head = None;
         for height in (1..=log.get_block_store().get_contiguous_height()).rev() {
-            head = log.get_block(height)?.and_then(|block| block.certificate);
+            head = log
+                .get_block(height)?
+                .filter(|block| block.certificate.is_some());
             if head.is_some() {
                 break;
             }
         }
         Ok(Self {
-            head_height: watch::Sender::new(
-                head.as_ref()
-                    .map_or(0, |certificate| certificate.statement.0.height),
-            ),
+            head_height: watch::Sender::new(head.as_ref().map_or(0, |block| block.header.height)),
             state: RwLock::new(State {
                 head,
                 ..State::default()
@@ -55,10 +53,8 @@ impl RecentBlocks {
 
     pub fn insert_block(&self, block: FinalizedBlock) {
         let height = block.header.height;
-        let new_head = block
-            .certificate
-            .clone()
-            .filter(|_| height > self.get_head_height());
+        let new_head =
+            (block.certificate.is_some() && height > self.get_head_height()).then(|| block.clone());
         let mut state = self.state.write();
         state.blocks.insert(height, block);
         if state.blocks.len() > MAX_RECENT_BLOCKS {
@@ -71,7 +67,7 @@ impl RecentBlocks {
         }
     }
 
-    pub fn get_head(&self) -> Option<Arc<CommitCertificate>> {
+    pub fn get_head(&self) -> Option<FinalizedBlock> {
         self.state.read().head.clone()
     }
 

@@ -177,11 +177,10 @@ impl Ledger for LedgerService {
         )
         .await
         .map(|_| {
-            let certificate = recent_blocks
-                .get_head()
-                .map(|certificate| encode(&certificate));
+            let head = recent_blocks.get_head().expect("the height is at least 1");
             proto::GetHeadResponse {
-                certificate: certificate.unwrap_or_default().into(),
+                certificate: encode(&head.certificate.expect("a head is certified")).into(),
+                block: encode(&head.header.get_summary()).into(),
             }
         });
         self.filter_result(result, |filter, result| filter.filter_head(result))

@@ -158,10 +158,12 @@ class GetHeadRequest(_message.Message):
     def __init__(self, minimum_height: _Optional[int] = ...) -> None: ...
 
 class GetHeadResponse(_message.Message):
-    __slots__ = ("certificate",)
+    __slots__ = ("certificate", "block")
     CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_FIELD_NUMBER: _ClassVar[int]
     certificate: bytes
-    def __init__(self, certificate: _Optional[bytes] = ...) -> None: ...
+    block: bytes
+    def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ...) -> None: ...
 
 class ReadLogRequest(_message.Message):
     __slots__ = ("from_height", "content")

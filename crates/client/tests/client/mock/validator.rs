@@ -249,7 +249,10 @@ impl Ledger for MockValidator {
         )
         .into();
         self.corrupt_bytes(&mut certificate);
-        Ok(Response::new(GetHeadResponse { certificate }))
+        Ok(Response::new(GetHeadResponse {
+            certificate,
+            ..GetHeadResponse::default()
+        }))
     }
 
     /// Sends runs of two blocks, of which only the second has its certificate.
