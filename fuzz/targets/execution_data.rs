@@ -7,7 +7,7 @@ use libfuzzer_sys::fuzz_target;
 use tempfile::NamedTempFile;
 use vatrena_fuzz::{BLOCKS, NETWORK, join_parts, split_parts, write_seeds};
 use vatrena_ledger::{Ledger, StateTree, create_result_header, create_state_header};
-use vatrena_node::execution::fuzzing;
+use vatrena_execution::fuzzing;
 use vatrena_types::{Digest, encode};
 
 static RUN_FILE: LazyLock<NamedTempFile> = LazyLock::new(|| NamedTempFile::new().unwrap());

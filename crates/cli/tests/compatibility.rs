@@ -212,7 +212,7 @@ async fn commit_payment(devnet: &Devnet) -> Receipt {
         key: key.get_public_key(),
         payer: "alice".parse().unwrap(),
         sequence: 2,
-        expires_at_ms: vatrena_node::context::get_unix_time_ms() + 60_000,
+        expires_at_ms: vatrena_node::get_unix_time_ms() + 60_000,
         operation: Operation::Pay {
             payee: "bob".parse().unwrap(),
             currency: "EUR".parse().unwrap(),

@@ -7,6 +7,7 @@
 
 mod account_state;
 pub mod accounts_file;
+mod block_results;
 mod checkpoint;
 mod ledger;
 mod operations;
@@ -14,6 +15,9 @@ mod results;
 mod state_tree;
 
 pub use account_state::{AccountIndex, AccountState};
+pub use block_results::{
+    BatchProver, BatchResults, BlockResults, Certificates, ResultRecord, SettledBlock,
+};
 pub use checkpoint::CheckpointSchedule;
 pub use ledger::{Execution, Ledger, LedgerError};
 pub use results::{

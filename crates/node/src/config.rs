@@ -1,65 +1,13 @@
-//! A node's directory and its `node.toml`.
+//! A node's `node.toml`.
 
-use std::{
-    net::SocketAddr,
-    path::{Path, PathBuf},
-};
+use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_consensus::VoteRouting;
 use vatrena_lanes::Dissemination;
-use vatrena_types::{Genesis, PublicKey};
-
-/// The files of one node. Deleting the data directory is the same as replacing the disk.
-#[derive(Debug, Clone)]
-pub struct NodeDirectory(pub PathBuf);
-
-impl NodeDirectory {
-    pub fn get_config_path(&self) -> PathBuf {
-        self.0.join("node.toml")
-    }
-
-    pub fn get_genesis_path(&self) -> PathBuf {
-        self.0.join("genesis.toml")
-    }
-
-    pub fn get_accounts_path(&self) -> PathBuf {
-        self.0.join("accounts.csv")
-    }
-
-    pub fn get_key_path(&self) -> PathBuf {
-        self.0.join("node.key")
-    }
-
-    pub fn get_data_directory(&self) -> PathBuf {
-        self.0.join("data")
-    }
-
-    pub fn get_chain_id_path(&self) -> PathBuf {
-        self.get_data_directory().join("chain-id")
-    }
-
-    pub fn get_batches_directory(&self) -> PathBuf {
-        self.get_data_directory().join("batches")
-    }
-
-    pub fn get_blocks_directory(&self) -> PathBuf {
-        self.get_data_directory().join("blocks")
-    }
-
-    pub fn get_wal_directory(&self) -> PathBuf {
-        self.get_data_directory().join("wal")
-    }
-
-    pub fn get_results_directory(&self) -> PathBuf {
-        self.get_data_directory().join("results")
-    }
-
-    pub fn get_evidence_directory(&self) -> PathBuf {
-        self.get_data_directory().join("evidence")
-    }
-}
+pub use vatrena_storage::NodeDirectory;
+use vatrena_types::{Genesis, Parameters, PublicKey};
 
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +91,16 @@ impl NodeConfig {
             config.validate_fields()?;
             Ok(config)
         })
+    }
+
+    /// Returns the configured batch interval, or 4/5 of the committee's recommended block interval.
+    pub(crate) fn get_batch_interval(&self, genesis: &Genesis) -> Duration {
+        let recommended =
+            Parameters::recommend_values(genesis.parameters.delta_ms, genesis.validators.len());
+        Duration::from_millis(
+            self.batch_interval_ms
+                .unwrap_or(recommended.block_interval_ms * 4 / 5),
+        )
     }
 
     pub(crate) fn get_link_bytes_per_second(&self) -> f64 {

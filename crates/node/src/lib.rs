@@ -3,24 +3,21 @@
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
 pub mod api;
-pub mod audit;
-pub mod bulk;
+mod bulk;
 pub mod chain;
 pub mod config;
-pub mod context;
 pub mod control;
-pub mod execution;
+mod finality;
 mod hooks;
+mod identity;
 pub mod key_file;
-pub mod latency;
-pub mod log;
 mod node;
 pub mod operator;
-pub mod queue;
 pub mod setup;
 pub mod signals;
-pub mod stages;
 pub mod status;
+mod wiring;
 
 pub use hooks::Hooks;
 pub use node::{Node, run_node};
+pub use vatrena_runtime::{get_unix_time_ms, latency, stages};

@@ -1,31 +1,11 @@
-//! Gauges and counters that the threads of a node publish to each other and to operators.
+//! Gauges and counters that the threads of a node publish to operators. No thread acts on them.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering},
-};
+use std::sync::{Arc, atomic::AtomicBool};
 
 use parking_lot::Mutex;
+pub use vatrena_runtime::Gauge;
 
 use crate::control::ControlReport;
-
-/// A value with no ordering relative to other memory.
-#[derive(Debug, Default)]
-pub struct Gauge(AtomicU64);
-
-impl Gauge {
-    pub fn get(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    pub fn set(&self, value: u64) {
-        self.0.store(value, Ordering::Relaxed);
-    }
-
-    pub fn add(&self, increment: u64) {
-        self.0.fetch_add(increment, Ordering::Relaxed);
-    }
-}
 
 /// What the bulk thread knows about one lane and its owner.
 #[derive(Debug, Default)]
@@ -49,10 +29,6 @@ pub struct Status {
     /// `None` on a follower. The control thread never waits for this lock.
     pub control: Mutex<Option<Arc<ControlReport>>>,
 
-    // Chain thread.
-    /// The last block from consensus that was written to the block store.
-    pub chain_received_height: Gauge,
-
     // Bulk thread.
     pub lanes: Vec<LaneStatus>,
     /// The height up to which the node stores every block with its body.
@@ -63,11 +39,9 @@ pub struct Status {
     pub assembled_bytes: Gauge,
     pub bulk_bytes_sent: Gauge,
     pub bulk_bytes_received: Gauge,
-    /// The median over the connected validators; 0 until measured.
-    pub median_bulk_round_trip_us: Gauge,
 
     // Every thread but control, which keeps its own statistics.
-    pub stages: crate::stages::StageLatencies,
+    pub stages: Arc<crate::stages::StageLatencies>,
 
     // Execution thread.
     pub executed_height: Gauge,

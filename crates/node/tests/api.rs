@@ -146,9 +146,7 @@ impl Cluster {
     }
 
     fn stop_nodes(&mut self) {
-        self.nodes
-            .iter()
-            .for_each(|node| node.get_context().request_stop());
+        self.nodes.iter().for_each(|node| node.request_stop());
         self.nodes
             .drain(..)
             .for_each(|node| node.stop_threads().unwrap());

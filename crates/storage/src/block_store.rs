@@ -5,10 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use vatrena_types::{FinalizedBlock, decode, encode};
+use vatrena_types::{FinalizedBlock, HeightSet, decode, encode};
 
 use crate::error::{Result, StorageError};
-use crate::height_set::HeightSet;
 use crate::height_store::HeightStore;
 
 /// The highest blocks that stay decoded in memory: 6.4 s of blocks, 1.3 MB with 64 validators.

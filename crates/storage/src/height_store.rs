@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use vatrena_types::HeightSet;
 
 use crate::error::{Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
-use crate::height_set::HeightSet;
 use crate::index::LocationIndex;
 use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
 use crate::{CHECKPOINT_FILE, SEGMENT_DIRECTORY};

@@ -7,8 +7,12 @@
 //! | [`HeightStore`] | Byte strings by height, written in any order |
 //! | [`BlockStore`] | Finalized headers and their commit certificates |
 //! | [`BatchStore`] | Batches, and the index of the ordered ones |
+//! | [`FinalizedLog`] | Read access to the blocks and their batches, with a cache |
+//! | [`ResultStore`] | The outcomes and certificates of executed blocks |
+//! | [`sequence_index`] | The transaction that consumed each sequence |
+//! | [`snapshot_store`] | Certified snapshots of the accounts |
 //!
-//! All of them follow the same rules:
+//! The segment stores follow the same rules:
 //!
 //! - Segments are the only primary data. Indexes and checkpoints are derived and can be rebuilt.
 //! - Every read verifies a checksum. Damaged bytes are [`StorageError::Corrupt`], never a value.
@@ -25,11 +29,15 @@ mod bounded_read;
 mod error;
 mod file_cache;
 mod files;
-mod height_set;
+mod finalized_log;
 mod height_store;
 mod index;
+mod node_directory;
 mod record_log;
+mod result_store;
 mod segment;
+pub mod sequence_index;
+pub mod snapshot_store;
 mod wal;
 
 pub use archive::{SealedSegment, archive_segment, list_sealed_segments};
@@ -41,11 +49,13 @@ pub use files::{
     DirectoryLock, create_directory, read_checksummed, sync_directory, write_atomically,
     write_checksummed,
 };
-pub use height_set::HeightSet;
+pub use finalized_log::{FinalizedLog, LanePosition, LogError};
 pub use height_store::HeightStore;
+pub use node_directory::NodeDirectory;
 pub use record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, PendingSync, Position, RecordLog, RecordReader,
 };
+pub use result_store::{ResultStore, read_result_record};
 pub use segment::MAX_RECORD_BYTES;
 pub use wal::Wal;
 

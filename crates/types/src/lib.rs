@@ -13,6 +13,7 @@ mod crypto;
 mod encoding;
 mod execution;
 mod genesis;
+mod height_set;
 pub mod merkle;
 mod parallel_hash;
 mod receipt;
@@ -42,6 +43,7 @@ pub use execution::{
 pub use genesis::{
     CommitRule, Currency, GENESIS_VERSION, Genesis, GenesisError, Parameters, Validator,
 };
+pub use height_set::HeightSet;
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,

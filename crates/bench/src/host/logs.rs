@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use vatrena_node::audit::audit_log;
+use vatrena_execution::audit::audit_log;
 use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Committee, Digest, Genesis, LaneEntry, ValidatorIndex,

@@ -58,13 +58,9 @@ pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
     // A validator that restarts during a fault is affected from its first message.
     apply_faults(read_faults().context("no list of faults on standard input")?);
     spawn_thread(move || std::iter::from_fn(read_faults).for_each(apply_faults))?;
-    run_node(
-        &directory.get_node_directory(validator).0,
-        hooks,
-        |context| {
-            adversary.attach_node(context);
-        },
-    )
+    run_node(&directory.get_node_directory(validator).0, hooks, |node| {
+        adversary.attach_node(node.get_status())
+    })
 }
 
 fn spawn_thread(body: impl FnOnce() + Send + 'static) -> Result<()> {

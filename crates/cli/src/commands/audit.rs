@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use vatrena_node::audit::audit_log;
+use vatrena_execution::audit::audit_log;
 use vatrena_node::config::{NodeDirectory, read_genesis};
 
 use crate::output::{Exit, create_progress_bar, print_diagnostic, print_line};

@@ -85,24 +85,19 @@ struct NodeLoad {
 
 impl NodeLoad {
     fn measure_load(api: &ApiState) -> Self {
-        let (context, status) = (&api.context, &api.context.status);
-        let own_index = context.signer.as_ref().map(|signer| signer.get_index());
-        let lanes = (0..).zip(&status.lanes);
+        let context = &api.context;
         let backlog = context.own_lane.get_backlog();
         Self {
             is_lane_ready: context.own_lane.is_ready(),
-            connected_count: lanes
-                .filter(|(index, lane)| {
-                    Some(*index) == own_index || lane.is_connected.load(Relaxed)
-                })
-                .count(),
+            connected_count: context.connected_count.get_value().0,
             quorum: context.committee.get_quorum(),
             time_since_finality: api.recent_blocks.get_time_since_finality(),
-            unexecuted_block_count: status
+            unexecuted_block_count: context
                 .finalized_height
-                .get()
-                .saturating_sub(status.executed_height.get()),
-            bulk_round_trip: Duration::from_micros(status.median_bulk_round_trip_us.get()),
+                .get_value()
+                .0
+                .saturating_sub(context.executed_height.get_value().0),
+            bulk_round_trip: Duration::from_micros(context.bulk_round_trip.get_value().0),
             unfinalized_bytes: backlog.charged_bytes,
             oldest_unfinalized_age: backlog.oldest_age,
             oldest_unsettled_age: api.committed_batches.get_oldest_age(),

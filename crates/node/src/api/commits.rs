@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_client::proto::{CertificateKind, Commit, submit_response::Event};
+use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_types::{
     Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Transaction,
     ValidatorIndex, encode,
@@ -14,11 +15,8 @@ use vatrena_types::{
 use super::{
     ApiState,
     admission::refuse_as_unavailable,
+    own_lane::{AppendError, OwnLane},
     session::{Deliveries, Ticket},
-};
-use crate::{
-    bulk::AppendError,
-    context::{Context, STOP_CHECK_INTERVAL},
 };
 
 /// How often to look for a header that consensus skipped and the chain thread is fetching.
@@ -38,13 +36,13 @@ impl SealedBatches {
     /// Appends a batch to the own lane, or returns the tickets.
     pub fn append_batch(
         &self,
-        context: &Context,
+        own_lane: &OwnLane,
         transactions: Vec<Transaction>,
         tickets: Vec<Ticket>,
     ) -> Result<(), (AppendError, Vec<Ticket>)> {
         // Locked first, so that the batch cannot be finalized before it is listed.
         let mut batches = self.0.lock();
-        match context.own_lane.append_batch(context, transactions) {
+        match own_lane.append_batch(transactions) {
             Ok(batch) => batches.push_back(OwnBatch { batch, tickets }),
             Err(error) => return Err((error, tickets)),
         }
@@ -66,11 +64,11 @@ impl SealedBatches {
 }
 
 pub(super) fn run_commit_thread(api: &ApiState) -> Result<()> {
-    let own_lane = api.context.signer.as_ref().map(|signer| signer.get_index());
+    let own_lane = api.context.role.get_validator_index();
     // Every own batch that a block up to this height orders has been answered.
     let mut answered_height = api.recent_blocks.get_head_height();
-    while !api.context.is_stopping() {
-        let queue = &api.context.queues.receipts;
+    while !api.context.supervisor.is_stopping() {
+        let queue = &api.context.finalized_blocks;
         let has_gap = own_lane.is_some() && answered_height < api.recent_blocks.get_head_height();
         let first_block = queue.pop_with_timeout(if has_gap {
             GAP_RETRY_INTERVAL

@@ -7,11 +7,10 @@ use std::{
 
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use vatrena_storage::StorageError;
+use vatrena_storage::{FinalizedLog, StorageError};
 use vatrena_types::FinalizedBlock;
 
 use super::ApiState;
-use crate::log::Log;
 
 /// About 1.5 MB at 64 validators.
 const MAX_RECENT_BLOCKS: usize = 256;
@@ -32,7 +31,7 @@ struct State {
 
 impl RecentBlocks {
     /// Starts from the stored head, so that reads work even while the network finalizes nothing.
-    pub fn new(log: &Log) -> Result<Self, StorageError> {
+    pub fn new(log: &FinalizedLog) -> Result<Self, StorageError> {
         let mut head = None;
         for height in (1..=log.get_block_store().get_contiguous_height()).rev() {
             head = log

@@ -8,6 +8,7 @@ use std::{
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use vatrena_client::proto::{Refusal, RefusalCause};
+use vatrena_runtime::stages::Stage;
 use vatrena_types::{Batch, Transaction, TransactionError, find_invalid_signatures};
 
 use super::{
@@ -15,11 +16,8 @@ use super::{
     admission::{
         AdmissionController, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently,
     },
+    own_lane::{AppendError, TARGET_BATCH_BYTES},
     session::{Deliveries, Ticket},
-};
-use crate::{
-    bulk::{AppendError, TARGET_BATCH_BYTES},
-    stages::Stage,
 };
 
 /// The thread is woken before the sealing time once this many transactions wait, so that little
@@ -135,7 +133,7 @@ pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
     };
     let mut entries = Vec::new();
     let mut admission_controller = AdmissionController::new(Instant::now());
-    while !api.context.is_stopping() {
+    while !api.context.supervisor.is_stopping() {
         admission_controller.renew_limits(api, Instant::now());
         let admitted_at = api.ingress_queue.take_entries(
             &mut entries,
@@ -217,10 +215,9 @@ impl Sealer<'_> {
 
     fn seal_batch(&mut self) {
         let context = &self.api.context;
-        self.seal_at = Instant::now() + context.get_batch_interval();
+        self.seal_at = Instant::now() + context.config.batch_interval;
         if let Some(admitted_at) = self.first_admitted_at.take() {
             context
-                .status
                 .stages
                 .record_latency(Stage::Sealing, admitted_at.elapsed());
         }
@@ -231,13 +228,13 @@ impl Sealer<'_> {
         match self
             .api
             .sealed_batches
-            .append_batch(context, transactions, tickets)
+            .append_batch(&context.own_lane, transactions, tickets)
         {
             Ok(()) => {}
             Err((error @ AppendError::NotReady, tickets)) => self
                 .deliveries
                 .add_refusals(tickets, &refuse_as_unavailable(error)),
-            Err((error @ AppendError::LaneFull, tickets)) => self
+            Err((error @ (AppendError::LaneFull | AppendError::QueueFull), tickets)) => self
                 .deliveries
                 .add_refusals(tickets, &refuse_as_overloaded(error)),
         }

@@ -67,10 +67,12 @@ pub(super) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
         max_connections,
     ));
     for (shard_index, runtime) in runtimes.into_iter().enumerate() {
-        context.spawn_thread(&format!("api-{shard_index}"), move |context| {
-            runtime.block_on(context.wait_for_stop());
-            Ok(())
-        })?;
+        context
+            .supervisor
+            .spawn_thread(&format!("api-{shard_index}"), move |supervisor| {
+                runtime.block_on(supervisor.wait_for_stop());
+                Ok(())
+            })?;
     }
     Ok(())
 }

@@ -11,13 +11,13 @@ use tonic::Status;
 use vatrena_client::proto::{
     BlockOutcomes, LogContent, ReadLogRequest, ReadLogResponse, read_log_response::Item,
 };
+use vatrena_storage::LogError;
 use vatrena_types::{FinalizedBlock, encode};
 
 use super::{
     ApiState,
     service::{run_blocking, to_unavailable},
 };
-use crate::log::LogError;
 
 const MAX_LOG_STREAMS: usize = 8_192;
 /// A chunk ends with the item that takes it past this size.

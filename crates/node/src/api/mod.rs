@@ -12,11 +12,13 @@
 mod admission;
 mod buffers;
 mod commits;
+mod context;
 mod filter;
 mod finality;
 mod ingress;
 mod listener;
 mod log_stream;
+mod own_lane;
 mod service;
 mod session;
 mod settlements;
@@ -27,17 +29,21 @@ mod window;
 use std::sync::Arc;
 
 use anyhow::Result;
+use vatrena_execution::Settlements;
 
-pub use self::filter::{ApiFilter, SubmissionAction};
 use self::{
     admission::Admission, commits::SealedBatches, finality::RecentBlocks, ingress::IngressQueue,
     log_stream::LogPermits, session::CertificateGroups, settlements::CommittedBatches,
 };
-use crate::{context::Context, execution::Settlements};
+pub use self::{
+    context::{ApiConfig, ApiContext},
+    filter::{ApiFilter, SubmissionAction},
+    own_lane::OwnLane,
+};
 
 /// What the threads of the API share.
 struct ApiState {
-    context: Arc<Context>,
+    context: Arc<ApiContext>,
     settlements: Settlements,
     filter: Option<Arc<dyn ApiFilter>>,
     admission: Admission,
@@ -52,7 +58,7 @@ struct ApiState {
 
 /// Binds `api_listen` and starts the threads of the API. A follower serves only reads.
 pub(crate) fn start_threads(
-    context: &Arc<Context>,
+    context: &Arc<ApiContext>,
     settlements: Settlements,
     filter: Option<Arc<dyn ApiFilter>>,
 ) -> Result<()> {
@@ -61,7 +67,7 @@ pub(crate) fn start_threads(
         context: context.clone(),
         settlements,
         filter,
-        admission: Admission::new(context.signer.is_some()),
+        admission: Admission::new(context.role.is_validator()),
         certificate_groups: CertificateGroups::default(),
         recent_blocks: RecentBlocks::new(&context.log)?,
         ingress_queue: IngressQueue::default(),
@@ -77,10 +83,12 @@ pub(crate) fn start_threads(
 
     let spawn_thread = |name, run_thread: fn(&ApiState) -> Result<()>| {
         let api = api.clone();
-        context.spawn_thread(name, move |_| run_thread(&api))
+        context
+            .supervisor
+            .spawn_thread(name, move |_| run_thread(&api))
     };
     spawn_thread("commits", commits::run_commit_thread)?;
-    if context.signer.is_some() {
+    if context.role.is_validator() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;
         spawn_thread("settlements", settlements::run_settlement_thread)?;
     }

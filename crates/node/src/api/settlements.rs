@@ -62,7 +62,7 @@ impl CommittedBatches {
 pub(super) fn run_settlement_thread(api: &ApiState) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     let mut settled_height = api.settlements.subscribe_height();
-    while !api.context.is_stopping() {
+    while !api.context.supervisor.is_stopping() {
         let wait_for_block = async {
             let height = api.committed_batches.wait_for_oldest_height().await;
             settled_height
@@ -73,7 +73,7 @@ pub(super) fn run_settlement_thread(api: &ApiState) -> Result<()> {
         let is_ready = runtime.block_on(async {
             tokio::select! {
                 is_ready = wait_for_block => is_ready,
-                () = api.context.wait_for_stop() => false,
+                () = api.context.supervisor.wait_for_stop() => false,
             }
         });
         let Some(block) = api

@@ -173,8 +173,7 @@ impl Drop for SubmitStream {
 
 impl ApiState {
     pub(super) fn get_expected_delay_ms(&self) -> u32 {
-        u32::try_from(self.context.status.median_bulk_round_trip_us.get() / 1_000)
-            .unwrap_or(u32::MAX)
+        u32::try_from(self.context.bulk_round_trip.get_value().0 / 1_000).unwrap_or(u32::MAX)
     }
 
     fn enqueue_transaction(

@@ -12,16 +12,20 @@ use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
 use vatrena_network::{
     BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority,
 };
+use vatrena_replica::{
+    PeerIndex,
+    routing::{BulkInput, ChainInput, Channel, ControlInput, ExecutionInput, PeerEvent},
+};
+use vatrena_runtime::watch::{BulkRoundTripMicros, ConnectedValidatorCount};
 use vatrena_storage::{BatchWriter, Location};
 use vatrena_types::{SignedBatchHeader, ValidatorIndex};
 
 use super::{
-    BulkInput, Channel,
+    BulkContext, BulkQueues, BulkWatches, ReceivedBytes, SentBytes,
     pipeline::Pipeline,
     verifier::VerificationJob,
     writer::{IndexedBlock, WriteJob},
 };
-use crate::context::{ChainInput, Context, ControlInput, ExecutionInput, PeerEvent, PeerIndex};
 
 /// While this many received bytes await verification or a sync, TCP pushes back on the peers.
 const MAX_PIPELINE_BYTES: usize = 96 << 20;
@@ -38,13 +42,15 @@ const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Binds the bulk port, and starts the bulk thread and its workers.
-pub(crate) fn start_bulk(
-    context: &Arc<Context>,
-    batch_writer: BatchWriter,
-    recovered: vatrena_storage::Recovered,
+pub(crate) fn start_threads(
+    context: BulkContext,
+    queues: BulkQueues,
+    watches: BulkWatches,
+    (batch_writer, recovered): (BatchWriter, vatrena_storage::Recovered),
     hooks: MeshHooks,
 ) -> Result<()> {
-    let own_lane = context.signer.as_ref().map(|signer| signer.get_index());
+    let context = &Arc::new(context);
+    let own_lane = context.role.get_validator_index();
     // Of two validators, the one with the higher index dials. A follower dials its upstreams.
     let peers = context
         .peers
@@ -100,15 +106,22 @@ pub(crate) fn start_bulk(
         },
     );
 
-    let pipeline = Pipeline::start_workers(context, batch_writer, indexed)?;
-    let (input_waker, completion_waker) = (mesh.get_waker(), mesh.get_waker());
-    context.queues.bulk.set_waker(move || input_waker.wake());
-    pipeline
-        .completions
-        .set_waker(move || completion_waker.wake());
+    let pipeline = Pipeline::start_workers(context, batch_writer, indexed, queues.repairs.clone())?;
+    let create_waker = || {
+        let waker = mesh.get_waker();
+        move || waker.wake()
+    };
+    queues.input.set_waker(create_waker());
+    queues.own_batches.set_waker(create_waker());
+    queues.shares.set_waker(create_waker());
+    pipeline.completions.set_waker(create_waker());
 
     let driver = Driver {
         context: context.clone(),
+        queues,
+        watches,
+        received_bytes: 0,
+        forked_lanes: BTreeSet::new(),
         mesh,
         lanes,
         pipeline,
@@ -124,10 +137,14 @@ pub(crate) fn start_bulk(
 }
 
 struct Driver {
-    context: Arc<Context>,
+    context: Arc<BulkContext>,
+    queues: BulkQueues,
+    watches: BulkWatches,
+    received_bytes: u64,
+    forked_lanes: BTreeSet<ValidatorIndex>,
     mesh: Mesh,
     lanes: Lanes<Location>,
-    pipeline: Arc<Pipeline>,
+    pipeline: Pipeline,
     own_lane: Option<ValidatorIndex>,
     started_at: Instant,
     next_maintenance: Duration,
@@ -140,7 +157,7 @@ struct Driver {
 
 impl Driver {
     fn run_loop(mut self) -> Result<()> {
-        let (context, pipeline) = (self.context.clone(), self.pipeline.clone());
+        let context = self.context.clone();
         let mut events = Vec::new();
         self.apply_shares(Duration::ZERO, BulkShares::default());
         while !context.is_stopping() {
@@ -148,10 +165,27 @@ impl Driver {
             for event in events.drain(..) {
                 self.handle_event(now, event);
             }
-            for input in context.queues.bulk.drain_items() {
+            while let Some(batch) = self.queues.own_batches.try_pop() {
+                self.lanes.handle_input(
+                    now,
+                    Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()),
+                );
+                let heap_bytes = batch.get_memory_bytes();
+                self.pipeline.writes.try_push(
+                    WriteJob::Append {
+                        batch,
+                        pipeline_bytes: 0,
+                    },
+                    heap_bytes,
+                )?;
+            }
+            while let Some(shares) = self.queues.shares.try_pop() {
+                self.apply_shares(now, shares);
+            }
+            while let Some(input) = self.queues.input.try_pop() {
                 self.handle_input(now, input);
             }
-            for (input, pipeline_bytes) in pipeline.completions.drain_items() {
+            for (input, pipeline_bytes) in self.pipeline.completions.drain_items() {
                 self.pipeline_bytes -= pipeline_bytes;
                 self.lanes.handle_input(now, input);
             }
@@ -163,7 +197,7 @@ impl Driver {
             let has_more_blocks = self.add_stored_blocks(now)?;
             self.lanes.handle_timers(now);
             while let Some(action) = self.lanes.poll_action() {
-                self.perform_action(now, action);
+                self.perform_action(now, action)?;
             }
             self.apply_backpressure();
 
@@ -192,10 +226,7 @@ impl Driver {
                 self.forward_event(Channel::Execution, PeerEvent::Disconnected(peer), 0);
             }
             Event::Message(peer, frame) => {
-                self.context
-                    .status
-                    .bulk_bytes_received
-                    .add(frame.len() as u64);
+                self.received_bytes += frame.len() as u64;
                 match frame.first().copied().and_then(Channel::from_tag) {
                     Some(Channel::Lanes) => self.handle_lanes_message(now, peer, frame.slice(1..)),
                     Some(channel) => self.forward_event(
@@ -223,35 +254,26 @@ impl Driver {
             }
             self.forwarded_counts[peer] += 1;
         }
-        let queues = &self.context.queues;
+        let queues = &self.queues;
         let has_room = |queued_bytes| heap_bytes == 0 || queued_bytes < MAX_FORWARDED_BYTES;
         if channel == Channel::Chain && has_room(queues.chain.get_queued_bytes()) {
-            _ = queues.chain.try_push(ChainInput::Peer(event), heap_bytes);
+            queues
+                .chain
+                .push_or_drop(ChainInput::Peer(event), heap_bytes);
         } else if channel == Channel::Execution && has_room(queues.execution.get_queued_bytes()) {
-            _ = queues
+            queues
                 .execution
-                .try_push(ExecutionInput::Peer(event), heap_bytes);
+                .push_or_drop(ExecutionInput::Peer(event), heap_bytes);
         }
     }
 
     fn handle_input(&mut self, now: Duration, input: BulkInput) {
         match input {
-            BulkInput::OwnBatch(batch) => {
-                self.lanes.handle_input(
-                    now,
-                    Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()),
-                );
-                self.pipeline.writes.push(WriteJob::Append {
-                    batch,
-                    pipeline_bytes: 0,
-                });
-            }
             BulkInput::Finalized(header) => {
                 if let Some(own_lane) = self.own_lane {
-                    self.context.own_lane.release_finalized(
-                        &self.context,
-                        header.lanes[usize::from(own_lane)].height,
-                    );
+                    self.context
+                        .own_lane
+                        .release_finalized(header.lanes[usize::from(own_lane)].height);
                 }
                 self.lanes.handle_input(now, Input::Finalized(header));
             }
@@ -261,7 +283,6 @@ impl Driver {
             BulkInput::Acknowledged { peer, height } => self
                 .lanes
                 .handle_input(now, Input::Acknowledged(peer, height)),
-            BulkInput::SetShares(shares) => self.apply_shares(now, shares),
             BulkInput::Send {
                 peer,
                 channel,
@@ -300,7 +321,7 @@ impl Driver {
         Ok(true)
     }
 
-    fn perform_action(&mut self, now: Duration, action: Action<Location>) {
+    fn perform_action(&mut self, now: Duration, action: Action<Location>) -> Result<()> {
         match action {
             Action::Send(peer, priority, message) => {
                 self.send_message(now, peer, priority, message)
@@ -318,7 +339,7 @@ impl Driver {
                 } else {
                     &self.pipeline.live_batches
                 };
-                _ = jobs.try_push(
+                jobs.try_push(
                     VerificationJob {
                         id,
                         bytes,
@@ -326,31 +347,26 @@ impl Driver {
                         received_at: self.started_at + now,
                     },
                     size_bytes,
-                );
+                )?;
             }
             Action::Held(id) if self.own_lane.is_some() => {
-                _ = self
-                    .context
-                    .queues
-                    .control
-                    .try_push(ControlInput::Held(id), 0)
+                self.queues.control.push_or_drop(ControlInput::Held(id), 0)
             }
             Action::Held(_) => {}
             Action::Assembled(header, batches) => self
                 .pipeline
                 .writes
-                .push(WriteJob::Assembled(header, batches)),
-            Action::Repaired(id, location) => {
-                self.pipeline.writes.push(WriteJob::Repaired(id, location))
-            }
-            Action::Read(request) => self.pipeline.reads.push(request),
+                .try_push(WriteJob::Assembled(header, batches), 0)?,
+            Action::Repaired(id, location) => self
+                .pipeline
+                .writes
+                .try_push(WriteJob::Repaired(id, location), 0)?,
+            Action::Read(request) => self.pipeline.reads.try_push(request, 0)?,
             Action::OwnTip(tip) => self.context.own_lane.raise_tip(tip),
-            Action::Disseminated(height) => self
-                .context
-                .own_lane
-                .mark_disseminated(&self.context, height),
-            Action::Fork(headers) => self.report_fork(*headers),
+            Action::Disseminated(height) => self.context.own_lane.mark_disseminated(height),
+            Action::Fork(headers) => self.report_fork(*headers)?,
         }
+        Ok(())
     }
 
     fn send_message(
@@ -415,18 +431,21 @@ impl Driver {
     }
 
     /// Counts every fork, and stores the first of each lane since start-up.
-    fn report_fork(&self, headers: [SignedBatchHeader; 2]) {
+    fn report_fork(&mut self, headers: [SignedBatchHeader; 2]) -> Result<()> {
         let (lane, height) = (headers[0].header.lane, headers[0].header.height);
         let fork_count = &self.context.status.lanes[usize::from(lane)].fork_count;
-        if fork_count.get() == 0 {
+        if self.forked_lanes.insert(lane) {
             tracing::warn!(
                 lane,
                 height,
                 "the owner of a lane signed two batches for one height"
             );
-            self.pipeline.writes.push(WriteJob::Fork(Box::new(headers)));
+            self.pipeline
+                .writes
+                .try_push(WriteJob::Fork(Box::new(headers)), 0)?;
         }
         fork_count.add(1);
+        Ok(())
     }
 
     fn run_maintenance(&mut self, now: Duration) {
@@ -451,9 +470,24 @@ impl Driver {
                 lane_status.assembled_height.set(progress.assembled_height);
             }
         }
-        status
-            .median_bulk_round_trip_us
-            .set(self.lanes.get_median_round_trip().as_micros() as u64);
+        let connected_count = (0..status.lanes.len())
+            .filter(|&peer| self.mesh.is_connected(peer))
+            .count()
+            + usize::from(self.own_lane.is_some());
+        let round_trip_us = self.lanes.get_median_round_trip().as_micros() as u64;
+        self.watches
+            .connected_count
+            .set_value(ConnectedValidatorCount(connected_count));
+        self.watches
+            .round_trip
+            .set_value(BulkRoundTripMicros(round_trip_us));
+        self.watches
+            .sent_bytes
+            .set_value(SentBytes(self.mesh.get_sent_bytes()));
+        self.watches
+            .received_bytes
+            .set_value(ReceivedBytes(self.received_bytes));
+        status.bulk_bytes_received.set(self.received_bytes);
         status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
     }
 }

@@ -4,7 +4,6 @@
 //! pass through the `verify` threads to the `batch-writer`; the `batch-reader` loads them for peers.
 
 mod driver;
-mod own_lane;
 mod pipeline;
 mod repair;
 mod verifier;
@@ -12,67 +11,77 @@ mod writer;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use vatrena_lanes::BatchRange;
+use anyhow::Result;
 use vatrena_network::BulkShares;
-use vatrena_types::{Batch, BlockHeader, ValidatorIndex};
+use vatrena_replica::{
+    Peer, Role,
+    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
+};
+use vatrena_runtime::{
+    QueueReceiver, QueueSender, Supervisor, WatchWriter,
+    watch::{BulkRoundTripMicros, ConnectedValidatorCount},
+};
+use vatrena_storage::FinalizedLog;
+use vatrena_types::{Batch, Committee, SecretKey};
 
-pub(crate) use self::driver::start_bulk;
-pub use self::own_lane::{AppendError, LaneBacklog, OwnLane, TARGET_BATCH_BYTES};
-use crate::context::{Context, PeerIndex};
+pub(crate) use self::driver::start_threads;
+use crate::{
+    api::OwnLane,
+    config::{NodeConfig, NodeDirectory},
+    status::Status,
+};
 
-/// The protocols that share a bulk connection. The first byte of a frame selects one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[repr(u8)]
-pub enum Channel {
-    Lanes = 0,
-    Chain = 1,
-    Execution = 2,
+/// What the node gives to the bulk thread and its workers.
+pub(crate) struct BulkContext {
+    pub supervisor: Supervisor,
+    pub directory: NodeDirectory,
+    pub config: NodeConfig,
+    pub committee: Arc<Committee>,
+    pub secret_key: SecretKey,
+    pub role: Role,
+    pub peers: Arc<[Peer]>,
+    pub log: Arc<FinalizedLog>,
+    pub own_lane: Arc<OwnLane>,
+    pub status: Arc<Status>,
 }
 
-#[derive(Debug)]
-pub enum BulkInput {
-    OwnBatch(Arc<Batch>),
-    /// The newest finalized header.
-    Finalized(BlockHeader),
-    /// The block store's contiguous height has risen.
-    BlocksStored,
-    /// The stored copies of these ordered batches are corrupt.
-    Repair(BatchRange),
-    /// The validator holds the own lane up to `height`.
-    Acknowledged {
-        peer: ValidatorIndex,
-        height: u64,
-    },
-    /// The shares of the link that leave room for control messages.
-    SetShares(BulkShares),
-    Send {
-        peer: PeerIndex,
-        channel: Channel,
-        payload: Bytes,
-    },
+pub(crate) struct BulkQueues {
+    pub input: QueueReceiver<BulkInput>,
+    pub own_batches: QueueReceiver<Arc<Batch>>,
+    pub shares: QueueReceiver<BulkShares>,
+    /// The repair thread's end of `input`.
+    pub repairs: QueueSender<BulkInput>,
+    pub control: QueueSender<ControlInput>,
+    pub chain: QueueSender<ChainInput>,
+    pub execution: QueueSender<ExecutionInput>,
 }
 
-impl Channel {
-    fn from_tag(tag: u8) -> Option<Self> {
-        [Self::Lanes, Self::Chain, Self::Execution]
-            .into_iter()
-            .find(|&channel| channel as u8 == tag)
+pub(crate) struct BulkWatches {
+    pub connected_count: WatchWriter<ConnectedValidatorCount>,
+    pub round_trip: WatchWriter<BulkRoundTripMicros>,
+    pub sent_bytes: WatchWriter<SentBytes>,
+    pub received_bytes: WatchWriter<ReceivedBytes>,
+}
+
+/// The bytes sent on the bulk plane since the process started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SentBytes(pub u64);
+
+/// The bytes received on the bulk plane since the process started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReceivedBytes(pub u64);
+
+impl BulkContext {
+    fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        body: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let context = self.clone();
+        self.supervisor.spawn_thread(name, move |_| body(&context))
     }
-}
 
-impl Context {
-    /// Sends `payload`, of at most 2 MiB, at repair priority. It is lost if the peer is disconnected
-    /// or a queue is full. The receiver's thread for `channel` gets it as a `PeerEvent::Message`.
-    pub fn send_bulk(&self, peer: PeerIndex, channel: Channel, payload: Bytes) {
-        let heap_bytes = payload.len();
-        _ = self.queues.bulk.try_push(
-            BulkInput::Send {
-                peer,
-                channel,
-                payload,
-            },
-            heap_bytes,
-        );
+    fn is_stopping(&self) -> bool {
+        self.supervisor.is_stopping()
     }
 }

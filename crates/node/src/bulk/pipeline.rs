@@ -5,94 +5,113 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use vatrena_lanes::{Input, ReadRequest};
-use vatrena_storage::{BatchWriter, Location};
+use vatrena_replica::routing::BulkInput;
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
+use vatrena_storage::{BatchWriter, Location, LogError};
 
 use super::{
+    BulkContext,
     verifier::{VerificationJob, run_verifier},
     writer::{IndexedBlock, WriteJob, run_writer},
 };
-use crate::{
-    context::{Context, STOP_CHECK_INTERVAL},
-    log::LogError,
-    queue::Queue,
-};
+
+/// Several times what the bulk thread and the own lane's quota admit to the pipeline.
+const QUEUE_CAPACITY_BYTES: usize = 1 << 30;
 
 /// A worker's result, and the batch bytes that left the pipeline with it.
 pub(super) type Completion = (Input<Location>, usize);
 
-/// These queues never drop an item. The bulk thread bounds their total: it stops reading from its
-/// peers while too many bytes are between [`Pipeline::live_batches`] and [`Pipeline::completions`].
+/// The bulk thread's ends of the queues. It stops reading from its peers while too many bytes are
+/// between [`Pipeline::live_batches`] and [`Pipeline::completions`], so a full queue stops the node.
 pub(super) struct Pipeline {
-    pub live_batches: Queue<VerificationJob>,
+    pub live_batches: QueueSender<VerificationJob>,
     /// Has its own threads, so that catch-up does not delay acknowledgements.
-    pub catch_up_batches: Queue<VerificationJob>,
-    pub writes: Queue<WriteJob>,
-    pub reads: Queue<ReadRequest<Location>>,
-    pub completions: Queue<Completion>,
+    pub catch_up_batches: QueueSender<VerificationJob>,
+    pub writes: QueueSender<WriteJob>,
+    pub reads: QueueSender<ReadRequest<Location>>,
+    pub completions: QueueReceiver<Completion>,
 }
 
 impl Pipeline {
     pub fn start_workers(
-        context: &Arc<Context>,
+        context: &Arc<BulkContext>,
         batch_writer: BatchWriter,
         indexed: IndexedBlock,
-    ) -> Result<Arc<Self>> {
-        let pipeline = Arc::new(Self {
-            live_batches: Queue::new_unbounded(),
-            catch_up_batches: Queue::new_unbounded(),
-            writes: Queue::new_unbounded(),
-            reads: Queue::new_unbounded(),
-            completions: Queue::new_unbounded(),
-        });
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        for (name, thread_count, is_catch_up) in [
-            ("verify", (core_count / 2).clamp(1, 4), false),
-            ("verify-catch-up", (core_count / 4).clamp(1, 2), true),
-        ] {
-            let pool_lock = Arc::new(parking_lot::Mutex::new(()));
+        repairs: QueueSender<BulkInput>,
+    ) -> Result<Self> {
+        let supervisor = &context.supervisor;
+        let (writes, write_jobs) = supervisor.create_queue("batch_writes", QUEUE_CAPACITY_BYTES);
+        let (reads, read_jobs) = supervisor.create_queue("batch_reads", QUEUE_CAPACITY_BYTES);
+        let (completion_sender, completions) =
+            supervisor.create_queue("batch_completions", QUEUE_CAPACITY_BYTES);
+
+        let start_verifiers = |thread_name, queue_name, thread_count| -> Result<_> {
+            let (sender, jobs) = supervisor.create_queue(queue_name, QUEUE_CAPACITY_BYTES);
+            let jobs = Arc::new(parking_lot::Mutex::new(jobs));
             for _ in 0..thread_count {
-                let (pipeline, pool_lock) = (pipeline.clone(), pool_lock.clone());
-                context.spawn_thread(name, move |context| {
-                    let jobs = if is_catch_up {
-                        &pipeline.catch_up_batches
-                    } else {
-                        &pipeline.live_batches
-                    };
-                    run_verifier(context, &pipeline, jobs, &pool_lock);
-                    Ok(())
+                let (jobs, writes, completions) =
+                    (jobs.clone(), writes.clone(), completion_sender.clone());
+                context.spawn_thread(thread_name, move |context| {
+                    run_verifier(context, &jobs, &writes, &completions)
                 })?;
             }
-        }
-        let (for_writer, for_reader) = (pipeline.clone(), pipeline.clone());
+            Ok(sender)
+        };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let live_batches = start_verifiers("verify", "live_batches", (core_count / 2).clamp(1, 4))?;
+        let catch_up_batches = start_verifiers(
+            "verify-catch-up",
+            "catch_up_batches",
+            (core_count / 4).clamp(1, 2),
+        )?;
+
+        let write_completions = completion_sender.clone();
         context.spawn_thread("batch-writer", move |context| {
-            run_writer(context, &for_writer, batch_writer, indexed)
+            run_writer(
+                context,
+                &write_jobs,
+                &write_completions,
+                batch_writer,
+                indexed,
+            )
         })?;
         context.spawn_thread("batch-reader", move |context| {
-            run_reader(context, &for_reader)
+            run_reader(context, &read_jobs, &completion_sender)
         })?;
-        context.spawn_thread("batch-repair", |context| {
-            super::repair::run_repairer(context);
+        context.spawn_thread("batch-repair", move |context| {
+            super::repair::run_repairer(context, repairs);
             Ok(())
         })?;
-        Ok(pipeline)
+        Ok(Self {
+            live_batches,
+            catch_up_batches,
+            writes,
+            reads,
+            completions,
+        })
     }
 }
 
-fn run_reader(context: &Context, pipeline: &Pipeline) -> Result<()> {
+fn run_reader(
+    context: &BulkContext,
+    requests: &QueueReceiver<ReadRequest<Location>>,
+    completions: &QueueSender<Completion>,
+) -> Result<()> {
     while !context.is_stopping() {
-        if let Some(request) = pipeline.reads.pop_with_timeout(STOP_CHECK_INTERVAL) {
+        if let Some(request) = requests.pop_with_timeout(STOP_CHECK_INTERVAL) {
             let bytes = read_batch(context, &request).unwrap_or_else(|error| {
                 tracing::warn!(batch = ?request.range.tip, %error, "cannot read a batch for a peer");
                 None
             });
-            pipeline.completions.push((Input::Read(request, bytes), 0));
+            let heap_bytes = bytes.as_ref().map_or(0, Bytes::len);
+            completions.try_push((Input::Read(request, bytes), 0), heap_bytes)?;
         }
     }
     Ok(())
 }
 
 fn read_batch(
-    context: &Context,
+    context: &BulkContext,
     request: &ReadRequest<Location>,
 ) -> Result<Option<Bytes>, LogError> {
     let id = request.range.tip;

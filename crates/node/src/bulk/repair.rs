@@ -9,13 +9,12 @@ use std::{
 };
 
 use vatrena_lanes::BatchRange;
+use vatrena_replica::routing::BulkInput;
+use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
+use vatrena_storage::{FinalizedLog, LanePosition};
 use vatrena_types::{LaneEntry, ValidatorIndex};
 
-use super::BulkInput;
-use crate::{
-    context::{Context, STOP_CHECK_INTERVAL},
-    log::{LanePosition, Log},
-};
+use super::BulkContext;
 
 /// The scan pauses while this many batches are being fetched.
 const MAX_REQUESTED_BATCHES: usize = 512;
@@ -32,14 +31,16 @@ struct Scan {
 }
 
 struct Repairer<'a> {
-    context: &'a Context,
+    context: &'a BulkContext,
+    bulk: QueueSender<BulkInput>,
     requested: BTreeMap<LanePosition, Instant>,
     scan: Option<Scan>,
 }
 
-pub(super) fn run_repairer(context: &Context) {
+pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) {
     let mut repairer = Repairer {
         context,
+        bulk,
         requested: BTreeMap::new(),
         scan: None,
     };
@@ -114,24 +115,23 @@ impl Repairer<'_> {
                 tip: entry.get_tip_id(lane),
                 first_height,
             };
-            _ = self
-                .context
-                .queues
-                .bulk
-                .try_push(BulkInput::Repair(range), 0);
+            self.bulk.push_or_drop(BulkInput::Repair(range), 0);
         }
         true
     }
 }
 
-fn is_corrupt(log: &Log, (lane, height): LanePosition) -> bool {
+fn is_corrupt(log: &FinalizedLog, (lane, height): LanePosition) -> bool {
     let result = log.get_batch_reader().read_ordered(lane, height);
     result.is_err_and(|error| error.is_corruption())
 }
 
 /// Returns the height and the lane entry of the block that orders the batch, or `None` if the batch
 /// is not assembled or a header that the search needs is itself unreadable.
-fn find_ordering_block(log: &Log, (lane, lane_height): LanePosition) -> Option<(u64, LaneEntry)> {
+fn find_ordering_block(
+    log: &FinalizedLog,
+    (lane, lane_height): LanePosition,
+) -> Option<(u64, LaneEntry)> {
     let (mut low, mut high) = (1, log.get_assembled_height());
     while low <= high {
         let middle = low.midpoint(high);

@@ -11,16 +11,12 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_lanes::Input;
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_types::{
     Batch, BatchHeader, BatchId, Committee, SignatureCheck, Statement, verify_signatures,
 };
 
-use super::{pipeline::Pipeline, writer::WriteJob};
-use crate::{
-    context::{Context, STOP_CHECK_INTERVAL},
-    queue::Queue,
-    stages::Stage,
-};
+use super::{BulkContext, pipeline::Completion, writer::WriteJob};
 
 /// A pool this large is verified without waiting for more: about 800 payments, or 4 ms of work.
 const POOL_BYTES: usize = 400 << 10;
@@ -32,38 +28,41 @@ pub(super) struct VerificationJob {
     pub received_at: Instant,
 }
 
-/// One thread at a time, the holder of `pool_lock`, collects a pool; the others verify theirs.
+/// One thread at a time, the one that has locked `jobs`, collects a pool; the others verify theirs.
 pub(super) fn run_verifier(
-    context: &Context,
-    pipeline: &Pipeline,
-    jobs: &Queue<VerificationJob>,
-    pool_lock: &Mutex<()>,
-) {
+    context: &BulkContext,
+    jobs: &Mutex<QueueReceiver<VerificationJob>>,
+    writes: &QueueSender<WriteJob>,
+    completions: &QueueSender<Completion>,
+) -> anyhow::Result<()> {
     let pool_time = Duration::from_micros(context.config.verification_pool_us);
     while !context.is_stopping() {
-        let pool = {
-            let _guard = pool_lock.lock();
-            collect_pool(jobs, pool_time)
-        };
+        let pool = collect_pool(&jobs.lock(), pool_time);
         for (job, batch) in pool.iter().zip(verify_pool(&context.committee, &pool)) {
             context
                 .status
                 .stages
                 .record_latency(Stage::Verification, job.received_at.elapsed());
+            let pipeline_bytes = job.bytes.len();
             match batch {
-                Some(batch) => pipeline.writes.push(WriteJob::Append {
-                    batch: Arc::new(batch),
-                    pipeline_bytes: job.bytes.len(),
-                }),
-                None => pipeline
-                    .completions
-                    .push((Input::Invalid(job.id), job.bytes.len())),
+                Some(batch) => writes.try_push(
+                    WriteJob::Append {
+                        batch: Arc::new(batch),
+                        pipeline_bytes,
+                    },
+                    pipeline_bytes,
+                )?,
+                None => completions.try_push((Input::Invalid(job.id), pipeline_bytes), 0)?,
             }
         }
     }
+    Ok(())
 }
 
-fn collect_pool(jobs: &Queue<VerificationJob>, pool_time: Duration) -> Vec<VerificationJob> {
+fn collect_pool(
+    jobs: &QueueReceiver<VerificationJob>,
+    pool_time: Duration,
+) -> Vec<VerificationJob> {
     let Some(first_job) = jobs.pop_with_timeout(STOP_CHECK_INTERVAL) else {
         return Vec::new();
     };

@@ -7,12 +7,11 @@ use std::{
 
 use anyhow::Result;
 use vatrena_lanes::Input;
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_storage::{BatchWriter, Location};
 use vatrena_types::{Batch, BatchId, BlockHeader, SignedBatchHeader};
 
-use super::pipeline::Pipeline;
-use crate::context::{Context, STOP_CHECK_INTERVAL};
-use crate::stages::Stage;
+use super::{BulkContext, pipeline::Completion};
 
 /// Bounds what a restart scans.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,8 +38,9 @@ pub(super) struct IndexedBlock {
 
 /// `indexed` starts as the recovered block, so that a repair is checkpointed even if no block follows.
 pub(super) fn run_writer(
-    context: &Context,
-    pipeline: &Pipeline,
+    context: &BulkContext,
+    jobs: &QueueReceiver<WriteJob>,
+    completions: &QueueSender<Completion>,
     mut writer: BatchWriter,
     mut indexed: IndexedBlock,
 ) -> Result<()> {
@@ -49,9 +49,9 @@ pub(super) fn run_writer(
     let mut unsynced = Vec::new();
     loop {
         let mut group_bytes = 0;
-        let first_job = pipeline.writes.pop_with_timeout(STOP_CHECK_INTERVAL);
+        let first_job = jobs.pop_with_timeout(STOP_CHECK_INTERVAL);
         let now = Instant::now();
-        for job in first_job.into_iter().chain(pipeline.writes.drain_items()) {
+        for job in first_job.into_iter().chain(jobs.drain_items()) {
             match job {
                 WriteJob::Append {
                     batch,
@@ -96,7 +96,7 @@ pub(super) fn run_writer(
         }
         unsynced
             .drain(..)
-            .for_each(|completion| pipeline.completions.push(completion));
+            .try_for_each(|completion| completions.try_push(completion, 0))?;
 
         let is_stopping = context.is_stopping();
         if (is_stopping || now - last_checkpoint >= CHECKPOINT_INTERVAL) && has_new_entries {
@@ -111,7 +111,7 @@ pub(super) fn run_writer(
 
 /// Indexes the batches of a complete block, and then makes the block visible to readers.
 fn publish_block(
-    context: &Context,
+    context: &BulkContext,
     writer: &mut BatchWriter,
     header: &BlockHeader,
     batches: &[(SignedBatchHeader, Location)],
@@ -138,7 +138,7 @@ fn publish_block(
 }
 
 /// Writes the evidence of a lane fork, replacing any earlier one of that lane.
-fn store_fork(context: &Context, headers: &[SignedBatchHeader; 2]) -> Result<()> {
+fn store_fork(context: &BulkContext, headers: &[SignedBatchHeader; 2]) -> Result<()> {
     let directory = context.directory.get_evidence_directory();
     vatrena_storage::create_directory(&directory)?;
     let path = directory.join(format!("lane-{}.fork", headers[0].header.lane));

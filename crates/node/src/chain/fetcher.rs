@@ -11,10 +11,10 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use vatrena_storage::HeightSet;
+use vatrena_types::HeightSet;
 
 use super::message::{Query, Request};
-use crate::context::PeerIndex;
+use vatrena_replica::PeerIndex;
 
 /// Chunks that are being fetched at one time, not counting hedged duplicates.
 const WINDOW_CHUNK_COUNT: usize = 8;

@@ -25,6 +25,16 @@ use std::{
 };
 
 use anyhow::Result;
+use vatrena_replica::{
+    Peer, PeerIndex, Role,
+    routing::{BulkInput, ChainInput, Channel, ControlInput, PeerEvent},
+};
+use vatrena_runtime::{
+    QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor, WatchReader, WatchWriter,
+    watch::create_watch,
+};
+use vatrena_storage::FinalizedLog;
+use vatrena_types::Committee;
 
 use self::{
     fetcher::Fetcher,
@@ -32,11 +42,7 @@ use self::{
     server::Server,
     synchronizer::{Synchronizer, read_block},
 };
-use crate::{
-    bulk::{BulkInput, Channel},
-    context::{ChainInput, Context, ControlInput, PeerEvent, PeerIndex, STOP_CHECK_INTERVAL},
-    queue::Queue,
-};
+use crate::finality::FinalityPublisher;
 
 /// The resolution of the fetcher's hedge delays and back-offs.
 const FETCH_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,23 +51,78 @@ const SERVE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_QUEUE_BYTES: usize = 1 << 20;
 
-type RequestQueue = Queue<(PeerIndex, Request)>;
-
-/// Starts the three threads.
-pub(crate) fn start_threads(context: &Arc<Context>) -> Result<()> {
-    let requests = Arc::new(RequestQueue::new(REQUEST_QUEUE_BYTES));
-    let server_requests = requests.clone();
-    context.spawn_thread("chain", move |context| run_synchronizer(context, &requests))?;
-    context.spawn_thread("chain-server", move |context| {
-        run_server(context, &server_requests);
-        Ok(())
-    })?;
-    context.spawn_thread("chain-sync", |context| run_sync_loop(context))
+/// What the node gives to the chain threads.
+pub(crate) struct ChainContext {
+    pub supervisor: Supervisor,
+    pub committee: Arc<Committee>,
+    pub role: Role,
+    pub peers: Arc<[Peer]>,
+    pub log: Arc<FinalizedLog>,
 }
 
-fn run_synchronizer(context: &Context, requests: &RequestQueue) -> Result<()> {
+pub(crate) struct ChainQueues {
+    pub input: QueueReceiver<ChainInput>,
+    pub control: QueueSender<ControlInput>,
+    pub bulk: QueueSender<BulkInput>,
+}
+
+/// The last block from consensus that was written to the block store.
+#[derive(Clone, Copy, Default)]
+struct ReceivedHeight(u64);
+
+/// Starts the three threads. A follower passes `finality`; on a validator, only consensus publishes it.
+pub(crate) fn start_threads(
+    context: ChainContext,
+    queues: ChainQueues,
+    finality: Option<FinalityPublisher>,
+) -> Result<()> {
+    let supervisor = context.supervisor.clone();
+    let (request_sender, requests) =
+        supervisor.create_queue("header_requests", REQUEST_QUEUE_BYTES);
+    let (received_writer, received_height) = create_watch();
+    let context = Arc::new(context);
+    let (server_context, bulk) = (context.clone(), queues.bulk.clone());
+    supervisor.spawn_thread("chain-server", move |_| {
+        run_server(&server_context, &requests, &bulk);
+        Ok(())
+    })?;
+    let (sync_context, control) = (context.clone(), queues.control.clone());
+    supervisor.spawn_thread("chain-sync", move |_| {
+        run_sync_loop(&sync_context, &received_height, &control)
+    })?;
+    supervisor.spawn_thread("chain", move |_| {
+        run_synchronizer(
+            &context,
+            &queues,
+            &request_sender,
+            &received_writer,
+            finality.as_ref(),
+        )
+    })
+}
+
+fn send_message(bulk: &QueueSender<BulkInput>, peer: PeerIndex, message: &Message) {
+    let payload = message.encode();
+    let heap_bytes = payload.len();
+    bulk.push_or_drop(
+        BulkInput::Send {
+            peer,
+            channel: Channel::Chain,
+            payload,
+        },
+        heap_bytes,
+    );
+}
+
+fn run_synchronizer(
+    context: &ChainContext,
+    queues: &ChainQueues,
+    requests: &QueueSender<(PeerIndex, Request)>,
+    received_height: &WatchWriter<ReceivedHeight>,
+    finality: Option<&FinalityPublisher>,
+) -> Result<()> {
     let store = context.log.get_block_store();
-    let is_follower = context.signer.is_none();
+    let is_follower = !context.role.is_validator();
     let sources = (0..context.peers.len()).filter(|&peer| context.peers[peer].is_source);
     let chunk_length = get_chunk_length(&context.committee);
     let fetcher = Fetcher::new(
@@ -73,64 +134,55 @@ fn run_synchronizer(context: &Context, requests: &RequestQueue) -> Result<()> {
     );
     let mut synchronizer = Synchronizer::new(context.committee.clone(), store.clone(), fetcher);
     let mut published_height = 0;
-    while !context.is_stopping() {
-        match context.queues.chain.pop_with_timeout(FETCH_POLL_INTERVAL) {
+    while !context.supervisor.is_stopping() {
+        match queues.input.pop_with_timeout(FETCH_POLL_INTERVAL) {
             Some(ChainInput::Finalized(block)) if block.header.height > 0 => {
                 store.put_block(&block)?;
-                context
-                    .status
-                    .chain_received_height
-                    .set(block.header.height);
+                received_height.set_value(ReceivedHeight(block.header.height));
             }
             Some(ChainInput::Header(header)) => synchronizer.handle_header(header)?,
             Some(ChainInput::Peer(event)) => {
-                handle_peer_event(context, &mut synchronizer, requests, event)?
+                handle_peer_event(finality, &mut synchronizer, requests, event)?
             }
             Some(ChainInput::Finalized(_)) | None => {}
         }
         let contiguous_height = store.get_contiguous_height();
         if contiguous_height > published_height
-            && context
-                .queues
-                .bulk
-                .try_push(BulkInput::BlocksStored, 0)
-                .is_ok()
+            && queues.bulk.try_push(BulkInput::BlocksStored, 0).is_ok()
         {
             published_height = contiguous_height;
         }
         let now = Instant::now();
         for (peer, request) in synchronizer.poll_requests(now) {
-            context.send_bulk(peer, Channel::Chain, Message::Request(request).encode());
+            send_message(&queues.bulk, peer, &Message::Request(request));
         }
         if !is_follower && let Some((height, hash)) = synchronizer.poll_header_request(now) {
-            _ = context
-                .queues
+            queues
                 .control
-                .try_push(ControlInput::RequestHeader { height, hash }, 0);
+                .push_or_drop(ControlInput::RequestHeader { height, hash }, 0);
         }
     }
     Ok(store.sync_blocks()?)
 }
 
 fn handle_peer_event(
-    context: &Context,
+    finality: Option<&FinalityPublisher>,
     synchronizer: &mut Synchronizer,
-    requests: &RequestQueue,
+    requests: &QueueSender<(PeerIndex, Request)>,
     event: PeerEvent,
 ) -> Result<()> {
     match event {
         PeerEvent::Connected(peer) => synchronizer.handle_connection(peer, true),
         PeerEvent::Disconnected(peer) => synchronizer.handle_connection(peer, false),
         PeerEvent::Message(peer, payload) => match Message::decode(&payload) {
-            Ok(Message::Request(request)) => _ = requests.try_push((peer, request), 0),
+            Ok(Message::Request(request)) => requests.push_or_drop((peer, request), 0),
             Ok(Message::Response { request_id, blocks }) => {
                 let new_blocks =
                     synchronizer.handle_response(Instant::now(), peer, request_id, &blocks)?;
-                // On a validator, only consensus publishes finality.
-                if context.signer.is_none() {
+                if let Some(finality) = finality {
                     new_blocks
                         .iter()
-                        .for_each(|block| _ = context.publish_finalized(block));
+                        .for_each(|block| _ = finality.publish_block(block));
                 }
             }
             Err(error) => tracing::debug!(peer, %error, "dropping a chain message"),
@@ -139,10 +191,14 @@ fn handle_peer_event(
     Ok(())
 }
 
-fn run_server(context: &Context, requests: &RequestQueue) {
+fn run_server(
+    context: &ChainContext,
+    requests: &QueueReceiver<(PeerIndex, Request)>,
+    bulk: &QueueSender<BulkInput>,
+) {
     let store = context.log.get_block_store();
     let mut server = Server::new(Instant::now(), get_chunk_length(&context.committee));
-    while !context.is_stopping() {
+    while !context.supervisor.is_stopping() {
         let timeout = if server.has_requests() {
             SERVE_POLL_INTERVAL
         } else {
@@ -160,25 +216,29 @@ fn run_server(context: &Context, requests: &RequestQueue) {
         for (peer, response) in
             server.poll_responses(now, assembled_height, |height| read_block(store, height))
         {
-            context.send_bulk(peer, Channel::Chain, response.encode());
+            send_message(bulk, peer, &response);
         }
     }
 }
 
-fn run_sync_loop(context: &Context) -> Result<()> {
+fn run_sync_loop(
+    context: &ChainContext,
+    received_height: &WatchReader<ReceivedHeight>,
+    control: &QueueSender<ControlInput>,
+) -> Result<()> {
     let store = context.log.get_block_store();
     let mut synced_at = Instant::now();
-    while !context.is_stopping() {
+    while !context.supervisor.is_stopping() {
         std::thread::sleep(STOP_CHECK_INTERVAL);
         if synced_at.elapsed() < SYNC_INTERVAL {
             continue;
         }
         synced_at = Instant::now();
         let contiguous_height = store.get_contiguous_height();
-        let received_height = context.status.chain_received_height.get();
+        let received_height = received_height.get_value().0;
         store.sync_blocks()?;
-        if context.signer.is_some() {
-            _ = context.queues.control.try_push(
+        if context.role.is_validator() {
+            control.push_or_drop(
                 ControlInput::LogStored {
                     contiguous_height,
                     received_height,

@@ -11,7 +11,7 @@ use std::{
 use vatrena_types::{FinalizedBlock, encode};
 
 use super::message::{Message, Query, Request};
-use crate::context::PeerIndex;
+use vatrena_replica::PeerIndex;
 
 /// 40 times the rate at which 64 validators produce headers.
 pub const PEER_BYTES_PER_SECOND: u64 = 8 << 20;

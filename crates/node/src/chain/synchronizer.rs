@@ -15,7 +15,7 @@ use super::{
     message::{Query, Request},
     verify::verify_response,
 };
-use crate::context::PeerIndex;
+use vatrena_replica::PeerIndex;
 
 /// After this long without progress on the lowest gap, the peers' write-ahead logs are asked too.
 /// After a power loss on every validator, only those may hold a finalized header.

@@ -14,21 +14,17 @@ use vatrena_consensus::{
     Action, Config, Consensus, Event, FlushToken, Input, Message, Now, WalRecord,
 };
 use vatrena_network::{BulkBackoff, BulkShares, BulkUsage, Event as MeshEvent, Mesh};
+use vatrena_replica::routing::{BulkInput, ChainInput, ControlInput, ExecutionInput};
+use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
 use vatrena_types::{FinalizedBlock, Signer, ValidatorIndex, ValidatorSet};
 
 use super::{
-    ControlReport, Phase,
+    ControlContext, ControlReport, Phase,
     links::Links,
     wal_thread::{WalCommand, WalHandle},
     wire::{ControlChannel, ControlFrame},
 };
-use crate::{
-    bulk::BulkInput,
-    context::{
-        ChainInput, Context, ControlInput, ExecutionInput, STOP_CHECK_INTERVAL, get_unix_time_ms,
-    },
-    latency::LatencyStatistics,
-};
+use crate::latency::LatencyStatistics;
 
 /// Read budgets that each peer gets before a timer acts. An honest backlog is far smaller.
 const MAX_POLLS_BEFORE_TICK: usize = 16;
@@ -36,7 +32,7 @@ const MAX_POLLS_BEFORE_TICK: usize = 16;
 const MAX_INPUTS_PER_ITERATION: usize = 512;
 
 pub(super) struct Driver {
-    context: Arc<Context>,
+    context: Arc<ControlContext>,
     consensus: Consensus,
     links: Links,
     wal: WalHandle,
@@ -63,7 +59,7 @@ pub(super) struct Driver {
 
 impl Driver {
     pub fn new(
-        context: Arc<Context>,
+        context: Arc<ControlContext>,
         signer: Signer,
         mesh: Mesh,
         wal: WalHandle,
@@ -283,10 +279,9 @@ impl Driver {
     }
 
     fn update_bulk_shares(&mut self) {
-        let status = &self.context.status;
         let usage = BulkUsage {
-            sent_bytes: status.bulk_bytes_sent.get(),
-            received_bytes: status.bulk_bytes_received.get(),
+            sent_bytes: self.context.bulk_sent_bytes.get_value().0,
+            received_bytes: self.context.bulk_received_bytes.get_value().0,
         };
         let shares = self.backoff.update_shares(&mut self.links.mesh, usage);
         let BulkShares {
@@ -301,13 +296,7 @@ impl Driver {
                 ingress_percent, "control messages are queueing; reducing the bulk rate"
             );
         }
-        if shares != self.bulk_shares
-            && self
-                .context
-                .queues
-                .bulk
-                .try_push(BulkInput::SetShares(shares), 0)
-                .is_ok()
+        if shares != self.bulk_shares && self.context.queues.bulk_shares.try_push(shares, 0).is_ok()
         {
             self.bulk_shares = shares;
         }
@@ -342,7 +331,7 @@ impl Driver {
     }
 
     fn execute_action(&mut self, action: Action, decided_at: Instant) -> Result<()> {
-        let Context {
+        let ControlContext {
             committee, queues, ..
         } = &*self.context;
         match action {
@@ -399,7 +388,7 @@ impl Driver {
 
     fn publish_block(&mut self, block: &FinalizedBlock) {
         let height = block.header.height;
-        if !self.context.publish_finalized(block) {
+        if !self.context.finality.publish_block(block) {
             let first_height = self
                 .dropped_heights
                 .take()

@@ -3,6 +3,7 @@
 //! The control thread owns the control mesh and the state machine. It never waits for a lock, a
 //! disk or another thread; all of its other input and output goes through non-blocking queues.
 
+mod context;
 mod driver;
 pub mod evidence;
 mod links;
@@ -16,18 +17,16 @@ use anyhow::{Context as _, Result};
 use vatrena_consensus::get_message_limit;
 use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig};
 
+pub(crate) use self::context::{ControlContext, ControlQueues};
 pub use self::report::{ControlLinkReport, ControlReport, Phase};
 use self::{driver::Driver, wire::ENVELOPE_BYTES};
-use crate::context::Context;
 
 /// The nice value of the control and write-ahead log threads.
 const THREAD_NICE_VALUE: i32 = -15;
 
-/// Replays the write-ahead log and starts the control threads. Does nothing on a follower.
-pub(crate) fn start_threads(context: &Arc<Context>, hooks: MeshHooks) -> Result<()> {
-    let Some(signer) = context.signer.clone() else {
-        return Ok(());
-    };
+/// Replays the write-ahead log and starts the control threads.
+pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> Result<()> {
+    let signer = context.signer.clone();
     let validators = context.genesis.validators.iter();
     let members = validators.map(|validator| (validator.key, &validator.control_address));
     let config = MeshConfig::new_control(
@@ -43,13 +42,15 @@ pub(crate) fn start_threads(context: &Arc<Context>, hooks: MeshHooks) -> Result<
     context.queues.control.set_waker(move || waker.wake());
     let (wal, records) = wal_thread::start_thread(context, mesh.get_waker())?;
     let mut driver = Driver::new(context.clone(), signer, mesh, wal, records)?;
-    context.spawn_thread("control", move |context| {
-        raise_thread_priority();
-        while !context.is_stopping() {
-            driver.run_iteration()?;
-        }
-        Ok(())
-    })
+    context
+        .supervisor
+        .spawn_thread("control", move |supervisor| {
+            raise_thread_priority();
+            while !supervisor.is_stopping() {
+                driver.run_iteration()?;
+            }
+            Ok(())
+        })
 }
 
 /// Lets the calling thread run ahead of bulk work on a busy machine, if the process may do so.

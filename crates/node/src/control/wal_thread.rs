@@ -8,13 +8,10 @@ use std::{
 use anyhow::{Context as _, Result, anyhow};
 use vatrena_consensus::{Equivocation, SyncToken, WalRecord};
 use vatrena_network::Waker;
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_storage::Wal;
 
-use super::evidence;
-use crate::{
-    context::{Context, STOP_CHECK_INTERVAL},
-    queue::Queue,
-};
+use super::{ControlContext, evidence};
 
 /// Several minutes of records. A disk that falls further behind counts as failed.
 const QUEUE_CAPACITY_BYTES: usize = 256 << 20;
@@ -31,14 +28,10 @@ pub(super) struct SyncCompletion {
     pub duration: Duration,
 }
 
-struct Queues {
-    commands: Queue<Vec<WalCommand>>,
-    completions: Queue<SyncCompletion>,
-}
-
 /// The control thread's end of the queues.
 pub(super) struct WalHandle {
-    queues: Arc<Queues>,
+    commands: QueueSender<Vec<WalCommand>>,
+    completions: QueueReceiver<SyncCompletion>,
     pending_commands: Vec<WalCommand>,
     max_record_bytes: usize,
 }
@@ -59,19 +52,19 @@ impl WalHandle {
             _ => 1,
         };
         let heap_bytes = commands.iter().map(count_records).sum::<usize>() * self.max_record_bytes;
-        (self.queues.commands.try_push(commands, heap_bytes)).map_err(|_| {
+        (self.commands.try_push(commands, heap_bytes)).map_err(|_| {
             anyhow!("{QUEUE_CAPACITY_BYTES} bytes wait for the write-ahead log; its disk does not respond")
         })
     }
 
     pub fn pop_completion(&self) -> Option<SyncCompletion> {
-        self.queues.completions.try_pop()
+        self.completions.try_pop()
     }
 }
 
 /// Opens the log and starts its thread. Returns the handle and the replayed records.
 pub(super) fn start_thread(
-    context: &Arc<Context>,
+    context: &Arc<ControlContext>,
     waker: Waker,
 ) -> Result<(WalHandle, Vec<WalRecord>)> {
     let directory = context.directory.get_wal_directory();
@@ -81,38 +74,45 @@ pub(super) fn start_thread(
         .map(|record| WalRecord::decode_record(record));
     let records = (records.collect::<Result<_, _>>())
         .with_context(|| format!("cannot replay {}", directory.display()))?;
-    let queues = Arc::new(Queues {
-        commands: Queue::new(QUEUE_CAPACITY_BYTES),
-        completions: Queue::new(QUEUE_CAPACITY_BYTES),
-    });
-    queues.completions.set_waker(move || waker.wake());
+    let (command_sender, command_receiver) = context
+        .supervisor
+        .create_queue("wal_commands", QUEUE_CAPACITY_BYTES);
+    let (completion_sender, completions) = context
+        .supervisor
+        .create_queue("wal_completions", QUEUE_CAPACITY_BYTES);
+    completions.set_waker(move || waker.wake());
     let handle = WalHandle {
-        queues: queues.clone(),
+        commands: command_sender,
+        completions,
         pending_commands: Vec::new(),
         max_record_bytes: vatrena_consensus::get_message_limit(context.committee.get_size()),
     };
-    context.spawn_thread("wal", move |context| {
-        super::raise_thread_priority();
-        while !context.is_stopping() {
-            let first_commands = queues.commands.pop_with_timeout(STOP_CHECK_INTERVAL);
-            let commands: Vec<_> = first_commands
-                .into_iter()
-                .chain(queues.commands.drain_items())
-                .flatten()
-                .collect();
-            if let Some(completion) = execute_commands(context, &mut wal, commands)? {
-                // A later completion stands in for a dropped one.
-                _ = queues.completions.try_push(completion, 0);
+    let context = context.clone();
+    context
+        .supervisor
+        .clone()
+        .spawn_thread("wal", move |supervisor| {
+            super::raise_thread_priority();
+            while !supervisor.is_stopping() {
+                let first_commands = command_receiver.pop_with_timeout(STOP_CHECK_INTERVAL);
+                let commands: Vec<_> = first_commands
+                    .into_iter()
+                    .chain(command_receiver.drain_items())
+                    .flatten()
+                    .collect();
+                if let Some(completion) = execute_commands(&context, &mut wal, commands)? {
+                    // A later completion stands in for a dropped one.
+                    completion_sender.push_or_drop(completion, 0);
+                }
             }
-        }
-        Ok(())
-    })?;
+            Ok(())
+        })?;
     Ok((handle, records))
 }
 
 /// Executes `commands` in order, with at most one sync after all of them.
 fn execute_commands(
-    context: &Context,
+    context: &ControlContext,
     wal: &mut Wal,
     commands: Vec<WalCommand>,
 ) -> Result<Option<SyncCompletion>> {

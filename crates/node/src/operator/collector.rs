@@ -8,6 +8,10 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
+use vatrena_replica::Role;
+use vatrena_runtime::{Supervisor, get_unix_time_ms};
+use vatrena_storage::FinalizedLog;
+use vatrena_types::{Committee, Genesis};
 
 use super::{
     diagnosis::diagnose_status,
@@ -16,13 +20,25 @@ use super::{
     },
 };
 use crate::{
-    context::{Context, get_unix_time_ms},
+    config::{NodeConfig, NodeDirectory},
     control::evidence,
-    status::Gauge,
+    status::{Gauge, Status},
 };
 
 const THROUGHPUT_SAMPLE_COUNT: usize = 60;
 const RECENT_BLOCK_COUNT: usize = 10;
+
+/// What the node gives to the operator thread.
+pub(crate) struct OperatorContext {
+    pub supervisor: Supervisor,
+    pub directory: NodeDirectory,
+    pub config: NodeConfig,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub role: Role,
+    pub log: Arc<FinalizedLog>,
+    pub status: Arc<Status>,
+}
 
 /// The values that need more than one observation.
 struct Trends {
@@ -35,13 +51,13 @@ struct Trends {
 
 /// Produces the status of one node.
 pub struct StatusCollector {
-    context: Arc<Context>,
+    context: Arc<OperatorContext>,
     started_at: Instant,
     trends: Mutex<Trends>,
 }
 
 impl StatusCollector {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub(crate) fn new(context: Arc<OperatorContext>) -> Self {
         let now = Instant::now();
         let trends = Trends {
             sampled_at: now,
@@ -75,7 +91,7 @@ impl StatusCollector {
 
     /// Collects and diagnoses the current status. Reads a few recent block headers from the disk.
     pub fn collect_report(&self) -> Result<StatusReport> {
-        let Context {
+        let OperatorContext {
             genesis,
             committee,
             status,
@@ -102,11 +118,7 @@ impl StatusCollector {
             version: STATUS_VERSION,
             network_name: genesis.name.clone(),
             chain_id: committee.get_chain_id(),
-            own_index: self
-                .context
-                .signer
-                .as_ref()
-                .map(|signer| signer.get_index()),
+            own_index: self.context.role.get_validator_index(),
             unix_time_ms: get_unix_time_ms(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
             delta_ms: genesis.parameters.delta_ms,

@@ -21,6 +21,7 @@ use axum::{
 };
 use tokio::time::{Instant, MissedTickBehavior};
 
+pub(crate) use self::collector::OperatorContext;
 pub use self::{
     collector::StatusCollector,
     diagnosis::{RECENT_SECONDS, summarize_recent},
@@ -29,7 +30,6 @@ pub use self::{
         StatusReport,
     },
 };
-use crate::context::Context;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The age of the control thread's report at which the process counts as hung.
@@ -40,26 +40,30 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 type HandlerResult<T> = Result<T, (StatusCode, String)>;
 
 /// Binds `operator_listen` and starts the thread that serves it.
-pub(crate) fn start_thread(context: &Arc<Context>) -> Result<()> {
+pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
     let address = context.config.operator_listen;
     let listener = std::net::TcpListener::bind(address)
         .with_context(|| format!("cannot listen on operator_listen {address}"))?;
     listener.set_nonblocking(true)?;
-    context.spawn_thread("operator", move |context| {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        runtime.block_on(async {
-            let collector = Arc::new(StatusCollector::new(context.clone()));
-            let listener = tokio::net::TcpListener::from_std(listener)?;
-            tokio::select! {
-                result = axum::serve(listener, build_router(collector.clone())) => result?,
-                () = sample_periodically(&collector) => {}
-                () = context.wait_for_stop() => {}
-            }
-            Ok(())
+    let context = context.clone();
+    context
+        .supervisor
+        .clone()
+        .spawn_thread("operator", move |supervisor| {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?;
+            runtime.block_on(async {
+                let collector = Arc::new(StatusCollector::new(context.clone()));
+                let listener = tokio::net::TcpListener::from_std(listener)?;
+                tokio::select! {
+                    result = axum::serve(listener, build_router(collector.clone())) => result?,
+                    () = sample_periodically(&collector) => {}
+                    () = supervisor.wait_for_stop() => {}
+                }
+                Ok(())
+            })
         })
-    })
 }
 
 async fn sample_periodically(collector: &StatusCollector) {

@@ -76,17 +76,14 @@ impl Coalition {
     }
 
     pub fn get_view(&self) -> u64 {
-        self.identity
-            .node
-            .get()
-            .map_or(0, |node| node.status.view.get())
+        self.identity.node.get().map_or(0, |node| node.view.get())
     }
 
     pub fn get_finalized_height(&self) -> u64 {
         self.identity
             .node
             .get()
-            .map_or(0, |node| node.status.finalized_height.get())
+            .map_or(0, |node| node.finalized_height.get())
     }
 
     pub fn get_leader(&self) -> ValidatorIndex {

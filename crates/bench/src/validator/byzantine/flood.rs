@@ -10,7 +10,7 @@ use bytes::Bytes;
 use vatrena_consensus::{Blame, Message, Poll, get_message_limit};
 use vatrena_lanes::BatchRange;
 use vatrena_node::chain::message::{Message as ChainMessage, Query, Request};
-use vatrena_node::context::get_unix_time_ms;
+use vatrena_node::get_unix_time_ms;
 use vatrena_types::{BatchId, BlockHeader, Digest, Signature, SignedBatchHeader, ValidatorIndex};
 
 use super::filter::{Disposition, Outbox, Strategy};

@@ -25,7 +25,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use vatrena_node::Hooks;
-use vatrena_node::context::Context;
+use vatrena_node::status::Status;
 use vatrena_types::{Committee, Genesis, Parameters, ValidatorSet};
 
 use self::coalition::Coalition;
@@ -42,7 +42,7 @@ struct Identity {
     committee: Arc<Committee>,
     parameters: Parameters,
     /// The honest node behind the filters, once it has started.
-    node: OnceLock<Arc<Context>>,
+    node: OnceLock<Arc<Status>>,
     lie_counts: Mutex<Counters>,
 }
 
@@ -83,8 +83,8 @@ impl Adversary {
         hooks.api_filter = Some(Arc::new(api::ApiSwitch::new(self.clone())));
     }
 
-    pub fn attach_node(&self, context: &Arc<Context>) {
-        self.identity.node.get_or_init(|| context.clone());
+    pub fn attach_node(&self, status: &Arc<Status>) {
+        self.identity.node.get_or_init(|| status.clone());
     }
 
     /// Replaces the active faults.

@@ -7,7 +7,7 @@ use vatrena_client::proto::{
     Absence, GetAccountRequest, GetAccountResponse, GetHeadResponse, GetSettlementRequest,
     GetSettlementResponse, ReadLogRequest, get_account_response, get_settlement_response,
 };
-use vatrena_node::context::get_unix_time_ms;
+use vatrena_node::get_unix_time_ms;
 
 use super::Coalition;
 

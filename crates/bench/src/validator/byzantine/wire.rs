@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatrena_consensus::Message;
 use vatrena_network::{Frame, Priority};
-use vatrena_node::bulk::Channel;
 use vatrena_node::chain::message::Message as ChainMessage;
 use vatrena_node::control::wire::{ControlChannel, ControlFrame};
+use vatrena_replica::routing::Channel;
 
 use super::Coalition;
 

@@ -1,0 +1,147 @@
+//! Reads the stores of a stopped node as a sequence of steps.
+
+use std::collections::HashMap;
+
+use anyhow::{Context as _, Result};
+use bytes::Bytes;
+use vatrena_ledger::ResultRecord;
+use vatrena_storage::{
+    BatchReader, BatchStore, BlockStore, HeightStore, Location, NodeDirectory, read_result_record,
+};
+use vatrena_types::{BatchId, BlockHeader, FinalizedBlock, ValidatorIndex};
+
+/// A block is its header and then, if its body is stored, its batches and `EndOfBody`.
+pub enum Step<B> {
+    Header(FinalizedBlock),
+    Batch(B),
+    /// With the block's record in the result store, if there is one.
+    EndOfBody(Option<ResultRecord>),
+}
+
+pub struct StoredBatch {
+    pub lane: ValidatorIndex,
+    pub height: u64,
+    pub bytes: Bytes,
+}
+
+pub struct StoredLog {
+    blocks: BlockStore,
+    batches: BatchReader,
+    /// Absent if the operator deleted it, since it is derived data.
+    results: Option<HeightStore>,
+    /// The batch store indexes the bodies up to this height by lane height.
+    indexed_height: u64,
+    /// The parent and the location of every later batch.
+    unindexed_batches: HashMap<BatchId, (BatchId, Location)>,
+    finalized_height: u64,
+}
+
+impl StoredLog {
+    pub fn open(directory: &NodeDirectory, lane_count: usize) -> Result<Self> {
+        let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
+        let (batches, recovered) =
+            BatchStore::open_read_only(&directory.get_batches_directory(), lane_count)?;
+        let results_directory = directory.get_results_directory();
+        let results = results_directory
+            .exists()
+            .then(|| HeightStore::open_read_only(&results_directory))
+            .transpose()?;
+        let mut finalized_height = blocks.get_contiguous_height();
+        while finalized_height > 0 && read_block(&blocks, finalized_height)?.certificate.is_none() {
+            finalized_height -= 1;
+        }
+        let unindexed_batches = recovered.pending.iter().map(|(signed, location)| {
+            (
+                signed.header.compute_id(),
+                (signed.header.get_parent_id(), *location),
+            )
+        });
+        Ok(Self {
+            unindexed_batches: unindexed_batches.collect(),
+            indexed_height: recovered.assembled_height,
+            blocks,
+            batches,
+            results,
+            finalized_height,
+        })
+    }
+
+    pub fn get_finalized_height(&self) -> u64 {
+        self.finalized_height
+    }
+
+    /// Passes every step to `handle_step`. Bodies end before the first one that is not fully stored.
+    pub fn read_steps(
+        &self,
+        mut handle_step: impl FnMut(Step<StoredBatch>) -> Result<()>,
+    ) -> Result<()> {
+        let mut has_bodies = true;
+        for height in 1..=self.finalized_height {
+            let block = read_block(&self.blocks, height)?;
+            let header = block.header.clone();
+            handle_step(Step::Header(block))?;
+            let locations =
+                (height > self.indexed_height && has_bodies).then(|| self.locate_batches(&header));
+            has_bodies &= !matches!(locations, Some(None));
+            if !has_bodies {
+                continue;
+            }
+            let mut locations = locations.flatten().into_iter().flatten();
+            for (lane, lane_height) in header.iter_batches() {
+                let bytes = self
+                    .read_batch(lane, lane_height, locations.next())
+                    .with_context(|| format!("cannot read the batch at height {lane_height} of lane {lane}, in block {height}"))?;
+                handle_step(Step::Batch(StoredBatch {
+                    lane,
+                    height: lane_height,
+                    bytes,
+                }))?;
+            }
+            let record = self
+                .results
+                .as_ref()
+                .map_or(Ok(None), |results| read_result_record(results, height));
+            handle_step(Step::EndOfBody(record.with_context(|| {
+                format!("cannot read the results of block {height}")
+            })?))?;
+        }
+        Ok(())
+    }
+
+    fn read_batch(
+        &self,
+        lane: ValidatorIndex,
+        height: u64,
+        location: Option<Location>,
+    ) -> Result<Bytes> {
+        match location {
+            Some(location) => Ok(self.batches.read_batch(location)?),
+            None => self
+                .batches
+                .read_ordered(lane, height)?
+                .context("it is not in the index"),
+        }
+    }
+
+    /// Finds the batches of a block above the indexed height by walking back from each tip.
+    fn locate_batches(&self, header: &BlockHeader) -> Option<Vec<Location>> {
+        let mut locations = Vec::new();
+        for (lane, entry) in header.iter_advanced_lanes() {
+            let (first_index, mut id) = (locations.len(), entry.get_tip_id(lane));
+            for _ in entry.get_heights() {
+                let &(parent, location) = self.unindexed_batches.get(&id)?;
+                locations.push(location);
+                id = parent;
+            }
+            locations[first_index..].reverse();
+        }
+        Some(locations)
+    }
+}
+
+fn read_block(blocks: &BlockStore, height: u64) -> Result<FinalizedBlock> {
+    let block = blocks
+        .get_block(height)
+        .with_context(|| format!("cannot read block {height}"))?;
+    block.with_context(|| format!("block {height} is missing"))
+}

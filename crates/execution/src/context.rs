@@ -1,0 +1,64 @@
+//! What the node gives to the execution threads.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use vatrena_replica::{
+    Peer, Role,
+    routing::{BulkInput, ControlInput, ExecutionInput},
+};
+use vatrena_runtime::{
+    GaugeWriter, QueueReceiver, QueueSender, Supervisor, WatchReader, WatchWriter,
+    stages::StageLatencies,
+    watch::{ExecutedHeight, FinalizedHeight},
+};
+use vatrena_storage::{FinalizedLog, NodeDirectory};
+use vatrena_types::{Committee, Genesis};
+
+pub struct ExecutionContext {
+    pub supervisor: Supervisor,
+    pub directory: NodeDirectory,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub role: Role,
+    pub peers: Arc<[Peer]>,
+    /// The most blocks between two snapshots.
+    pub snapshot_interval_blocks: u64,
+    pub log: Arc<FinalizedLog>,
+    pub finalized_height: WatchReader<FinalizedHeight>,
+    pub executed_height: WatchWriter<ExecutedHeight>,
+    pub metrics: ExecutionMetrics,
+}
+
+/// The queue ends through which certification reaches the peers.
+pub struct ExecutionQueues {
+    pub input: QueueReceiver<ExecutionInput>,
+    pub own_input: QueueSender<ExecutionInput>,
+    pub control: QueueSender<ControlInput>,
+    pub bulk: QueueSender<BulkInput>,
+}
+
+#[derive(Default)]
+pub struct ExecutionMetrics {
+    pub executed_height: GaugeWriter,
+    pub executed_timestamp_ms: GaugeWriter,
+    pub executed_transaction_count: GaugeWriter,
+    pub certified_height: GaugeWriter,
+    pub snapshot_height: GaugeWriter,
+    pub stages: Arc<StageLatencies>,
+}
+
+impl ExecutionContext {
+    pub(crate) fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        body: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let context = self.clone();
+        self.supervisor.spawn_thread(name, move |_| body(&context))
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.supervisor.is_stopping()
+    }
+}

@@ -1,0 +1,179 @@
+//! The thread that applies the log to the ledger.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule};
+use vatrena_runtime::{stages::Stage, watch::ExecutedHeight};
+use vatrena_storage::sequence_index::{Entry, Key, Position};
+use vatrena_types::{Batch, BlockHeader};
+
+use super::{
+    ExecutionContext, Shared,
+    certifier::{LocalInput, LocalSender},
+    reader::Chunk,
+    receive_item,
+    state::StateInput,
+};
+
+/// Executed blocks that may wait for their certificates.
+pub const MAX_BACKLOG_BLOCKS: usize = 1024;
+/// The memory of those blocks: about four checkpoints at 150,000 transactions a second.
+const MAX_BACKLOG_BYTES: usize = 96 << 20;
+/// A changed account, and an estimate of the tree nodes that change with it.
+const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
+const BACKPRESSURE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The memory of each executed block that is not complete, oldest first.
+#[derive(Default)]
+pub struct Backlog(Mutex<VecDeque<usize>>);
+
+impl Backlog {
+    pub fn release_oldest_block(&self) {
+        self.0.lock().pop_front();
+    }
+
+    fn is_full(&self) -> bool {
+        let sizes = self.0.lock();
+        // The largest block is exempt, so that a single checkpoint never stalls execution.
+        let size_bytes = sizes.iter().sum::<usize>() - sizes.iter().max().unwrap_or(&0);
+        sizes.len() >= MAX_BACKLOG_BLOCKS || size_bytes >= MAX_BACKLOG_BYTES
+    }
+}
+
+struct Executor {
+    context: Arc<ExecutionContext>,
+    shared: Arc<Shared>,
+    certifier: LocalSender,
+    state_hasher: Sender<StateInput>,
+    schedule: CheckpointSchedule,
+    /// Counted since the process started.
+    total_transaction_count: u64,
+    // The block in progress.
+    batches: Vec<BatchResults>,
+    index_entries: Vec<Entry>,
+    transaction_count: u32,
+}
+
+/// Starts executing after the checkpoint whose block has `checkpoint_timestamp_ms`.
+pub fn start_thread(
+    context: &Arc<ExecutionContext>,
+    shared: &Arc<Shared>,
+    checkpoint_timestamp_ms: u64,
+    chunks: Receiver<Chunk>,
+    certifier: LocalSender,
+    state_hasher: Sender<StateInput>,
+) -> Result<()> {
+    let mut executor = Executor {
+        context: context.clone(),
+        shared: shared.clone(),
+        certifier,
+        state_hasher,
+        schedule: CheckpointSchedule::start_after(checkpoint_timestamp_ms),
+        total_transaction_count: 0,
+        batches: Vec::new(),
+        index_entries: Vec::new(),
+        transaction_count: 0,
+    };
+    context.spawn_thread("executor", move |context| {
+        while let Some(chunk) = receive_item(context, &chunks) {
+            for batch in &chunk.batches {
+                executor.execute_batch(&chunk.block, batch);
+            }
+            if chunk.ends_block {
+                executor.finish_block(chunk.block);
+                executor.wait_for_capacity();
+            }
+        }
+        Ok(())
+    })
+}
+
+impl Executor {
+    fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
+        let transactions = batch.get_transactions();
+        let executions = self
+            .shared
+            .ledger
+            .lock()
+            .execute_batch(transactions, block.timestamp_ms);
+        for (transaction, execution) in transactions.iter().zip(&executions) {
+            self.index_entries
+                .extend(execution.consumer.map(|account| Entry {
+                    key: Key {
+                        account,
+                        sequence: transaction.get_body().sequence,
+                    },
+                    position: Position {
+                        height: block.height,
+                        ordinal: self.transaction_count,
+                    },
+                }));
+            self.transaction_count += 1;
+        }
+        let outcomes = executions
+            .iter()
+            .map(|execution| execution.outcome)
+            .collect();
+        // Clients of this validator expect a proof for every transaction of its own lane.
+        let is_own_lane = self.context.role.get_validator_index() == Some(batch.get_id().lane);
+        self.batches
+            .push(BatchResults::new(batch, outcomes, is_own_lane));
+    }
+
+    fn finish_block(&mut self, block: BlockHeader) {
+        self.shared
+            .index
+            .insert_block(block.height, &self.index_entries);
+        self.index_entries.clear();
+        let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
+        self.total_transaction_count += transaction_count;
+        self.context
+            .executed_height
+            .set_value(ExecutedHeight(block.height));
+        let metrics = &self.context.metrics;
+        metrics.executed_height.set(block.height);
+        metrics.executed_timestamp_ms.set(block.timestamp_ms);
+        metrics
+            .stages
+            .record_block_age(Stage::Execution, block.timestamp_ms);
+        metrics.executed_transaction_count.add(transaction_count);
+
+        let results = BlockResults::new(std::mem::take(&mut self.batches));
+        let is_checkpoint = self.schedule.record_block(&block, transaction_count);
+        self.shared
+            .backlog
+            .0
+            .lock()
+            .push_back(results.get_memory_bytes());
+        self.certifier.send_input(LocalInput::Executed {
+            block: block.clone(),
+            results,
+            is_checkpoint,
+        });
+        if is_checkpoint {
+            let changes = self.shared.ledger.lock().take_changes();
+            // The block cannot be complete before its state is hashed, so it is still the newest entry.
+            if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
+                *size_bytes += changes.len() * BYTES_PER_CHANGE;
+            }
+            // The receiver is gone only when the node stops.
+            _ = self.state_hasher.send(StateInput::Checkpoint {
+                block,
+                changes,
+                transaction_count: self.total_transaction_count,
+            });
+        }
+    }
+
+    /// Waiting cannot deadlock: this validator has signed, or is about to sign, every block in the backlog.
+    fn wait_for_capacity(&self) {
+        while (self.shared.backlog.is_full() || self.shared.index.is_full())
+            && !self.context.is_stopping()
+        {
+            std::thread::sleep(BACKPRESSURE_INTERVAL);
+        }
+    }
+}

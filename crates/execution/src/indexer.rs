@@ -1,0 +1,104 @@
+//! The two threads that maintain the sequence index. One writes full tables; the other merges runs and
+//! rebuilds gaps, which can take minutes and must not hold up the first.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use anyhow::{Context as _, Result};
+use vatrena_runtime::STOP_CHECK_INTERVAL;
+use vatrena_storage::{
+    LogError,
+    sequence_index::{Entry, Key, Position, is_run_complete},
+};
+
+use super::{ExecutionContext, Shared};
+
+pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> Result<()> {
+    let flusher_shared = shared.clone();
+    context.spawn_thread("index-flush", move |context| {
+        while !context.is_stopping() {
+            flusher_shared
+                .index
+                .flush_frozen_table(STOP_CHECK_INTERVAL)?;
+        }
+        Ok(())
+    })?;
+    let shared = shared.clone();
+    context.spawn_thread("index-merge", move |context| {
+        while !context.is_stopping() {
+            let has_rebuilt = match shared.index.find_gap() {
+                Some(gap) if *gap.end() <= shared.results.get_certified_height() => {
+                    rebuild_run(context, &shared, gap)?
+                }
+                _ => false,
+            };
+            if !shared.index.merge_runs(|| context.is_stopping())? && !has_rebuilt {
+                std::thread::sleep(STOP_CHECK_INTERVAL);
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Writes one run for the newest blocks of `gap`, and returns whether any block was available.
+fn rebuild_run(
+    context: &ExecutionContext,
+    shared: &Shared,
+    gap: RangeInclusive<u64>,
+) -> Result<bool> {
+    let (mut entries, mut block_count, last_height) = (Vec::new(), 0, *gap.end());
+    for height in gap.rev() {
+        if is_run_complete(entries.len(), block_count) || context.is_stopping() {
+            break;
+        }
+        let Some(block_entries) = read_entries(context, shared, height)? else {
+            break;
+        };
+        entries.extend(block_entries);
+        block_count += 1;
+    }
+    if block_count > 0 {
+        shared
+            .index
+            .add_run(last_height + 1 - block_count..=last_height, entries)?;
+    }
+    Ok(block_count > 0)
+}
+
+/// Returns `None` while the block's results or batches are being repaired.
+fn read_entries(
+    context: &ExecutionContext,
+    shared: &Shared,
+    height: u64,
+) -> Result<Option<Vec<Entry>>> {
+    let Some(block) = shared.results.get_block(height)? else {
+        return Ok(None);
+    };
+    let (mut entries, mut ordinal) = (Vec::new(), 0);
+    for results in block.get_batches() {
+        let batch = match context.log.read_batch(results.lane, results.lane_height) {
+            Err(LogError::Unavailable { .. }) => return Ok(None),
+            batch => batch?,
+        };
+        let ledger = shared.ledger.lock();
+        for (transaction, outcome) in batch.get_transactions().iter().zip(&results.outcomes) {
+            if outcome.consumes_sequence() {
+                let body = transaction.get_body();
+                let (account, _) = ledger.find_account(&body.payer).with_context(|| {
+                    format!(
+                        "payer {} of the block at height {height} does not exist",
+                        body.payer
+                    )
+                })?;
+                entries.push(Entry {
+                    key: Key {
+                        account,
+                        sequence: body.sequence,
+                    },
+                    position: Position { height, ordinal },
+                });
+            }
+            ordinal += 1;
+        }
+    }
+    Ok(Some(entries))
+}

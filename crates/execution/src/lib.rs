@@ -1,0 +1,176 @@
+//! Execution of the finalized log, and certification of its results. It follows finality and never
+//! delays it. `docs/ledger.md` describes the threads and the files.
+//!
+//! ```text
+//! Log -> reader -> executor -- results ---------------> certifier <-> peers' signatures
+//!                    |   \---- changes -> state hasher <-> |    \---> result store -> server
+//!                    v                        v            v
+//!              sequence index          snapshot writer   Settlements (API)
+//! ```
+//!
+//! A block is *executed*, then *certified* when its results have q signatures, then *complete* when
+//! its state, if it is a checkpoint, has q signatures too and its record is in the result store.
+//!
+//! The snapshot is the only cursor. It is written after every block up to its height is complete and
+//! synced, and execution resumes above it. So for every height that a validator has executed, it
+//! either stores the certificates or signs again, even if all validators crash at once.
+
+pub mod audit;
+mod certifier;
+mod context;
+mod executor;
+mod fetcher;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod indexer;
+mod messages;
+mod reader;
+mod rounds;
+mod server;
+mod settlements;
+mod snapshot;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+use vatrena_ledger::{Ledger, StateTree};
+use vatrena_runtime::{STOP_CHECK_INTERVAL, watch::ExecutedHeight};
+use vatrena_storage::{
+    NodeDirectory, ResultStore, sequence_index::SequenceIndex, snapshot_store::load_snapshot,
+};
+use vatrena_types::Genesis;
+
+pub use self::{
+    context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
+    settlements::{LookupError, Settlements},
+};
+use self::{
+    executor::{Backlog, MAX_BACKLOG_BLOCKS},
+    state::CertifiedState,
+};
+
+/// What the execution threads and the [`Settlements`] handles share.
+struct Shared {
+    /// The newest executed state. The executor locks it for one batch at a time.
+    ledger: Mutex<Ledger>,
+    index: SequenceIndex,
+    results: ResultStore,
+    backlog: Backlog,
+    certified_state: RwLock<CertifiedState>,
+    certified_state_height: watch::Sender<u64>,
+}
+
+/// Loads the newest valid snapshot, or else the opening accounts, and starts the execution threads.
+pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Result<Settlements> {
+    let context = &Arc::new(context);
+    let results = ResultStore::open(&context.directory.get_results_directory())?;
+    let snapshot_directory = context.directory.get_snapshot_directory();
+    let snapshot = load_snapshot(
+        &snapshot_directory,
+        &context.committee,
+        results.get_stored_height(),
+    );
+    let (ledger, tree, certificate) = match snapshot {
+        Some(snapshot) => (snapshot.ledger, snapshot.tree, Some(snapshot.certificate)),
+        None => {
+            let ledger = load_genesis_ledger(&context.genesis, &context.directory)?;
+            let tree = StateTree::new(ledger.get_accounts());
+            (ledger, tree, None)
+        }
+    };
+    let (height, timestamp_ms) = certificate.as_ref().map_or((0, 0), |certificate| {
+        (
+            certificate.statement.height,
+            certificate.statement.timestamp_ms,
+        )
+    });
+    tracing::info!(
+        height,
+        account_count = ledger.get_accounts().len(),
+        "execution resumes"
+    );
+    results.resume_after(height);
+    context.executed_height.set_value(ExecutedHeight(height));
+    context.metrics.executed_height.set(height);
+    context.metrics.executed_timestamp_ms.set(timestamp_ms);
+    context.metrics.certified_height.set(height);
+
+    let shared = Arc::new(Shared {
+        index: SequenceIndex::open(context.directory.get_sequence_index_directory(), height + 1)?,
+        results,
+        backlog: Backlog::default(),
+        certified_state: RwLock::new(CertifiedState::new(
+            ledger.get_accounts().to_vec(),
+            tree.clone(),
+            certificate,
+        )),
+        certified_state_height: watch::Sender::new(height),
+        ledger: Mutex::new(ledger),
+    });
+    // Each block of the backlog has at most two items in each channel, so no sender ever waits.
+    let (certifier_sender, certifier_receiver) = certifier::create_channel(queues.own_input);
+    let (state_sender, state_receiver) = crossbeam_channel::bounded(2 * MAX_BACKLOG_BLOCKS);
+
+    let chunks = reader::start_thread(context, height + 1)?;
+    let snapshots = snapshot::start_thread(context, &shared)?;
+    let requests = server::start_thread(context, &shared, queues.bulk.clone())?;
+    indexer::start_threads(context, &shared)?;
+    state::start_thread(
+        context,
+        &shared,
+        tree,
+        state_receiver,
+        certifier_sender.clone(),
+        snapshots,
+    )?;
+    certifier::start_thread(
+        context,
+        &shared,
+        certifier_receiver,
+        state_sender.clone(),
+        requests,
+        (queues.input, queues.control, queues.bulk),
+    )?;
+    executor::start_thread(
+        context,
+        &shared,
+        timestamp_ms,
+        chunks,
+        certifier_sender,
+        state_sender,
+    )?;
+    Ok(Settlements::new(context.log.clone(), shared))
+}
+
+/// Returns the state at height 0, with the opening accounts of `directory` if the genesis file pins any.
+pub(crate) fn load_genesis_ledger(genesis: &Genesis, directory: &NodeDirectory) -> Result<Ledger> {
+    let path = directory.get_accounts_path();
+    let contents = genesis
+        .accounts_sha256
+        .map(|_| std::fs::read(&path))
+        .transpose();
+    let contents = contents
+        .with_context(|| format!("cannot read the opening accounts in {}", path.display()))?;
+    Ledger::create_genesis(genesis, contents.as_deref())
+        .with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Blocks until `receiver` has an item. Returns `None` when the node stops.
+fn receive_item<T>(
+    context: &ExecutionContext,
+    receiver: &crossbeam_channel::Receiver<T>,
+) -> Option<T> {
+    while !context.is_stopping() {
+        match receiver.recv_timeout(STOP_CHECK_INTERVAL) {
+            Ok(item) => return Some(item),
+            Err(error) if error.is_disconnected() => break,
+            Err(_) => {}
+        }
+    }
+    None
+}

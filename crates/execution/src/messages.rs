@@ -1,0 +1,66 @@
+//! The messages that execution exchanges with peers, each prefixed with a version byte.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use vatrena_ledger::{Certificates, ResultRecord};
+use vatrena_types::{Signature, decode, encode};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Signatures per control message: 2,925 bytes.
+pub const MAX_BROADCAST_SIGNATURES: usize = 40;
+/// Blocks per response: 290 KB of certificates with 64 validators.
+pub const MAX_RESPONSE_BLOCKS: u16 = 128;
+pub const MAX_RESPONSE_SIGNATURES: usize = 512;
+/// Below the limit of a bulk message.
+pub const MAX_RESPONSE_BYTES: usize = 3 << 19;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Subject {
+    Results,
+    State,
+}
+
+/// The sender's signature on its header for `height`. The header is not sent: a signature is useful
+/// only if it is on the header that the receiver computes itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderSignature {
+    pub subject: Subject,
+    pub height: u64,
+    pub signature: Signature,
+}
+
+/// The messages of the bulk plane. A control message is a `Vec<HeaderSignature>`.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum BulkMessage {
+    CertificateRequest {
+        first_height: u64,
+        block_count: u16,
+    },
+    /// The certificates of consecutive complete blocks, and the sender's own signatures for the blocks
+    /// that it has not completed.
+    CertificateResponse {
+        certificates: Vec<Certificates>,
+        signatures: Vec<HeaderSignature>,
+    },
+    /// Asks for a replacement of a corrupt record.
+    RecordRequest {
+        height: u64,
+    },
+    RecordResponse(ResultRecord),
+}
+
+impl BulkMessage {
+    /// Responses are large, so the receiver looks at the tag and decodes only those that it asked for.
+    pub const CERTIFICATE_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 1];
+    pub const RECORD_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 3];
+}
+
+pub fn encode_message(message: &(impl BorshSerialize + ?Sized)) -> Bytes {
+    encode(&(FORMAT_VERSION, message)).into()
+}
+
+/// Returns `None` for a malformed message or another version.
+pub fn decode_message<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    decode(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+}

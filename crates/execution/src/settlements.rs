@@ -1,0 +1,185 @@
+//! The handle through which the API reads certified outcomes and balances.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use vatrena_ledger::{BatchProver, SettledBlock};
+use vatrena_storage::{
+    FinalizedLog, LanePosition, LogError,
+    sequence_index::{Key, Lookup, Position},
+};
+use vatrena_types::{AccountId, AccountProof, Batch, SettlementReceipt};
+
+use super::Shared;
+
+/// Clients retry together, so their lookups fall in the same batches. A full batch takes about 2 MiB.
+const MAX_CACHED_PROVERS: usize = 32;
+
+type CachedProver = Arc<(Arc<Batch>, BatchProver)>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LookupError {
+    /// Another validator can answer now, and this one later.
+    #[error("the {0} is being rebuilt or repaired on this node")]
+    Unavailable(&'static str),
+    #[error("{0:#}")]
+    Internal(anyhow::Error),
+}
+
+/// Everything it returns is certified. The methods that say so block on the disk or, for a few
+/// milliseconds, on the executor.
+#[derive(Clone)]
+pub struct Settlements {
+    log: Arc<FinalizedLog>,
+    pub(super) shared: Arc<Shared>,
+    /// The batches of the latest lookups, newest first.
+    provers: Arc<Mutex<VecDeque<(LanePosition, CachedProver)>>>,
+}
+
+impl Settlements {
+    pub(super) fn new(log: Arc<FinalizedLog>, shared: Arc<Shared>) -> Self {
+        Self {
+            log,
+            shared,
+            provers: Arc::default(),
+        }
+    }
+
+    /// Returns the height up to which the results of every block are certified.
+    pub fn get_certified_height(&self) -> u64 {
+        self.shared.results.get_certified_height()
+    }
+
+    pub fn subscribe_height(&self) -> watch::Receiver<u64> {
+        self.shared.results.subscribe_height()
+    }
+
+    /// Returns the block at `height`, or `None` if it is not certified yet. Blocks.
+    pub fn get_block(&self, height: u64) -> Result<Option<Arc<SettledBlock>>, LookupError> {
+        if !(1..=self.get_certified_height()).contains(&height) {
+            return Ok(None);
+        }
+        let block = self
+            .shared
+            .results
+            .get_block(height)
+            .map_err(|error| LookupError::Internal(error.into()))?;
+        block
+            .ok_or(LookupError::Unavailable("result record"))
+            .map(Some)
+    }
+
+    /// Returns the receipt of the transaction that consumed `sequence` of `payer`, or `None` if no certified block
+    /// has one. Blocks.
+    pub fn find_settlement(
+        &self,
+        payer: &AccountId,
+        sequence: u64,
+    ) -> Result<Option<SettlementReceipt>, LookupError> {
+        let Some(Position { height, ordinal }) = self.find_position(payer, sequence)? else {
+            return Ok(None);
+        };
+        let Some(block) = self.get_block(height)? else {
+            return Ok(None);
+        };
+        let report_mismatch = || {
+            LookupError::Internal(anyhow::anyhow!(
+                "the index, the results and the log disagree on sequence {sequence} of {payer} at height {height}"
+            ))
+        };
+        let (results, index) = block
+            .locate_transaction(ordinal)
+            .ok_or_else(report_mismatch)?;
+        let cached = self.get_prover(&block, (results.lane, results.lane_height))?;
+        let (batch, prover) = cached.as_deref().ok_or_else(report_mismatch)?;
+        let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
+        let transaction = batch.get_transactions()[index].clone();
+        if (
+            &transaction.get_body().payer,
+            transaction.get_body().sequence,
+        ) != (payer, sequence)
+        {
+            return Err(report_mismatch());
+        }
+        Ok(Some(SettlementReceipt {
+            transaction,
+            proof,
+            certificate: block.get_certificate().clone(),
+        }))
+    }
+
+    /// Waits for a certified state at `minimum_height` or above, and proves the account in the newest
+    /// one. Returns `None` if the account does not exist there. The caller sets the timeout.
+    pub async fn prove_account(
+        &self,
+        id: AccountId,
+        minimum_height: u64,
+        includes_sequences: bool,
+    ) -> Result<Option<AccountProof>, LookupError> {
+        let mut state_height = self.shared.certified_state_height.subscribe();
+        // The sender lives as long as `self`.
+        _ = state_height
+            .wait_for(|&height| height >= minimum_height.max(1))
+            .await;
+        let shared = self.shared.clone();
+        let prove_account = move || {
+            let (index, _) = shared.ledger.lock().find_account(&id)?;
+            shared
+                .certified_state
+                .read()
+                .prove_account(index, includes_sequences)
+        };
+        tokio::task::spawn_blocking(prove_account)
+            .await
+            .map_err(|error| LookupError::Internal(error.into()))
+    }
+
+    /// Returns `None` if the stored batch does not match the block's results.
+    fn get_prover(
+        &self,
+        block: &SettledBlock,
+        position: LanePosition,
+    ) -> Result<Option<CachedProver>, LookupError> {
+        if let Some((_, cached)) = self
+            .provers
+            .lock()
+            .iter()
+            .find(|(other, _)| *other == position)
+        {
+            return Ok(Some(cached.clone()));
+        }
+        let batch = self
+            .log
+            .read_batch(position.0, position.1)
+            .map_err(|error| match error {
+                LogError::Unavailable { .. } => LookupError::Unavailable("batch"),
+                error => LookupError::Internal(error.into()),
+            })?;
+        Ok(block.create_prover(&batch).map(|prover| {
+            let cached = Arc::new((batch, prover));
+            let mut provers = self.provers.lock();
+            provers.truncate(MAX_CACHED_PROVERS - 1);
+            provers.push_front((position, cached.clone()));
+            cached
+        }))
+    }
+
+    fn find_position(
+        &self,
+        payer: &AccountId,
+        sequence: u64,
+    ) -> Result<Option<Position>, LookupError> {
+        // The ledger filters out unused sequences, so a miss does not have to read every run.
+        let account = match self.shared.ledger.lock().find_account(payer) {
+            Some((index, account)) if account.sequences.contains_sequence(sequence) => index,
+            _ => return Ok(None),
+        };
+        match self.shared.index.find_position(Key { account, sequence }) {
+            Ok(Lookup::Found(position)) => Ok(Some(position)),
+            Ok(Lookup::Absent) => Ok(None),
+            Ok(Lookup::Unknown) => Err(LookupError::Unavailable("sequence index")),
+            Err(error) => Err(LookupError::Internal(error.into())),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! When snapshots are taken, and the thread that writes them.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use anyhow::Result;
+use crossbeam_channel::Sender;
+use vatrena_ledger::AccountState;
+use vatrena_storage::snapshot_store::{encode_snapshot, write_snapshot};
+use vatrena_types::StateCertificate;
+
+use crate::{ExecutionContext, Shared, receive_item};
+
+/// A snapshot is due after this many transactions per account, so writing snapshots costs about 40
+/// bytes per transaction, and the replay takes a few times as long as loading the snapshot.
+const INTERVAL_TRANSACTIONS_PER_ACCOUNT: u64 = 3;
+const MIN_INTERVAL_TRANSACTIONS: u64 = 1_000_000;
+
+/// Decides when to take a snapshot, and hands it to the writer thread.
+pub struct SnapshotScheduler {
+    /// Takes the height and the contents.
+    writer: Sender<(u64, Vec<u8>)>,
+    is_writing: Arc<AtomicBool>,
+    last_height: u64,
+    last_transaction_count: u64,
+}
+
+impl SnapshotScheduler {
+    /// Takes a snapshot of a complete checkpoint if one is due and the writer is idle.
+    /// `transaction_count` counts the transactions from the start of the process up to the checkpoint.
+    pub fn offer_state(
+        &mut self,
+        context: &ExecutionContext,
+        certificate: &StateCertificate,
+        accounts: &[AccountState],
+        transaction_count: u64,
+    ) {
+        let height = certificate.statement.height;
+        let interval_transactions = (accounts.len() as u64 * INTERVAL_TRANSACTIONS_PER_ACCOUNT)
+            .max(MIN_INTERVAL_TRANSACTIONS);
+        let is_due = transaction_count - self.last_transaction_count >= interval_transactions
+            || height - self.last_height >= context.snapshot_interval_blocks;
+        if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {
+            (self.last_height, self.last_transaction_count) = (height, transaction_count);
+            // The receiver is gone only when the node stops.
+            _ = self
+                .writer
+                .send((height, encode_snapshot(certificate, accounts)));
+        }
+    }
+}
+
+pub fn start_thread(
+    context: &Arc<ExecutionContext>,
+    shared: &Arc<Shared>,
+) -> Result<SnapshotScheduler> {
+    let directory = context.directory.get_snapshot_directory();
+    let (writer, snapshots) = crossbeam_channel::bounded(1);
+    let (shared, is_writing) = (shared.clone(), Arc::new(AtomicBool::new(false)));
+    let last_height = shared.results.get_certified_height();
+    let scheduler = SnapshotScheduler {
+        writer,
+        is_writing: is_writing.clone(),
+        last_height,
+        last_transaction_count: 0,
+    };
+    context.metrics.snapshot_height.set(last_height);
+    context.spawn_thread("snapshot-writer", move |context| {
+        while let Some((height, contents)) = receive_item(context, &snapshots) {
+            // The snapshot is the cursor, so the records up to its height become durable first.
+            shared.results.sync_records()?;
+            write_snapshot(&directory, &contents, || context.is_stopping())?;
+            context.metrics.snapshot_height.set(height);
+            is_writing.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    })?;
+    Ok(scheduler)
+}

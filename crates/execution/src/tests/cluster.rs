@@ -1,0 +1,349 @@
+//! Nodes with real stores and execution threads, whose log the test writes and whose messages it routes.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tempfile::TempDir;
+use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
+use vatrena_replica::{
+    Peer, PeerIndex, Role,
+    routing::{BulkInput, ControlInput, ExecutionInput, PeerEvent},
+};
+use vatrena_runtime::{Gauge, QueueReceiver, QueueSender, Supervisor, watch::create_watch};
+use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
+use vatrena_types::{
+    Batch, BlockHeader, CommitVote, FinalizedBlock, SecretKey, Signer, Transaction,
+    testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
+};
+
+use crate::{ExecutionContext, ExecutionMetrics, ExecutionQueues, Settlements};
+
+pub const CUSTOMERS: [&str; 3] = ["alice", "bob", "carol"];
+pub const OPENING_BALANCE: u64 = 1_000;
+const QUEUE_BYTES: usize = 64 << 20;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct TestNode {
+    pub supervisor: Supervisor,
+    pub settlements: Settlements,
+    pub executed_height: Gauge,
+    pub executed_transaction_count: Gauge,
+    pub snapshot_height: Gauge,
+    input: QueueSender<ExecutionInput>,
+    control: QueueReceiver<ControlInput>,
+    bulk: QueueReceiver<BulkInput>,
+}
+
+/// Replaces or drops a message, given its sender.
+pub type MessageFilter = Box<dyn FnMut(PeerIndex, Bytes) -> Option<Bytes>>;
+
+/// The validators, and then one follower of validator 0.
+pub struct Cluster {
+    pub network: TestNetwork,
+    pub blocks: Vec<(FinalizedBlock, Vec<Batch>)>,
+    pub snapshot_interval_blocks: u64,
+    pub control_filter: MessageFilter,
+    pub bulk_filter: MessageFilter,
+    nodes: Vec<Option<TestNode>>,
+    accounts_file: Vec<u8>,
+    root: TempDir,
+}
+
+impl Cluster {
+    pub fn new(validator_count: usize) -> Self {
+        let mut writer = AccountsWriter::default();
+        for name in CUSTOMERS {
+            let (account, member, key) = (
+                parse_account(name),
+                parse_account("member-0"),
+                derive_key(name).get_public_key(),
+            );
+            writer.write_row(
+                &AccountRow {
+                    account,
+                    member,
+                    currency: get_euro(),
+                    key,
+                    balance: OPENING_BALANCE,
+                    credit_limit: 0,
+                },
+                2,
+            );
+        }
+        let (accounts_file, digest) = writer.finish_file();
+        let mut genesis = TestNetwork::new(validator_count).genesis;
+        genesis.accounts_sha256 = Some(digest);
+        let committee = Arc::new(genesis.build_committee());
+        let signers = (0..validator_count)
+            .filter_map(|index| Signer::new(committee.clone(), derive_node_key(index)))
+            .collect();
+        Self {
+            network: TestNetwork {
+                genesis,
+                committee,
+                signers,
+            },
+            blocks: Vec::new(),
+            snapshot_interval_blocks: 1 << 20,
+            control_filter: Box::new(|_, bytes| Some(bytes)),
+            bulk_filter: Box::new(|_, bytes| Some(bytes)),
+            nodes: (0..=validator_count).map(|_| None).collect(),
+            accounts_file,
+            root: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    /// Appends a block with one batch per (lane, transactions). Nodes see it when they next start.
+    pub fn append_block(&mut self, contents: Vec<(usize, Vec<Transaction>)>) {
+        let genesis_block = BlockHeader::create_genesis(&self.network.committee);
+        let parent = self
+            .blocks
+            .last()
+            .map_or(&genesis_block, |(block, _)| &block.header);
+        let mut tips: Vec<_> = parent
+            .lanes
+            .iter()
+            .zip(0..)
+            .map(|(entry, lane)| entry.get_tip_id(lane))
+            .collect();
+        let mut batches = Vec::new();
+        for (lane, transactions) in contents {
+            let batch = Batch::seal_transactions(
+                &self.network.signers[lane],
+                tips[lane].height + 1,
+                tips[lane].digest,
+                transactions,
+            );
+            tips[lane] = batch.get_id();
+            batches.push(batch);
+        }
+        tips.retain(|tip| tip.height > parent.lanes[usize::from(tip.lane)].height);
+        let header = extend_block(parent, &tips);
+        let certificate = Some(Arc::new(
+            self.network.certify_statement(CommitVote(header.get_ref())),
+        ));
+        self.blocks.push((
+            FinalizedBlock {
+                header,
+                certificate,
+            },
+            batches,
+        ));
+    }
+
+    pub fn get_directory(&self, index: usize) -> NodeDirectory {
+        NodeDirectory(self.root.path().join(format!("node-{index}")))
+    }
+
+    /// Stores the blocks that the stopped node lacks. Returns its log.
+    pub fn write_log(&self, index: usize) -> FinalizedLog {
+        let directory = self.get_directory(index);
+        let block_store = BlockStore::open(&directory.get_blocks_directory()).unwrap();
+        let (mut writer, reader, _) = BatchStore::open(
+            &directory.get_batches_directory(),
+            self.network.signers.len(),
+        )
+        .unwrap();
+        std::fs::write(directory.get_accounts_path(), &self.accounts_file).unwrap();
+        for (block, batches) in &self.blocks[block_store.get_contiguous_height() as usize..] {
+            block_store.put_block(block).unwrap();
+            for batch in batches {
+                let location = writer.append_batch(batch).unwrap();
+                writer.mark_ordered(batch.get_id().lane, batch.get_id().height, location);
+            }
+        }
+        let lane_heights: Vec<_> = self
+            .blocks
+            .last()
+            .unwrap()
+            .0
+            .header
+            .lanes
+            .iter()
+            .map(|entry| entry.height)
+            .collect();
+        writer
+            .write_checkpoint(self.get_height(), &lane_heights)
+            .unwrap();
+        FinalizedLog::new(block_store, reader, self.get_height(), 1 << 20)
+    }
+
+    pub fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        let follower = self.network.signers.len();
+        for index in indexes {
+            let role = match self.network.signers.get(index) {
+                Some(signer) => Role::Validator(signer.clone().into()),
+                None => Role::Follower,
+            };
+            let peers = (0..=follower).map(|peer| Peer {
+                key: derive_node_key(peer).get_public_key(),
+                bulk_address: None,
+                is_source: match role {
+                    Role::Validator(_) => peer != index && peer != follower,
+                    Role::Follower => peer == 0,
+                },
+            });
+            let supervisor = Supervisor::default();
+            let [executed_height, executed_transaction_count, snapshot_height] =
+                [(); 3].map(|()| Gauge::default());
+            let context = ExecutionContext {
+                supervisor: supervisor.clone(),
+                directory: self.get_directory(index),
+                genesis: Arc::new(self.network.genesis.clone()),
+                committee: self.network.committee.clone(),
+                peers: peers.collect(),
+                role,
+                snapshot_interval_blocks: self.snapshot_interval_blocks,
+                log: Arc::new(self.write_log(index)),
+                finalized_height: create_watch().1,
+                executed_height: create_watch().0,
+                metrics: ExecutionMetrics {
+                    executed_height: executed_height.create_writer(),
+                    executed_transaction_count: executed_transaction_count.create_writer(),
+                    snapshot_height: snapshot_height.create_writer(),
+                    ..ExecutionMetrics::default()
+                },
+            };
+            let (input_sender, input) = supervisor.create_queue("execution", QUEUE_BYTES);
+            let (control, control_receiver) = supervisor.create_queue("control", QUEUE_BYTES);
+            let (bulk, bulk_receiver) = supervisor.create_queue("bulk", QUEUE_BYTES);
+            let queues = ExecutionQueues {
+                input,
+                own_input: input_sender.clone(),
+                control,
+                bulk,
+            };
+            self.nodes[index] = Some(TestNode {
+                settlements: crate::start_threads(context, queues).unwrap(),
+                supervisor,
+                executed_height,
+                executed_transaction_count,
+                snapshot_height,
+                input: input_sender,
+                control: control_receiver,
+                bulk: bulk_receiver,
+            });
+            for peer in (0..follower).filter(|&peer| peer != index) {
+                self.deliver_input(peer, ExecutionInput::Peer(PeerEvent::Connected(index)));
+            }
+        }
+    }
+
+    /// Stops every node, and returns the first failure.
+    pub fn stop_nodes(&mut self) -> Result<()> {
+        let nodes: Vec<_> = self.nodes.iter_mut().filter_map(Option::take).collect();
+        nodes.iter().for_each(|node| node.supervisor.request_stop());
+        nodes
+            .iter()
+            .map(|node| node.supervisor.join_threads())
+            .fold(Ok(()), Result::and)
+    }
+
+    pub fn get_node(&self, index: usize) -> &TestNode {
+        self.nodes[index].as_ref().unwrap()
+    }
+
+    /// Routes messages until `condition` holds.
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + TIMEOUT;
+        while !condition(self) {
+            assert!(
+                Instant::now() < deadline,
+                "the condition does not hold after {TIMEOUT:?}"
+            );
+            (0..self.nodes.len()).for_each(|sender| self.route_messages(sender));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// Routes messages until every running node has stored the record of every block.
+    pub fn run_until_complete(&mut self) {
+        self.run_until(|cluster| {
+            cluster.nodes.iter().flatten().all(|node| {
+                let results = &node.settlements.shared.results;
+                results
+                    .get_certified_height()
+                    .min(results.get_stored_height())
+                    == cluster.get_height()
+            })
+        });
+    }
+
+    pub fn deliver_input(&self, receiver: PeerIndex, input: ExecutionInput) {
+        if let Some(node) = &self.nodes[receiver] {
+            node.input.push_or_drop(input, 0);
+        }
+    }
+
+    fn route_messages(&mut self, sender: PeerIndex) {
+        let Some(node) = &self.nodes[sender] else {
+            return;
+        };
+        for input in node.control.drain_items() {
+            if let ControlInput::BroadcastExecution(payload) = input
+                && let Some(payload) = (self.control_filter)(sender, payload)
+            {
+                assert!(payload.len() <= 3_000);
+                for receiver in
+                    (0..self.network.signers.len()).filter(|&receiver| receiver != sender)
+                {
+                    self.deliver_input(
+                        receiver,
+                        ExecutionInput::Signatures(sender as u16, payload.clone()),
+                    );
+                }
+            }
+        }
+        for input in node.bulk.drain_items() {
+            if let BulkInput::Send { peer, payload, .. } = input
+                && let Some(payload) = (self.bulk_filter)(sender, payload)
+            {
+                self.deliver_input(
+                    peer,
+                    ExecutionInput::Peer(PeerEvent::Message(sender, payload)),
+                );
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        _ = self.stop_nodes();
+    }
+}
+
+fn derive_node_key(index: usize) -> SecretKey {
+    derive_key(&format!("validator-{index}"))
+}
+
+/// Returns the files under `directory`, in order of name.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = std::fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    paths.sort();
+    paths
+}
+
+/// Flips one bit in the first occurrence of `pattern` in the first segment of the store in `directory`.
+pub fn corrupt_segment(directory: &Path, pattern: &[u8]) {
+    let path = &list_files(&directory.join("segments"))[0];
+    let mut contents = std::fs::read(path).unwrap();
+    let offset = contents
+        .windows(pattern.len())
+        .position(|window| window == pattern)
+        .unwrap();
+    contents[offset] ^= 1;
+    std::fs::write(path, contents).unwrap();
+}

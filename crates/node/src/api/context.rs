@@ -1,0 +1,41 @@
+//! What the node gives to the client API.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use vatrena_replica::Role;
+use vatrena_runtime::{
+    QueueReceiver, Supervisor, WatchReader,
+    stages::StageLatencies,
+    watch::{BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight, FinalizedHeight},
+};
+use vatrena_storage::FinalizedLog;
+use vatrena_types::{Committee, FinalizedBlock, Genesis, SecretKey};
+
+use super::OwnLane;
+
+/// The API's settings from `node.toml`.
+pub struct ApiConfig {
+    pub api_listen: SocketAddr,
+    pub api_threads: usize,
+    pub max_api_connections: usize,
+    pub api_buffer_mib: usize,
+    pub batch_interval: Duration,
+}
+
+pub struct ApiContext {
+    pub supervisor: Supervisor,
+    pub config: ApiConfig,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub secret_key: SecretKey,
+    pub role: Role,
+    pub log: Arc<FinalizedLog>,
+    pub own_lane: Arc<OwnLane>,
+    /// In ascending height, possibly with gaps.
+    pub finalized_blocks: QueueReceiver<FinalizedBlock>,
+    pub finalized_height: WatchReader<FinalizedHeight>,
+    pub executed_height: WatchReader<ExecutedHeight>,
+    pub connected_count: WatchReader<ConnectedValidatorCount>,
+    pub bulk_round_trip: WatchReader<BulkRoundTripMicros>,
+    pub stages: Arc<StageLatencies>,
+}

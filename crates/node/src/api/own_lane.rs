@@ -1,0 +1,162 @@
+//! The end of this validator's lane, to which the client API appends.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use vatrena_lanes::{OWN_LANE_QUOTA_BYTES, get_quota_charge};
+use vatrena_runtime::{
+    QueueSender,
+    stages::{Stage, StageLatencies},
+};
+use vatrena_types::{Batch, BatchId, Signer, Transaction};
+
+/// The size at which a batch should be sealed before its interval ends. A batch is sent or relayed
+/// as a whole, so larger ones cause bursts on the uplink.
+pub const TARGET_BATCH_BYTES: usize = 128 * 1024;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    #[error("the validator has not found the tip of its lane yet")]
+    NotReady,
+    #[error("the validator's lane has reached its quota of unfinalized data")]
+    LaneFull,
+    #[error("the validator's queue of sealed batches is full")]
+    QueueFull,
+}
+
+/// The own batches that are not finalized yet.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct LaneBacklog {
+    pub charged_bytes: usize,
+    pub oldest_age: Duration,
+}
+
+struct UnfinalizedBatch {
+    height: u64,
+    charged_bytes: usize,
+    sealed_at: Instant,
+    disseminated_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    batches: VecDeque<UnfinalizedBatch>,
+    charged_bytes: usize,
+}
+
+/// The API appends to it, and the bulk thread reports its progress.
+pub struct OwnLane {
+    /// `None` on a follower, which has no lane.
+    signer: Option<Signer>,
+    /// Leads to the bulk thread.
+    sealed_batches: QueueSender<Arc<Batch>>,
+    stages: Arc<StageLatencies>,
+    /// `None` until start-up has found the tip. Held while a batch is sealed.
+    tip: Mutex<Option<BatchId>>,
+    backlog: Mutex<Backlog>,
+}
+
+impl OwnLane {
+    pub fn new(
+        signer: Option<Signer>,
+        sealed_batches: QueueSender<Arc<Batch>>,
+        stages: Arc<StageLatencies>,
+    ) -> Self {
+        Self {
+            signer,
+            sealed_batches,
+            stages,
+            tip: Mutex::default(),
+            backlog: Mutex::default(),
+        }
+    }
+
+    /// Seals `transactions` as the next batch, and starts to store and disseminate it.
+    ///
+    /// The caller has verified their network and signatures, and they fit [`Batch::MAX_BODY_BYTES`].
+    pub fn append_batch(&self, transactions: Vec<Transaction>) -> Result<Arc<Batch>, AppendError> {
+        let mut tip = self.tip.lock();
+        let (Some(parent), Some(signer)) = (*tip, &self.signer) else {
+            return Err(AppendError::NotReady);
+        };
+        if self.backlog.lock().charged_bytes >= OWN_LANE_QUOTA_BYTES {
+            return Err(AppendError::LaneFull);
+        }
+        let batch = Arc::new(Batch::seal_transactions(
+            signer,
+            parent.height + 1,
+            parent.digest,
+            transactions,
+        ));
+        let mut backlog = self.backlog.lock();
+        self.sealed_batches
+            .try_push(batch.clone(), batch.get_memory_bytes())
+            .map_err(|_| AppendError::QueueFull)?;
+        let charged_bytes = get_quota_charge(batch.get_header());
+        backlog.charged_bytes += charged_bytes;
+        backlog.batches.push_back(UnfinalizedBatch {
+            height: parent.height + 1,
+            charged_bytes,
+            sealed_at: Instant::now(),
+            disseminated_at: None,
+        });
+        *tip = Some(batch.get_id());
+        Ok(batch)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.tip.lock().is_some()
+    }
+
+    pub fn get_backlog(&self) -> LaneBacklog {
+        let backlog = self.backlog.lock();
+        let oldest_age = backlog
+            .batches
+            .front()
+            .map_or(Duration::ZERO, |batch| batch.sealed_at.elapsed());
+        LaneBacklog {
+            charged_bytes: backlog.charged_bytes,
+            oldest_age,
+        }
+    }
+
+    /// Continues the lane from `new_tip`, unless it is already as long.
+    pub fn raise_tip(&self, new_tip: BatchId) {
+        let mut tip = self.tip.lock();
+        if tip.is_none_or(|tip| tip.height < new_tip.height) {
+            *tip = Some(new_tip);
+        }
+    }
+
+    /// Notes that a quorum has acknowledged the batches up to `height`.
+    pub fn mark_disseminated(&self, height: u64) {
+        let (mut backlog, now) = (self.backlog.lock(), Instant::now());
+        let batches = backlog
+            .batches
+            .iter_mut()
+            .take_while(|batch| batch.height <= height);
+        for batch in batches.filter(|batch| batch.disseminated_at.is_none()) {
+            batch.disseminated_at = Some(now);
+            self.stages
+                .record_latency(Stage::Dissemination, now - batch.sealed_at);
+        }
+    }
+
+    pub fn release_finalized(&self, finalized_height: u64) {
+        let mut backlog = self.backlog.lock();
+        while let Some(batch) = backlog
+            .batches
+            .pop_front_if(|batch| batch.height <= finalized_height)
+        {
+            backlog.charged_bytes -= batch.charged_bytes;
+            if let Some(disseminated_at) = batch.disseminated_at {
+                self.stages
+                    .record_latency(Stage::Ordering, disseminated_at.elapsed());
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! What the node gives to the control threads.
+
+use std::sync::Arc;
+
+use vatrena_network::BulkShares;
+use vatrena_replica::routing::{BulkInput, ChainInput, ControlInput, ExecutionInput};
+use vatrena_runtime::{QueueReceiver, QueueSender, Supervisor, WatchReader};
+use vatrena_storage::FinalizedLog;
+use vatrena_types::{Committee, Genesis, SecretKey, Signer};
+
+use crate::{
+    bulk::{ReceivedBytes, SentBytes},
+    config::{NodeConfig, NodeDirectory},
+    finality::FinalityPublisher,
+    status::Status,
+};
+
+pub(crate) struct ControlContext {
+    pub supervisor: Supervisor,
+    pub directory: NodeDirectory,
+    pub config: NodeConfig,
+    pub genesis: Arc<Genesis>,
+    pub committee: Arc<Committee>,
+    pub secret_key: SecretKey,
+    pub signer: Signer,
+    pub log: Arc<FinalizedLog>,
+    pub queues: ControlQueues,
+    pub finality: FinalityPublisher,
+    pub bulk_sent_bytes: WatchReader<SentBytes>,
+    pub bulk_received_bytes: WatchReader<ReceivedBytes>,
+    pub status: Arc<Status>,
+}
+
+pub(crate) struct ControlQueues {
+    pub control: QueueReceiver<ControlInput>,
+    pub bulk: QueueSender<BulkInput>,
+    /// The shares of the link that leave room for control messages.
+    pub bulk_shares: QueueSender<BulkShares>,
+    pub chain: QueueSender<ChainInput>,
+    pub execution: QueueSender<ExecutionInput>,
+}

@@ -1,0 +1,40 @@
+//! The hand-off of a finalized block to the threads that act on finality.
+
+use std::sync::Arc;
+
+use vatrena_replica::routing::{BulkInput, ChainInput};
+use vatrena_runtime::{QueueSender, WatchWriter, watch::FinalizedHeight};
+use vatrena_types::FinalizedBlock;
+
+use crate::status::Status;
+
+/// Owned by the thread that learns of finality: control on a validator, and chain on a follower.
+pub(crate) struct FinalityPublisher {
+    pub receipts: QueueSender<FinalizedBlock>,
+    pub bulk: QueueSender<BulkInput>,
+    pub chain: QueueSender<ChainInput>,
+    pub finalized_height: WatchWriter<FinalizedHeight>,
+    pub status: Arc<Status>,
+}
+
+impl FinalityPublisher {
+    /// Returns whether the chain thread's queue accepted `block`.
+    pub fn publish_block(&self, block: &FinalizedBlock) -> bool {
+        let header = &block.header;
+        let signature_bytes = block
+            .certificate
+            .as_ref()
+            .map_or(0, |certificate| size_of_val(&certificate.signatures[..]));
+        let heap_bytes = size_of_val(&header.lanes[..]) + signature_bytes;
+        self.finalized_height
+            .set_value(FinalizedHeight(header.height));
+        self.status.finalized_height.set(header.height);
+        self.status.finalized_timestamp_ms.set(header.timestamp_ms);
+        self.receipts.push_or_drop(block.clone(), heap_bytes);
+        self.bulk
+            .push_or_drop(BulkInput::Finalized(header.clone()), heap_bytes);
+        self.chain
+            .try_push(ChainInput::Finalized(block.clone()), heap_bytes)
+            .is_ok()
+    }
+}

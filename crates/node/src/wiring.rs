@@ -1,0 +1,215 @@
+//! Creates the queues and watches between the subsystems, and gives each subsystem its own ends.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use vatrena_execution::{ExecutionContext, ExecutionMetrics, ExecutionQueues};
+use vatrena_replica::Role;
+use vatrena_runtime::{Supervisor, watch::create_watch};
+use vatrena_storage::{BatchWriter, FinalizedLog, Recovered};
+use vatrena_types::Signer;
+
+use crate::{
+    Hooks,
+    api::{self, ApiConfig, ApiContext, OwnLane},
+    bulk::{self, BulkContext, BulkQueues, BulkWatches},
+    chain::{self, ChainContext, ChainQueues},
+    control::{self, ControlContext, ControlQueues},
+    finality::FinalityPublisher,
+    identity::Identity,
+    operator::{self, OperatorContext},
+    status::Status,
+};
+
+const MIB: usize = 1 << 20;
+
+pub(crate) struct Stores {
+    pub log: Arc<FinalizedLog>,
+    pub batch_writer: BatchWriter,
+    pub recovered: Recovered,
+}
+
+pub(crate) fn start_subsystems(
+    supervisor: &Supervisor,
+    status: &Arc<Status>,
+    identity: &Identity,
+    stores: Stores,
+    hooks: Hooks,
+) -> Result<()> {
+    let Identity {
+        directory,
+        config,
+        genesis,
+        committee,
+        secret_key,
+        role,
+        peers,
+    } = identity;
+    let log = &stores.log;
+
+    let (to_control, control_inputs) = supervisor.create_queue("control", 64 * MIB);
+    let (to_bulk, bulk_inputs) = supervisor.create_queue("bulk", 256 * MIB);
+    let (to_chain, chain_inputs) = supervisor.create_queue("chain", 64 * MIB);
+    let (to_execution, execution_inputs) = supervisor.create_queue("execution", 64 * MIB);
+    let (to_receipts, finalized_blocks) = supervisor.create_queue("receipts", 16 * MIB);
+    let (own_batch_sender, own_batches) = supervisor.create_queue("own_batches", 256 * MIB);
+    let (share_sender, bulk_shares) = supervisor.create_queue("bulk_shares", MIB);
+
+    let (finalized_height_writer, finalized_height) = create_watch();
+    let (executed_height_writer, executed_height) = create_watch();
+    let (connected_count_writer, connected_count) = create_watch();
+    let (round_trip_writer, bulk_round_trip) = create_watch();
+    let (sent_bytes_writer, bulk_sent_bytes) = create_watch();
+    let (received_bytes_writer, bulk_received_bytes) = create_watch();
+
+    let own_lane = Arc::new(OwnLane::new(
+        role.get_signer().cloned(),
+        own_batch_sender,
+        status.stages.clone(),
+    ));
+    let finality = FinalityPublisher {
+        receipts: to_receipts,
+        bulk: to_bulk.clone(),
+        chain: to_chain.clone(),
+        finalized_height: finalized_height_writer,
+        status: status.clone(),
+    };
+    let (control, follower_finality) = match role {
+        Role::Follower => (None, Some(finality)),
+        Role::Validator(signer) => {
+            let context = ControlContext {
+                supervisor: supervisor.clone(),
+                directory: directory.clone(),
+                config: config.clone(),
+                genesis: genesis.clone(),
+                committee: committee.clone(),
+                secret_key: secret_key.clone(),
+                signer: Signer::clone(signer),
+                log: log.clone(),
+                queues: ControlQueues {
+                    control: control_inputs,
+                    bulk: to_bulk.clone(),
+                    bulk_shares: share_sender,
+                    chain: to_chain.clone(),
+                    execution: to_execution.clone(),
+                },
+                finality,
+                bulk_sent_bytes,
+                bulk_received_bytes,
+                status: status.clone(),
+            };
+            (Some(context), None)
+        }
+    };
+
+    chain::start_threads(
+        ChainContext {
+            supervisor: supervisor.clone(),
+            committee: committee.clone(),
+            role: role.clone(),
+            peers: peers.clone(),
+            log: log.clone(),
+        },
+        ChainQueues {
+            input: chain_inputs,
+            control: to_control.clone(),
+            bulk: to_bulk.clone(),
+        },
+        follower_finality,
+    )?;
+    bulk::start_threads(
+        BulkContext {
+            supervisor: supervisor.clone(),
+            directory: directory.clone(),
+            config: config.clone(),
+            committee: committee.clone(),
+            secret_key: secret_key.clone(),
+            role: role.clone(),
+            peers: peers.clone(),
+            log: log.clone(),
+            own_lane: own_lane.clone(),
+            status: status.clone(),
+        },
+        BulkQueues {
+            input: bulk_inputs,
+            own_batches,
+            shares: bulk_shares,
+            repairs: to_bulk.clone(),
+            control: to_control.clone(),
+            chain: to_chain,
+            execution: to_execution.clone(),
+        },
+        BulkWatches {
+            connected_count: connected_count_writer,
+            round_trip: round_trip_writer,
+            sent_bytes: sent_bytes_writer,
+            received_bytes: received_bytes_writer,
+        },
+        (stores.batch_writer, stores.recovered),
+        hooks.bulk,
+    )?;
+    if let Some(context) = control {
+        control::start_threads(&Arc::new(context), hooks.control)?;
+    }
+    let settlements = vatrena_execution::start_threads(
+        ExecutionContext {
+            supervisor: supervisor.clone(),
+            directory: directory.clone(),
+            genesis: genesis.clone(),
+            committee: committee.clone(),
+            role: role.clone(),
+            peers: peers.clone(),
+            snapshot_interval_blocks: config.snapshot_interval_blocks,
+            log: log.clone(),
+            finalized_height: finalized_height.clone(),
+            executed_height: executed_height_writer,
+            metrics: ExecutionMetrics {
+                executed_height: status.executed_height.create_writer(),
+                executed_timestamp_ms: status.executed_timestamp_ms.create_writer(),
+                executed_transaction_count: status.executed_transaction_count.create_writer(),
+                certified_height: status.certified_height.create_writer(),
+                snapshot_height: status.snapshot_height.create_writer(),
+                stages: status.stages.clone(),
+            },
+        },
+        ExecutionQueues {
+            input: execution_inputs,
+            own_input: to_execution,
+            control: to_control,
+            bulk: to_bulk,
+        },
+    )?;
+    let api_context = ApiContext {
+        supervisor: supervisor.clone(),
+        config: ApiConfig {
+            api_listen: config.api_listen,
+            api_threads: config.api_threads,
+            max_api_connections: config.max_api_connections,
+            api_buffer_mib: config.api_buffer_mib,
+            batch_interval: config.get_batch_interval(genesis),
+        },
+        genesis: genesis.clone(),
+        committee: committee.clone(),
+        secret_key: secret_key.clone(),
+        role: role.clone(),
+        log: log.clone(),
+        own_lane,
+        finalized_blocks,
+        finalized_height,
+        executed_height,
+        connected_count,
+        bulk_round_trip,
+        stages: status.stages.clone(),
+    };
+    api::start_threads(&Arc::new(api_context), settlements, hooks.api_filter)?;
+    operator::start_thread(&Arc::new(OperatorContext {
+        supervisor: supervisor.clone(),
+        directory: directory.clone(),
+        config: config.clone(),
+        genesis: genesis.clone(),
+        committee: committee.clone(),
+        role: role.clone(),
+        log: log.clone(),
+        status: status.clone(),
+    }))
+}

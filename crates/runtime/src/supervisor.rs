@@ -1,0 +1,96 @@
+//! The threads and queues of one node, and the signal that stops them.
+
+use std::{sync::Arc, thread::JoinHandle, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::queue::{QueueAccount, QueueReceiver, QueueSender, QueueStatistics, create_ends};
+
+/// The longest time for which a thread blocks without checking [`Supervisor::is_stopping`].
+pub const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Shared {
+    stop_signal: watch::Sender<bool>,
+    failure: Mutex<Option<anyhow::Error>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+    queues: Mutex<Vec<Arc<QueueAccount>>>,
+}
+
+/// Starts threads, and stops all of them when one fails. Clones share one state.
+#[derive(Clone, Default)]
+pub struct Supervisor(Arc<Shared>);
+
+impl Supervisor {
+    /// Starts a thread. If `body` fails, the node stops and reports the error.
+    pub fn spawn_thread(
+        &self,
+        name: &str,
+        body: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let supervisor = self.clone();
+        let description = format!("the {name} thread failed");
+        let run_body = move || {
+            if let Err(error) = body(&supervisor) {
+                supervisor.report_failure(error.context(description));
+            }
+        };
+        let thread = std::thread::Builder::new()
+            .name(name.to_owned())
+            .spawn(run_body)
+            .with_context(|| format!("cannot start the {name} thread"))?;
+        self.0.threads.lock().push(thread);
+        Ok(())
+    }
+
+    /// Creates a queue that [`Self::list_queue_statistics`] reports under `name`.
+    pub fn create_queue<T>(
+        &self,
+        name: &'static str,
+        capacity_bytes: usize,
+    ) -> (QueueSender<T>, QueueReceiver<T>) {
+        let account = Arc::new(QueueAccount::new(name, capacity_bytes));
+        self.0.queues.lock().push(account.clone());
+        create_ends(account)
+    }
+
+    pub fn list_queue_statistics(&self) -> Vec<QueueStatistics> {
+        let queues = self.0.queues.lock();
+        queues.iter().map(|queue| queue.get_statistics()).collect()
+    }
+
+    /// Stops the node because of `error`. The first error is the one reported.
+    pub fn report_failure(&self, error: anyhow::Error) {
+        tracing::error!("stopping: {error:#}");
+        self.0.failure.lock().get_or_insert(error);
+        self.request_stop();
+    }
+
+    pub fn request_stop(&self) {
+        self.0.stop_signal.send_replace(true);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        *self.0.stop_signal.borrow()
+    }
+
+    pub async fn wait_for_stop(&self) {
+        let mut stop_signal = self.0.stop_signal.subscribe();
+        // The sender lives as long as `self`.
+        _ = stop_signal.wait_for(|is_stopping| *is_stopping).await;
+    }
+
+    /// Waits for every thread to exit, and returns the failure that stopped the node, if any.
+    pub fn join_threads(&self) -> Result<()> {
+        let take_thread = || self.0.threads.lock().pop();
+        while let Some(thread) = take_thread() {
+            let name = thread.thread().name().unwrap_or_default().to_owned();
+            if thread.join().is_err() {
+                self.report_failure(anyhow!("the {name} thread panicked"));
+            }
+        }
+        self.0.failure.lock().take().map_or(Ok(()), Err)
+    }
+}

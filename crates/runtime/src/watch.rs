@@ -1,0 +1,49 @@
+//! The latest value of something that one thread produces and others act on.
+//!
+//! Neither end ever waits. A reader that sees a value also sees everything that the writer did
+//! before it set that value. Each watch has a type of its own, so two cannot be wired crosswise.
+
+use std::sync::Arc;
+
+use crossbeam_utils::atomic::AtomicCell;
+
+/// The highest block that the node knows to be finalized.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FinalizedHeight(pub u64);
+
+/// The highest block that the node has executed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ExecutedHeight(pub u64);
+
+/// The validators to which the node has a bulk connection, and the node itself if it is one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ConnectedValidatorCount(pub usize);
+
+/// The median round trip to the connected validators, in microseconds; 0 until measured.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct BulkRoundTripMicros(pub u64);
+
+#[derive(Debug)]
+pub struct WatchWriter<T: Copy>(Arc<AtomicCell<T>>);
+
+#[derive(Debug, Clone)]
+pub struct WatchReader<T: Copy>(Arc<AtomicCell<T>>);
+
+/// Creates a watch that holds `T::default()`.
+pub fn create_watch<T: Copy + Default>() -> (WatchWriter<T>, WatchReader<T>) {
+    const { assert!(AtomicCell::<T>::is_lock_free()) };
+    let cell = Arc::new(AtomicCell::default());
+    (WatchWriter(cell.clone()), WatchReader(cell))
+}
+
+impl<T: Copy> WatchWriter<T> {
+    pub fn set_value(&self, value: T) {
+        self.0.store(value);
+    }
+}
+
+impl<T: Copy> WatchReader<T> {
+    pub fn get_value(&self) -> T {
+        self.0.load()
+    }
+}

@@ -1,0 +1,227 @@
+//! Read access to the finalized log: block headers, and the batches that they order.
+
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+use vatrena_types::{Batch, BatchId, FinalizedBlock, ValidatorIndex};
+
+use crate::{BatchReader, BlockStore, Location, StorageError};
+
+/// Execution and live readers follow within milliseconds, so older batches only occupy memory.
+const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
+const MAX_PENDING_REPAIRS: usize = 4_096;
+
+/// A lane and a height in it.
+pub type LanePosition = (ValidatorIndex, u64);
+
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// The batch is not assembled yet, or it was corrupt and is being fetched again. Retry later.
+    #[error("the batch at height {height} of lane {lane} is not available yet")]
+    Unavailable { lane: ValidatorIndex, height: u64 },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// The log of one node. Reads of recent data come from memory; the others block on the disk.
+pub struct FinalizedLog {
+    blocks: BlockStore,
+    batches: BatchReader,
+    cache: Mutex<BatchCache>,
+    corrupt_batches: Mutex<BTreeSet<LanePosition>>,
+    assembled_height: Mutex<u64>,
+    assembled_condition: Condvar,
+    assembled_watch: watch::Sender<u64>,
+}
+
+impl FinalizedLog {
+    pub fn new(
+        blocks: BlockStore,
+        batches: BatchReader,
+        assembled_height: u64,
+        cache_bytes: usize,
+    ) -> Self {
+        Self {
+            blocks,
+            batches,
+            cache: Mutex::new(BatchCache {
+                capacity_bytes: cache_bytes,
+                ..BatchCache::default()
+            }),
+            corrupt_batches: Mutex::default(),
+            assembled_height: Mutex::new(assembled_height),
+            assembled_condition: Condvar::new(),
+            assembled_watch: watch::Sender::new(assembled_height),
+        }
+    }
+
+    pub fn get_block_store(&self) -> &BlockStore {
+        &self.blocks
+    }
+
+    /// Returns the finalized block at `height`, or `None` while it is missing or being repaired.
+    /// After a crash, that can be the case even below the assembled height.
+    pub fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
+        match self.blocks.get_block(height) {
+            Err(error) if error.is_corruption() => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Returns the height up to which the body of every block is stored.
+    pub fn get_assembled_height(&self) -> u64 {
+        *self.assembled_height.lock()
+    }
+
+    /// Blocks until the assembled height reaches `height` or `timeout` passes, and returns it.
+    pub fn wait_for_height(&self, height: u64, timeout: Duration) -> u64 {
+        let mut assembled_height = self.assembled_height.lock();
+        self.assembled_condition.wait_while_for(
+            &mut assembled_height,
+            |assembled| *assembled < height,
+            timeout,
+        );
+        *assembled_height
+    }
+
+    pub fn subscribe_height(&self) -> watch::Receiver<u64> {
+        self.assembled_watch.subscribe()
+    }
+
+    /// Returns the batch that the log orders at `height` of `lane`.
+    pub fn read_batch(&self, lane: ValidatorIndex, height: u64) -> Result<Arc<Batch>, LogError> {
+        if let Some(batch) = self.cache.lock().get_ordered((lane, height)) {
+            return Ok(batch);
+        }
+        match Batch::decode(self.read_stored_bytes(lane, height)?) {
+            Ok(batch) if (batch.get_id().lane, batch.get_id().height) == (lane, height) => {
+                Ok(Arc::new(batch))
+            }
+            _ => Err(self.request_repair(lane, height)),
+        }
+    }
+
+    /// Returns the encoding of [`FinalizedLog::read_batch`], without parsing or hashing it.
+    pub fn read_batch_bytes(&self, lane: ValidatorIndex, height: u64) -> Result<Bytes, LogError> {
+        let cached = self.cache.lock().get_ordered((lane, height));
+        cached.map_or_else(
+            || self.read_stored_bytes(lane, height),
+            |batch| Ok(batch.get_bytes().clone()),
+        )
+    }
+
+    fn read_stored_bytes(&self, lane: ValidatorIndex, height: u64) -> Result<Bytes, LogError> {
+        match self.batches.read_ordered(lane, height) {
+            Ok(bytes) => bytes.ok_or(LogError::Unavailable { lane, height }),
+            Err(error) if error.is_corruption() => Err(self.request_repair(lane, height)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn request_repair(&self, lane: ValidatorIndex, height: u64) -> LogError {
+        let mut corrupt_batches = self.corrupt_batches.lock();
+        if corrupt_batches.len() < MAX_PENDING_REPAIRS {
+            corrupt_batches.insert((lane, height));
+        }
+        LogError::Unavailable { lane, height }
+    }
+
+    /// Returns the ordered batches that reads found corrupt since the last call.
+    pub fn take_corrupt_batches(&self) -> BTreeSet<LanePosition> {
+        std::mem::take(&mut self.corrupt_batches.lock())
+    }
+
+    pub fn get_batch_reader(&self) -> &BatchReader {
+        &self.batches
+    }
+
+    /// Returns the encoding of a stored batch that may not be ordered.
+    pub fn read_unordered_bytes(&self, id: BatchId, location: Location) -> Result<Bytes, LogError> {
+        let cached = self
+            .cache
+            .lock()
+            .entries
+            .get(&(id.lane, id.height))
+            .map(|entry| entry.batch.clone());
+        match cached.filter(|batch| batch.get_id() == id) {
+            Some(batch) => Ok(batch.get_bytes().clone()),
+            None => Ok(self.batches.read_batch(location)?),
+        }
+    }
+
+    pub fn cache_batch(&self, batch: Arc<Batch>, now: Instant) {
+        // The evicted batches are freed after the lock is released.
+        let _evicted = self.cache.lock().insert_batch(batch, now);
+    }
+
+    /// Makes cached copies of `ids` visible to readers, after the batch store has indexed them.
+    pub fn mark_ordered(&self, ids: &[BatchId]) {
+        let mut cache = self.cache.lock();
+        for &id in ids {
+            if let Some(entry) = cache.entries.get_mut(&(id.lane, id.height)) {
+                entry.is_ordered = entry.batch.get_id() == id;
+            }
+        }
+    }
+
+    pub fn publish_height(&self, height: u64) {
+        *self.assembled_height.lock() = height;
+        self.assembled_condition.notify_all();
+        self.assembled_watch.send_replace(height);
+    }
+}
+
+struct CacheEntry {
+    batch: Arc<Batch>,
+    is_ordered: bool,
+}
+
+/// The most recently stored batches. Of two forks at one position it keeps the first.
+#[derive(Default)]
+struct BatchCache {
+    entries: HashMap<LanePosition, CacheEntry>,
+    insertion_order: VecDeque<(Instant, LanePosition)>,
+    size_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl BatchCache {
+    fn get_ordered(&self, position: LanePosition) -> Option<Arc<Batch>> {
+        self.entries
+            .get(&position)
+            .filter(|entry| entry.is_ordered)
+            .map(|entry| entry.batch.clone())
+    }
+
+    /// Returns the entries that it evicted.
+    fn insert_batch(&mut self, batch: Arc<Batch>, now: Instant) -> Vec<CacheEntry> {
+        let position = (batch.get_id().lane, batch.get_id().height);
+        self.entries.entry(position).or_insert_with(|| {
+            self.size_bytes += batch.get_memory_bytes();
+            self.insertion_order.push_back((now, position));
+            CacheEntry {
+                batch,
+                is_ordered: false,
+            }
+        });
+        let mut evicted = Vec::new();
+        while let Some(&(inserted_at, oldest)) = self.insertion_order.front()
+            && (self.size_bytes > self.capacity_bytes || now - inserted_at > MAX_CACHE_AGE)
+        {
+            self.insertion_order.pop_front();
+            let entry = self
+                .entries
+                .remove(&oldest)
+                .expect("every listed position has an entry");
+            self.size_bytes -= entry.batch.get_memory_bytes();
+            evicted.push(entry);
+        }
+        evicted
+    }
+}

@@ -1,0 +1,61 @@
+//! The layout of a node's directory.
+
+use std::path::PathBuf;
+
+/// The files of one node. Deleting the data directory is the same as replacing the disk.
+#[derive(Debug, Clone)]
+pub struct NodeDirectory(pub PathBuf);
+
+impl NodeDirectory {
+    pub fn get_config_path(&self) -> PathBuf {
+        self.0.join("node.toml")
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.0.join("genesis.toml")
+    }
+
+    pub fn get_accounts_path(&self) -> PathBuf {
+        self.0.join("accounts.csv")
+    }
+
+    pub fn get_key_path(&self) -> PathBuf {
+        self.0.join("node.key")
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    pub fn get_chain_id_path(&self) -> PathBuf {
+        self.get_data_directory().join("chain-id")
+    }
+
+    pub fn get_batches_directory(&self) -> PathBuf {
+        self.get_data_directory().join("batches")
+    }
+
+    pub fn get_blocks_directory(&self) -> PathBuf {
+        self.get_data_directory().join("blocks")
+    }
+
+    pub fn get_wal_directory(&self) -> PathBuf {
+        self.get_data_directory().join("wal")
+    }
+
+    pub fn get_results_directory(&self) -> PathBuf {
+        self.get_data_directory().join("results")
+    }
+
+    pub fn get_snapshot_directory(&self) -> PathBuf {
+        self.get_data_directory().join("snapshots")
+    }
+
+    pub fn get_sequence_index_directory(&self) -> PathBuf {
+        self.get_data_directory().join("sequence-index")
+    }
+
+    pub fn get_evidence_directory(&self) -> PathBuf {
+        self.get_data_directory().join("evidence")
+    }
+}

@@ -1,0 +1,139 @@
+//! The outcomes and certificates of executed blocks.
+
+use std::{collections::VecDeque, path::Path, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use vatrena_ledger::{BatchResults, Certificates, ResultRecord, SettledBlock};
+use vatrena_types::{decode, encode};
+
+use crate::{HeightStore, Result, StorageError};
+
+/// The first byte of a record.
+const FORMAT_VERSION: u8 = 1;
+
+/// Complete blocks stay in memory up to both of these bounds.
+const MAX_RECENT_BLOCKS: usize = 512;
+const MAX_RECENT_BYTES: usize = 48 << 20;
+
+/// Reads the record at `height` of a result store's `store`.
+pub fn read_result_record(store: &HeightStore, height: u64) -> Result<Option<ResultRecord>> {
+    let Some(bytes) = store.get_record(height)? else {
+        return Ok(None);
+    };
+    let Some(encoding) = bytes.strip_prefix(&[FORMAT_VERSION]) else {
+        return Err(StorageError::UnsupportedVersion {
+            path: store.get_directory().to_owned(),
+            found: bytes.first().copied().unwrap_or(0).into(),
+            expected: FORMAT_VERSION.into(),
+        });
+    };
+    decode(encoding).map(Some).map_err(|error| {
+        StorageError::new_corrupt(store.get_directory(), format!("height {height}: {error}"))
+    })
+}
+
+#[derive(Default)]
+struct RecentBlocks {
+    /// Consecutive heights, with the memory of each.
+    blocks: VecDeque<(Arc<SettledBlock>, usize)>,
+    size_bytes: usize,
+}
+
+/// The certified blocks: the recent ones in memory, and the complete ones on disk.
+pub struct ResultStore {
+    store: HeightStore,
+    recent: Mutex<RecentBlocks>,
+    certified_height: watch::Sender<u64>,
+}
+
+impl ResultStore {
+    pub fn open(directory: &Path) -> Result<Self> {
+        Ok(Self {
+            store: HeightStore::open(directory)?,
+            recent: Mutex::default(),
+            certified_height: watch::Sender::new(0),
+        })
+    }
+
+    /// Declares the blocks up to the snapshot at `height` certified.
+    pub fn resume_after(&self, height: u64) {
+        self.certified_height.send_replace(height);
+    }
+
+    /// Returns the height up to which every record was stored.
+    pub fn get_stored_height(&self) -> u64 {
+        self.store.get_contiguous_height()
+    }
+
+    pub fn get_certified_height(&self) -> u64 {
+        *self.certified_height.borrow()
+    }
+
+    pub fn subscribe_height(&self) -> watch::Receiver<u64> {
+        self.certified_height.subscribe()
+    }
+
+    /// Makes the next certified block visible, and evicts old blocks up to `complete_height`.
+    pub fn publish_block(&self, block: Arc<SettledBlock>, complete_height: u64) {
+        let (height, block_bytes) = (block.get_height(), block.get_memory_bytes());
+        let mut recent = self.recent.lock();
+        recent.blocks.push_back((block, block_bytes));
+        recent.size_bytes += block_bytes;
+        while (recent.blocks.len() > MAX_RECENT_BLOCKS || recent.size_bytes > MAX_RECENT_BYTES)
+            && let Some((_, evicted_bytes)) = recent
+                .blocks
+                .pop_front_if(|(oldest, _)| oldest.get_height() <= complete_height)
+        {
+            recent.size_bytes -= evicted_bytes;
+        }
+        drop(recent);
+        self.certified_height.send_replace(height);
+    }
+
+    fn get_recent_block(&self, height: u64) -> Option<Arc<SettledBlock>> {
+        let recent = self.recent.lock();
+        let offset = height.checked_sub(recent.blocks.front()?.0.get_height())?;
+        Some(recent.blocks.get(usize::try_from(offset).ok()?)?.0.clone())
+    }
+
+    /// Returns `None` if the block is not certified, or if its record is corrupt and awaits repair.
+    pub fn get_block(&self, height: u64) -> Result<Option<Arc<SettledBlock>>> {
+        if height > self.get_certified_height() {
+            return Ok(None);
+        }
+        match self.get_recent_block(height) {
+            Some(block) => Ok(Some(block)),
+            None => Ok(self
+                .read_record(height)?
+                .map(|record| Arc::new(record.into_block()))),
+        }
+    }
+
+    /// Returns `None` if the record is missing or corrupt.
+    pub fn read_record(&self, height: u64) -> Result<Option<ResultRecord>> {
+        match read_result_record(&self.store, height) {
+            Err(error) if error.is_corruption() => Ok(None),
+            result => result,
+        }
+    }
+
+    pub fn write_record(
+        &self,
+        certificates: &Certificates,
+        batches: &[BatchResults],
+    ) -> Result<()> {
+        let record = encode(&(FORMAT_VERSION, certificates, batches));
+        self.store
+            .put_record(certificates.results.statement.height, &record)
+    }
+
+    /// Returns the lowest height at which a read found a corrupt record.
+    pub fn find_corrupt_height(&self) -> Option<u64> {
+        self.store.get_corrupt_heights().first().copied()
+    }
+
+    pub fn sync_records(&self) -> Result<()> {
+        self.store.sync_records()
+    }
+}
