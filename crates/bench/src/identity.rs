@@ -1,7 +1,8 @@
 //! Names and keys, derived from the workload's seed. Anyone who knows the seed knows every key.
 
 use rand::RngExt;
-use vatrena_types::{AccountId, CurrencyCode, SecretKey};
+use vatrena_client::{ClientGroup, Credential, Grant};
+use vatrena_types::{AccountId, CurrencyCode, Genesis, SecretKey};
 
 use crate::random::{Stream, create_generator};
 
@@ -13,6 +14,16 @@ pub fn get_currency() -> CurrencyCode {
 
 pub fn derive_key(seed: u64, stream: Stream, index: usize) -> SecretKey {
     SecretKey::from_seed(create_generator(seed, stream, index as u64).random())
+}
+
+/// Creates a client group with a new credential, of every scope, from the member at `index` modulo
+/// the number of members.
+pub fn create_client_group(genesis: &Genesis, seed: u64, index: usize) -> ClientGroup {
+    let member_index = index % genesis.validators.len();
+    let member = genesis.validators[member_index].name;
+    let grant = Grant::create_unrestricted(genesis.compute_chain_id(), member);
+    let admin_key = derive_key(seed, Stream::AdminKey, member_index);
+    ClientGroup::new(genesis).with_credential(Credential::issue_in_memory(grant, &[admin_key]))
 }
 
 pub fn format_account_id(index: u32) -> AccountId {

@@ -4,10 +4,11 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatrena_node::key_file::{read_secret_key, write_secret_key};
-use vatrena_types::{AccountId, MAX_VALIDATORS, PublicKey, SecretKey};
+use vatrena_client::{Credential, Grant};
+use vatrena_node::key_file::{read_private_file, read_secret_key, write_secret_key};
+use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, SecretKey};
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
 pub const MAX_TIMEOUT_S: u64 = 3_600;
@@ -19,6 +20,9 @@ pub struct ClientConfig {
     pub genesis: PathBuf,
     /// Holds `ACCOUNT.key` for each account that this client signs for.
     pub key_directory: PathBuf,
+    /// The credential to present. Without one, a client whose key directory holds a member's
+    /// administrative key issues one to itself, and any other is anonymous.
+    pub credential: Option<PathBuf>,
     /// How long a read or a payment may take.
     pub timeout_s: u64,
     /// The name of the validator that is asked first.
@@ -40,6 +44,7 @@ impl Default for ClientConfig {
         Self {
             genesis: "genesis.toml".into(),
             key_directory: "keys".into(),
+            credential: None,
             timeout_s: 30,
             preferred_validator: None,
             followers: Vec::new(),
@@ -76,8 +81,40 @@ impl ClientConfig {
         Ok(Self {
             genesis: path.with_file_name("").join(config.genesis),
             key_directory: path.with_file_name("").join(config.key_directory),
+            credential: config
+                .credential
+                .map(|file| path.with_file_name("").join(file)),
             ..config
         })
+    }
+
+    /// Returns the credential with which to connect to the network of `genesis`.
+    pub fn load_credential(&self, genesis: &Genesis) -> Result<Option<Credential>> {
+        let chain_id = genesis.compute_chain_id();
+        let Some(path) = &self.credential else {
+            let keys = KeyDirectory(self.key_directory.clone());
+            let issue_credential = |member| {
+                let grant = Grant::create_unrestricted(chain_id, member);
+                Ok(Credential::issue_in_memory(
+                    grant,
+                    &keys.load_candidate_keys(member)?,
+                ))
+            };
+            return keys.find_member(genesis).map(issue_credential).transpose();
+        };
+        let parse_file = || -> Result<Credential> {
+            let credential = Credential::parse_pem(&read_private_file(path)?)?;
+            let actual = credential.get_grant().chain_id;
+            ensure!(
+                actual == chain_id,
+                "it is for network {actual}, expected {chain_id}"
+            );
+            Ok(credential)
+        };
+        let credential = parse_file();
+        credential
+            .map(Some)
+            .with_context(|| format!("cannot use credential {}", path.display()))
     }
 
     pub fn write_file(&self, path: &Path) -> Result<()> {
@@ -123,22 +160,31 @@ impl KeyDirectory {
         Ok(())
     }
 
+    /// Returns the first member of `genesis` whose administrative key is in the directory.
+    pub fn find_member(&self, genesis: &Genesis) -> Option<AccountId> {
+        let mut members = genesis.validators.iter().map(|validator| validator.name);
+        members.find(|&name| self.check_key_exists(name).is_ok())
+    }
+
+    /// Returns the one or two keys of `account`, either of which may be the one in the ledger.
+    pub fn load_candidate_keys(&self, account: AccountId) -> Result<Vec<SecretKey>> {
+        self.check_key_exists(account)?;
+        let paths = [self.get_key_path(account), self.get_next_key_path(account)];
+        let paths = paths.iter().filter(|path| path.exists());
+        paths.map(|path| read_secret_key(path)).collect()
+    }
+
     /// Returns the secret key of `account` whose public key is `expected`.
     pub fn load_key(&self, account: AccountId, expected: PublicKey) -> Result<SecretKey> {
-        self.check_key_exists(account)?;
-        for path in [self.get_key_path(account), self.get_next_key_path(account)] {
-            if path.exists() {
-                let key = read_secret_key(&path)?;
-                if key.get_public_key() == expected {
-                    return Ok(key);
-                }
-            }
-        }
-        let path = self.get_key_path(account);
-        bail!(
-            "{} is not the current key of {account}, which is {expected}",
-            path.display()
-        )
+        let mut keys = self.load_candidate_keys(account)?.into_iter();
+        keys.find(|key| key.get_public_key() == expected)
+            .with_context(|| {
+                let path = self.get_key_path(account);
+                format!(
+                    "{} is not the current key of {account}, which is {expected}",
+                    path.display()
+                )
+            })
     }
 
     /// Generates the key of an account that the genesis file creates.

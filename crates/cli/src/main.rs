@@ -62,6 +62,9 @@ enum Command {
     Issue(commands::account::AmountArguments),
     /// Destroy funds in an account; signed by the currency's issuer
     Redeem(commands::account::AmountArguments),
+    /// Issue and revoke the credentials of a member's systems
+    #[command(subcommand)]
+    Credential(commands::credential::Command),
     /// Generate and show keys
     #[command(subcommand)]
     Key(commands::key::Command),
@@ -128,6 +131,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Account(command) => run_async(commands::account::run_command(command)),
         Command::Issue(arguments) => run_async(commands::account::issue_funds(arguments)),
         Command::Redeem(arguments) => run_async(commands::account::redeem_funds(arguments)),
+        Command::Credential(command) => run_async(commands::credential::run_command(command)),
         Command::Key(command) => commands::key::run_command(command),
         Command::Member(command) => commands::member::run_command(command),
         Command::Genesis(command) => commands::genesis::run_command(command),

@@ -106,6 +106,10 @@ impl Session {
         } else {
             ClientGroup::new(&genesis)
         };
+        let group = match config.load_credential(&genesis)? {
+            Some(credential) => group.with_credential(credential),
+            None => group,
+        };
         let client = group.create_client(ClientOptions {
             preferred_validator: config.preferred_validator.map(find_validator).transpose()?,
             timeout,
@@ -136,6 +140,19 @@ impl Session {
     pub fn save_high_water_mark(&self) {
         let height = self.client.get_high_water_mark();
         warn_on_error(self.state_file.raise_high_water_mark(height));
+    }
+
+    /// Returns `requested`, or else the first member whose administrative key the client holds.
+    pub fn select_member(&self, requested: Option<AccountId>) -> Result<AccountId> {
+        let member = requested.or_else(|| self.keys.find_member(&self.genesis));
+        let member = member
+            .with_context(|| format!("{} has no key of a member bank", self.keys.0.display()))?;
+        let mut validators = self.genesis.validators.iter();
+        ensure!(
+            validators.any(|entry| entry.name == member),
+            "{member} is not a member bank"
+        );
+        Ok(member)
     }
 
     /// Fails if the client is connected to followers.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use vatrena_types::{
     BatchError, CertificateError, DecodeError, Outcome, ProofError, TransactionError,
-    ValidatorIndex,
+    ValidatorIndex, ValidatorSet,
 };
 
-use crate::proto::Refusal;
+use crate::proto::{Refusal, RefusalCause};
 
 /// Why one validator did not deliver a verified answer. It says nothing about the others.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -24,6 +24,9 @@ pub enum NodeError {
     Stale { height: u64, minimum_height: u64 },
     #[error("no answer")]
     NoAnswer,
+    /// More nodes than may be faulty have denied access. It holds the reason that the last one gave.
+    #[error("access denied: {0}")]
+    AccessDenied(String),
 }
 
 impl NodeError {
@@ -41,6 +44,34 @@ impl NodeError {
             height,
             minimum_height,
         })
+    }
+}
+
+/// The nodes that have denied access to one call. Any f of them may be Byzantine.
+#[derive(Default)]
+pub(crate) struct Denials(ValidatorSet);
+
+impl Denials {
+    /// Returns [`NodeError::AccessDenied`] if `error` is a denial and brings the count to `quorum`.
+    pub fn record_error(
+        &mut self,
+        validator_index: ValidatorIndex,
+        error: &NodeError,
+        quorum: usize,
+    ) -> Option<NodeError> {
+        use tonic::Code::{PermissionDenied, Unauthenticated};
+        let reason = match error {
+            NodeError::Call {
+                code: Unauthenticated | PermissionDenied,
+                message,
+            } => message,
+            NodeError::Refused(refusal) if refusal.cause() == RefusalCause::NotPermitted => {
+                &refusal.message
+            }
+            _ => return None,
+        };
+        self.0.insert(validator_index);
+        (self.0.len() >= quorum).then(|| NodeError::AccessDenied(reason.clone()))
     }
 }
 
@@ -87,6 +118,10 @@ pub enum SubmitError {
         reported_outcome: Option<Outcome>,
         is_expired: bool,
     },
+    /// More validators than may be faulty refuse the credential. One that has received the signed
+    /// transaction can still order it until it expires.
+    #[error(transparent)]
+    AccessDenied(NodeError),
     /// The transaction may have taken effect, or still may. Look it up, or submit it again.
     #[error(
         "the outcome is unknown after {elapsed:.1?}; last from validator {validator_index}: {last_error}"
@@ -98,13 +133,21 @@ pub enum SubmitError {
     },
 }
 
-/// No validator delivered a verified answer in time.
+/// No validator delivered a verified answer in time, or access is denied.
 #[derive(Debug, Clone, thiserror::Error)]
-#[error(
-    "no verified answer within {timeout:.1?}; last from validator {validator_index}: {last_error}"
-)]
+#[error("{}", match last_error {
+    NodeError::AccessDenied(_) => last_error.to_string(),
+    _ => format!("no verified answer within {timeout:.1?}; last from validator {validator_index}: {last_error}"),
+})]
 pub struct ReadError {
     pub timeout: Duration,
     pub validator_index: ValidatorIndex,
     pub last_error: NodeError,
+}
+
+impl ReadError {
+    /// Whether the credential is missing, invalid or insufficient, so that a retry cannot succeed.
+    pub fn is_access_denied(&self) -> bool {
+        matches!(self.last_error, NodeError::AccessDenied(_))
+    }
 }

@@ -128,6 +128,11 @@ impl ClientGroup {
         }
     }
 
+    /// Returns how many nodes must agree on a claim that has no proof: f + 1, or all if fewer.
+    pub(crate) fn get_witness_count(&self) -> usize {
+        (self.get_committee().get_fault_limit() + 1).min(self.iter_nodes().len())
+    }
+
     pub(crate) fn iter_nodes(&self) -> std::ops::Range<ValidatorIndex> {
         0..self.context.endpoints.len() as ValidatorIndex
     }

@@ -16,6 +16,7 @@ use crate::{
     Client, LogContent, NodeError, ReadError,
     connection::Connection,
     context::GroupContext,
+    error::Denials,
     proto::{BlockOutcomes, ReadLogRequest, ReadLogResponse, read_log_response::Item},
 };
 
@@ -98,15 +99,22 @@ impl LogReader {
         let time_limit = self.client.get_timeout();
         let mut last_error = (self.client.get_preferred_validator(), NodeError::NoAnswer);
         let attempts = async {
+            let mut denials = Denials::default();
             loop {
                 match self.read_from_source().await {
-                    Ok(block) => return block,
+                    Ok(block) => return Some(block),
                     Err(error) => {
                         let validator_index = self.previous_validator.unwrap_or(last_error.0);
                         self.client
                             .get_group()
                             .context
                             .record_error(validator_index, &error);
+                        let quorum = self.client.get_group().get_witness_count();
+                        if let Some(denial) = denials.record_error(validator_index, &error, quorum)
+                        {
+                            last_error = (validator_index, denial);
+                            return None;
+                        }
                         last_error = (validator_index, error);
                         self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
                         sleep(RETRY_PAUSE).await;
@@ -116,7 +124,7 @@ impl LogReader {
         };
         let result = timeout(time_limit, attempts).await;
         let (validator_index, last_error) = last_error;
-        let block = result.map_err(|_| ReadError {
+        let block = result.ok().flatten().ok_or(ReadError {
             timeout: time_limit,
             validator_index,
             last_error,

@@ -8,13 +8,14 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout};
 use vatrena_types::{
-    AccountId, AccountProof, CommitCertificate, SettlementReceipt, ValidatorIndex, ValidatorSet,
-    decode,
+    AccountId, AccountProof, CommitCertificate, Digest, SettlementReceipt, ValidatorIndex,
+    ValidatorSet, decode,
 };
 
 use crate::{
     Client, NodeError, ReadError, Settled,
     connection::Connection,
+    error::Denials,
     failover::Stage,
     proto::{
         Absence, GetAccountRequest, GetHeadRequest, GetSettlementRequest, GetStatusRequest,
@@ -80,7 +81,7 @@ impl Client {
         sequence: u64,
     ) -> Result<Option<Settled>, ReadError> {
         Ok(self
-            .find_settlement(payer, sequence, self.get_high_water_mark(), None)
+            .find_settlement(payer, sequence, self.get_high_water_mark(), None, None)
             .await?
             .into_option())
     }
@@ -150,6 +151,7 @@ impl Client {
         sequence: u64,
         minimum_height: u64,
         late_validator: Option<ValidatorIndex>,
+        submitted_id: Option<Digest>,
     ) -> Result<Answer<Settled>, ReadError> {
         let context = &self.get_group().context;
         let hedge_delay = context
@@ -161,6 +163,8 @@ impl Client {
                 payer: payer.to_string(),
                 sequence,
                 minimum_height,
+                transaction_id: submitted_id
+                    .map_or_else(Default::default, |id| id.0.to_vec().into()),
             };
             let settlement = match require_result(
                 rpc_client
@@ -249,7 +253,6 @@ impl Client {
         ask_validator: impl Fn(ValidatorIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
-        let committee = group.get_committee();
         let deadline = started_at + self.get_timeout();
         let ask_validator = &ask_validator;
         let start_call = |connection: Arc<Connection>| async move {
@@ -274,7 +277,8 @@ impl Client {
                 .into_iter()
                 .for_each(|index| _ = failed.insert(index)),
         }
-        let absence_quorum = (committee.get_fault_limit() + 1).min(group.iter_nodes().len());
+        let absence_quorum = group.get_witness_count();
+        let mut denials = Denials::default();
         let (mut absence_count, mut absence_timestamp_ms) = (0, u64::MAX);
         let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
         let (mut hedge_count, mut hedge_at) = (0, started_at + hedge_delay);
@@ -307,6 +311,9 @@ impl Client {
                         }
                     }
                     Err(error) => {
+                        if let Some(last_error) = denials.record_error(validator_index, &error, absence_quorum) {
+                            return Err(ReadError { timeout: self.get_timeout(), validator_index, last_error });
+                        }
                         group.context.record_error(validator_index, &error);
                         asked.remove(validator_index);
                         failed.insert(validator_index);

@@ -20,6 +20,7 @@ use crate::{
     backlog::join_backlog,
     connection::{Connection, Event, Inbox, TransactionCopy},
     context::GroupContext,
+    error::Denials,
     failover::{Hedge, HedgeTimer, Stage},
     probe::start_due_probe,
     proto::{Refusal, RefusalCause},
@@ -49,6 +50,7 @@ pub struct Submission {
     failure_count: u32,
     last_error: (ValidatorIndex, NodeError),
     invalidity: Option<TransactionError>,
+    denials: Denials,
     committed: Option<Box<Committed>>,
     settled: Option<Box<Settled>>,
     reported_outcome: Option<Outcome>,
@@ -74,6 +76,7 @@ impl Submission {
                 .check_network(context.committee.get_chain_id())
                 .err(),
             inbox: Inbox::new(transaction),
+            denials: Denials::default(),
             started_at: now,
             deadline: now + client.get_timeout(),
             copies: Vec::with_capacity(1),
@@ -146,6 +149,11 @@ impl Submission {
         while !is_done(self) {
             if let Some(error) = &self.invalidity {
                 return Err(error.clone().into());
+            }
+            if let (_, error @ NodeError::AccessDenied(_)) = &self.last_error
+                && self.copies.is_empty()
+            {
+                return Err(SubmitError::AccessDenied(error.clone()));
             }
             if self.committed.is_some()
                 && lookup.is_none()
@@ -228,7 +236,9 @@ impl Submission {
                 if let NodeError::Refused(refusal) = &error {
                     self.handle_refusal(copy_index, refusal, now);
                 }
-                self.last_error = (validator_index, error);
+                let quorum = self.client.get_group().get_witness_count();
+                let denial = self.denials.record_error(validator_index, &error, quorum);
+                self.last_error = (validator_index, denial.unwrap_or(error));
             }
         }
         self.copies.remove(copy_index);
@@ -356,9 +366,16 @@ impl Submission {
             .iter()
             .find(|live| live.is_committed)
             .map(|live| live.copy.get_validator_index());
+        let submitted_id = Some(self.get_transaction().get_id());
         Box::pin(async move {
             client
-                .find_settlement(payer, sequence, minimum_height, late_validator)
+                .find_settlement(
+                    payer,
+                    sequence,
+                    minimum_height,
+                    late_validator,
+                    submitted_id,
+                )
                 .await
         })
     }

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import grpc
 from google.protobuf.message import Message
@@ -35,8 +36,9 @@ _RESPONSE_TYPES: dict[str, type[Message]] = {
 _TRANSPORT_ERRORS = (grpc.RpcError, OSError, ValueError)
 
 
-def connect_validator(validator: Validator) -> Connection:
-    return Connection(validator.api_address, validator.key, _CONNECT_TIMEOUT_S)
+def connect_validator(validator: Validator, credential_path: Path) -> Connection:
+    credential = credential_path.read_bytes()
+    return Connection(validator.api_address, validator.key, _CONNECT_TIMEOUT_S, credential)
 
 
 def stream_log(
@@ -70,8 +72,9 @@ class _PendingTransaction:
 class RawClient:
     """Keeps a `Submit` stream to every validator, and reconnects as soon as one restarts."""
 
-    def __init__(self, genesis: Genesis, writer: RecordWriter) -> None:
+    def __init__(self, genesis: Genesis, credential_path: Path, writer: RecordWriter) -> None:
         self.genesis = genesis
+        self._credential_path = credential_path
         self.high_water_mark = 0
         self.last_committed: Transaction | None = None
         self._writer = writer
@@ -171,7 +174,9 @@ class RawClient:
     def _run_streams(self, validator: int) -> None:
         while not self._is_closed:
             with contextlib.suppress(*_TRANSPORT_ERRORS):
-                connection = connect_validator(self.genesis.validators[validator])
+                connection = connect_validator(
+                    self.genesis.validators[validator], self._credential_path
+                )
                 stream = self._streams[validator] = _Stream(next(self._counter), connection)
                 try:
                     self._receive_answers(validator, stream)

@@ -4,6 +4,8 @@ import collections
 import contextlib
 import multiprocessing
 import random
+import shutil
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -14,7 +16,7 @@ from vatrena.v1 import ledger_pb2
 
 from .encoding import Reader, derive_public_key
 from .genesis import Genesis
-from .keys import load_administrative_keys
+from .keys import KEY_FILE_PREFIX, load_administrative_keys
 from .log import BlockHeader
 from .raw_client import RawClient, connect_validator, stream_log
 from .raw_traffic import RawTraffic
@@ -51,12 +53,17 @@ def record_clients(options: RecorderOptions) -> None:
     genesis = Genesis.parse_toml(genesis_toml)
     accounts_file = (directory / "accounts.csv").read_bytes() if genesis.accounts_sha256 else b""
     keys = load_administrative_keys(directory, genesis)
-    wallet = Wallet(genesis, keys, random.getrandbits(_RUN_ID_BITS), _ACCOUNT_COUNT)
     options.output_path.unlink(missing_ok=True)
     with tempfile.TemporaryDirectory() as temporary_directory:
+        member = genesis.validators[0].name
+        credential_path = _issue_credential(
+            options, member, keys[member], Path(temporary_directory)
+        )
+        run_id = random.getrandbits(_RUN_ID_BITS)
+        wallet = Wallet(genesis, keys, credential_path, run_id, _ACCOUNT_COUNT)
         with (
             contextlib.closing(RecordWriter(options.output_path, COLLECTOR)) as writer,
-            contextlib.closing(RawClient(genesis, writer)) as client,
+            contextlib.closing(RawClient(genesis, credential_path, writer)) as client,
         ):
             writer.write_event(Network(genesis_toml, accounts_file))
             _open_accounts(client, wallet)
@@ -75,6 +82,20 @@ def record_clients(options: RecorderOptions) -> None:
             _collect_final_state(client, wallet, writer, options.recovery_timeout_s)
         with options.output_path.open("ab") as output:
             output.writelines(path.read_bytes() for path in part_paths)
+
+
+def _issue_credential(options: RecorderOptions, member: str, key: bytes, directory: Path) -> Path:
+    """Have `member` issue a credential of every scope in `directory`, and return its path."""
+    key_path = directory / "keys" / f"{member}.key"
+    key_path.parent.mkdir()
+    key_path.touch(0o600)
+    key_path.write_text(KEY_FILE_PREFIX + key.hex() + "\n")
+    shutil.copy(options.network_directory / "genesis.toml", directory)
+    (directory / "client.toml").touch()
+    arguments = ["credential", "issue", "check", "--scope=submit,read-all", "--config=client.toml"]
+    command = [str(options.program.resolve()), *arguments]
+    subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
+    return directory / "check.pem"
 
 
 def _open_accounts(client: RawClient, wallet: Wallet) -> None:
@@ -98,7 +119,8 @@ def _run_client(kind: str, wallet: Wallet, options: RecorderOptions, directory: 
     genesis_path = (options.network_directory / "genesis.toml").resolve()
     with contextlib.closing(RecordWriter(path, name)) as writer:
         if kind == "raw":
-            with contextlib.closing(RawClient(wallet.genesis, writer)) as raw_client:
+            raw_client = RawClient(wallet.genesis, wallet.credential_path, writer)
+            with contextlib.closing(raw_client):
                 RawTraffic(raw_client, wallet).run_until(options.end_time_s, options.rate)
                 raw_client.wait_for_settlements(options.recovery_timeout_s)
         else:
@@ -144,25 +166,24 @@ def _collect_final_state(
     writer.write_event(FinalCollection(accounts, end_ms, time_s=start_time_s))
     # Threads would share one core, on which gRPC delivers only about 3,000 items a second.
     with _create_process_pool(min(len(validators), _MAX_LOG_PROCESSES)) as pool:
-        futures = [pool.submit(_read_whole_log, genesis, v, end_ms, timeout_s) for v in validators]
+        futures = [pool.submit(_read_whole_log, wallet, v, end_ms, timeout_s) for v in validators]
         while futures:
             for read in futures.pop().result():
                 writer.write_event(read)
 
 
-def _read_whole_log(
-    genesis: Genesis, validator: int, end_ms: int, timeout_s: float
-) -> list[LogRead]:
+def _read_whole_log(wallet: Wallet, validator: int, end_ms: int, timeout_s: float) -> list[LogRead]:
     """Return every attempt to read the log from height 1 through the first block after `end_ms`."""
     request = ledger_pb2.ReadLogRequest(from_height=1, content=ledger_pb2.LOG_CONTENT_OUTCOMES)
     deadline_s = max(end_ms / 1000, time.time()) + timeout_s
+    entry = wallet.genesis.validators[validator]
     reads: list[LogRead] = []
     while (remaining_s := deadline_s - time.time()) > 0:
         reads.append(LogRead(validator, request.from_height, request.content, []))
         timestamps_ms: collections.deque[int] = collections.deque()
         with (
             contextlib.suppress(ConnectionError),
-            contextlib.closing(connect_validator(genesis.validators[validator])) as connection,
+            contextlib.closing(connect_validator(entry, wallet.credential_path)) as connection,
         ):
             for response in stream_log(connection, request, remaining_s):
                 reads[-1].items.append(response.SerializeToString())

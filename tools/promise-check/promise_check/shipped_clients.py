@@ -30,12 +30,15 @@ _EXIT_SETTLED, _EXIT_ERROR, _EXIT_REJECTED, _EXIT_UNKNOWN = 0, 1, 3, 4
 class LibraryClient:
     def __init__(self, wallet: Wallet, genesis_path: Path) -> None:
         self._wallet, self._genesis_path = wallet, genesis_path
-        self._client = vatrena.Client(genesis_path, timeout_s=max(_TIMEOUTS_S))
+        self._client = vatrena.Client(
+            genesis_path, credential=wallet.credential_path, timeout_s=max(_TIMEOUTS_S)
+        )
 
     def select_validator(self, name: str) -> None:
         self._client.close()
         self._client = vatrena.Client(
             self._genesis_path,
+            credential=self._wallet.credential_path,
             timeout_s=random.choice(_TIMEOUTS_S),
             high_water_mark=self._client.high_water_mark,
             preferred_validator=name,
@@ -105,6 +108,7 @@ class CommandLineClient:
     def select_validator(self, name: str) -> None:
         settings = {
             "genesis": str(self._genesis_path),
+            "credential": str(self._wallet.credential_path),
             "preferred_validator": name,
             "timeout_s": random.choice(_TIMEOUTS_S),
         }

@@ -4,6 +4,7 @@ import hashlib
 import time
 from dataclasses import dataclass, field
 from decimal import Decimal
+from pathlib import Path
 
 from .genesis import Genesis
 from .transaction import Operation, sign_transaction
@@ -17,6 +18,7 @@ _SEQUENCES_PER_CLIENT = 1 << 32
 class Wallet:
     genesis: Genesis
     administrative_keys: dict[str, bytes]
+    credential_path: Path
     run_id: int
     """Makes names and sequences unique, so that one network can be recorded repeatedly."""
     account_count: int

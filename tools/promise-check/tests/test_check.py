@@ -43,7 +43,7 @@ def sign_payment(record: EditedRecord, amount: int = 1, secret_key: bytes = b"")
     """Sign a payment of a recorded account under a sequence that it has not used."""
     *_, payee, payer, _ = record.find_last(FinalCollection).accounts
     payment = Operation(Kind.PAY, payee, amount, record.genesis.currencies[0].code)
-    wallet = Wallet(record.genesis, {}, run_id=0, account_count=0, client_index=255)
+    wallet = Wallet(record.genesis, {}, Path(), run_id=0, account_count=0, client_index=255)
     return wallet.sign_operation(payer, payment, secret_key=secret_key)
 
 

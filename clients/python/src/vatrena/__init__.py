@@ -4,6 +4,7 @@ from .account import Account, AccountProof, Customer, Issuer, Member
 from .client import Client, Settlement
 from .crypto import SecretKey
 from .errors import (
+    AccessDeniedError,
     FormatError,
     OutcomeUnknownError,
     UnavailableError,
@@ -35,6 +36,7 @@ from .transaction import (
 )
 
 __all__ = [
+    "AccessDeniedError",
     "Account",
     "AccountProof",
     "Block",

@@ -3,22 +3,42 @@
 import ssl
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import grpc
 from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    PublicFormat,
+    load_pem_private_key,
+)
 from google.protobuf.message import Message
 
 from .crypto import is_signed_by
-from .errors import VerificationError
+from .errors import FormatError, VerificationError
 
 _SERVER_NAME = "vatrena"
 _ENDORSEMENT_DOMAIN = "vatrena/1/api-certificate"
 _ENDORSEMENT_PREFIX = "vatrena:endorsement:"
 _SERVICE_PATH = "/vatrena.v1.Ledger/"
+_MAX_CREDENTIAL_BYTES = 65_536
 
 _Response = TypeVar("_Response", bound=Message)
+
+
+def load_credential(path: Path) -> bytes:
+    """Return the content of a credential file. gRPC would report a bad one only in its log."""
+    with path.open("rb") as file:
+        content = file.read(_MAX_CREDENTIAL_BYTES)
+    try:
+        certificate = x509.load_pem_x509_certificate(content)
+        private_key = load_pem_private_key(content, password=None)
+    except (TypeError, ValueError) as error:
+        raise FormatError(f"{path} does not hold a PEM certificate and a private key") from error
+    if certificate.public_key() != private_key.public_key():
+        raise FormatError(f"the private key in {path} does not match its certificate")
+    return content
 
 
 def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> bytes:
@@ -41,7 +61,10 @@ def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> byt
 class Connection:
     """A validator generates its certificate at start, so discard a connection after a failure."""
 
-    def __init__(self, address: str, key: bytes, timeout: float) -> None:
+    def __init__(
+        self, address: str, key: bytes, timeout: float, credential: bytes | None = None
+    ) -> None:
+        """`credential` is the content of a credential file: a certificate and its key in PEM."""
         try:
             certificate = _fetch_endorsed_certificate(address, key, timeout)
         except VerificationError:
@@ -51,7 +74,7 @@ class Connection:
             raise ConnectionError(f"cannot connect to {address}: {error}") from error
         self._channel = grpc.secure_channel(
             address,
-            grpc.ssl_channel_credentials(certificate),
+            grpc.ssl_channel_credentials(certificate, credential, credential),
             options=[
                 ("grpc.ssl_target_name_override", _SERVER_NAME),
                 # The certificate was fetched without a proxy.

@@ -8,16 +8,18 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
+from pathlib import Path
 from typing import Self, TypeVar
 
 import grpc
 
 from ._borsh import AccountName, decode_value, encode_value
-from ._connection import Connection
+from ._connection import Connection, load_credential
 from .account import Account, AccountProof, Member
 from .certificate import ResultCertificate, ResultHeader
 from .crypto import SecretKey
 from .errors import (
+    AccessDeniedError,
     FormatError,
     OutcomeUnknownError,
     UnavailableError,
@@ -43,6 +45,7 @@ _MAX_TRANSACTIONS_IN_FLIGHT = 1_000
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
 _VALIDATOR_ERRORS = (grpc.RpcError, OSError, FormatError, VerificationError)
+_DENIAL_CODES = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
 
 _T = TypeVar("_T")
 
@@ -74,12 +77,16 @@ class Client:
     read returns a state older than `high_water_mark`, the greatest height verified so far; store
     that value and pass it to the next client to keep the guarantee across restarts. It first asks
     the validator named `preferred_validator`, or a random one. An instance is not thread-safe.
+
+    `credential` is the path of a file from `vatrena credential issue`. Only validators with
+    `anonymous_access`, such as those of a devnet, serve a client that has none.
     """
 
     def __init__(
         self,
         genesis: Genesis | str | os.PathLike[str],
         *,
+        credential: str | os.PathLike[str] | None = None,
         timeout_s: float = 30.0,
         high_water_mark: int = 0,
         preferred_validator: str | None = None,
@@ -93,6 +100,9 @@ class Client:
         if preferred_validator is not None:
             index = self.genesis.get_validator_index(preferred_validator)
             self._queue.rotate(-self._queue.index(index))
+        self._credential = None if credential is None else load_credential(Path(credential))
+        # The validators that have denied access to the current call.
+        self._denials: set[int] = set()
         self._connections: dict[int, Connection] = {}
         self._fault_limit = (validator_count - 1) // 2
         self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, self.genesis.parameters.delta_ms / 50)
@@ -282,6 +292,8 @@ class Client:
                 else:
                     cause = response.unreadable_settlement or f"refused: {response.refusal.message}"
                     self._last_error = f"validator {index}: {cause}"
+                    if response.refusal.cause == ledger_pb2.REFUSAL_CAUSE_NOT_PERMITTED:
+                        self._record_denial(index, response.refusal.message)
                 if not pending:
                     return
 
@@ -334,6 +346,7 @@ class Client:
     def _iterate_attempts(self, attempt_timeout_s: float) -> Iterator[tuple[int, float]]:
         """Yield the index and the time limit of one validator after another, until the timeout."""
         deadline = time.monotonic() + self.timeout_s
+        self._denials.clear()
         while True:
             for _ in range(len(self._queue)):
                 remaining_s = deadline - time.monotonic()
@@ -352,12 +365,19 @@ class Client:
             self._last_error = f"validator {index}: {cause}"
             if connection := self._connections.pop(index, None):
                 connection.close()
+            if isinstance(error, grpc.Call) and error.code() in _DENIAL_CODES:
+                self._record_denial(index, str(cause))
+
+    def _record_denial(self, index: int, reason: str) -> None:
+        self._denials.add(index)
+        if len(self._denials) > self._fault_limit:
+            raise AccessDeniedError(reason)
 
     def _connect_validator(self, index: int) -> Connection:
         if index not in self._connections:
             address, key = self.genesis.api_addresses[index], self.genesis.validators[index].key
             timeout_s = min(self._attempt_timeout_s, self.timeout_s)
-            self._connections[index] = Connection(address, key, timeout_s)
+            self._connections[index] = Connection(address, key, timeout_s, self._credential)
         return self._connections[index]
 
     def _check_height(self, height: int) -> None:

@@ -17,6 +17,13 @@ class UnavailableError(VatrenaError):
     """No validator returned a verifiable answer to a read before the timeout."""
 
 
+class AccessDeniedError(VatrenaError):
+    """More validators than may be faulty find the credential missing, invalid or insufficient.
+
+    A validator that has received a signed transaction can still order it until it expires.
+    """
+
+
 class OutcomeUnknownError(VatrenaError):
     """No outcome was proven before the timeout.
 

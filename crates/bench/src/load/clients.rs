@@ -12,6 +12,7 @@ use vatrena_types::{AccountId, Genesis, Outcome, ValidatorIndex};
 use super::traffic::ZipfIndex;
 use super::{StartSignal, run_until_start};
 use crate::counters::Counters;
+use crate::identity::create_client_group;
 use crate::plan::Plan;
 use crate::random::{Stream, create_generator};
 
@@ -65,7 +66,7 @@ impl ClientPool {
         let mut groups = Vec::new();
         let create_client = |index: usize| {
             if groups.is_empty() || !workload.share_certificates {
-                groups.push(ClientGroup::new(genesis));
+                groups.push(create_client_group(genesis, workload.seed, index));
             }
             let mut generator = create_generator(workload.seed, Stream::Ingress, index as u64);
             let preferred_validator = ingress.draw_index(&mut generator) as usize;
@@ -130,9 +131,9 @@ pub fn create_client(group: &ClientGroup, preferred_validator: usize) -> Client 
 }
 
 /// Waits until every validator accepts payments, so that clients connect to their first choice.
-pub async fn wait_for_validators(genesis: &Genesis, start: &StartSignal) {
+pub async fn wait_for_validators(genesis: &Genesis, seed: u64, start: &StartSignal) {
     // A separate group keeps these failed attempts out of the clients' judgment of the validators.
-    let client = create_client(&ClientGroup::new(genesis), 0);
+    let client = create_client(&create_client_group(genesis, seed, 0), 0);
     let wait_for_validator = async |validator| {
         while !client
             .get_status(validator)

@@ -99,7 +99,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         move || _ = signed_sender.send(()),
     )?;
     let prepare_clients = async {
-        clients::wait_for_validators(&genesis, &start).await;
+        clients::wait_for_validators(&genesis, plan.workload.seed, &start).await;
         pool.connect_clients(plan.load_process_count).await;
         _ = signed_receiver.await;
     };

@@ -7,13 +7,13 @@ use futures_util::{StreamExt, stream};
 use rand::RngExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use vatrena_client::{ClientGroup, LogContent};
+use vatrena_client::LogContent;
 
 use super::LoadContext;
 use super::clients::{KnownOutcome, READ_TIMEOUT, TrackedClient, create_client};
 use super::traffic::{Arrivals, ZipfIndex};
 use crate::history::{BalanceRead, ReadMonitor, get_hash_prefix, list_tracked_accounts};
-use crate::identity::format_account_id;
+use crate::identity::{create_client_group, format_account_id};
 use crate::random::{Stream, create_generator};
 use crate::workload::Phase;
 
@@ -155,7 +155,7 @@ pub async fn run_log_readers(context: Arc<LoadContext>) {
 
 async fn follow_log(context: Arc<LoadContext>, index: usize) {
     let client = create_client(
-        &ClientGroup::new(&context.genesis),
+        &create_client_group(&context.genesis, context.plan.workload.seed, index),
         index % context.plan.workload.validators,
     );
     let mut reader = client.read_log(1, LogContent::Transactions);

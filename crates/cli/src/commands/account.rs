@@ -118,15 +118,7 @@ async fn open_account(arguments: OpenArguments) -> Result<Exit> {
             "the network has several currencies; pass --currency".into()
         )),
     };
-    let mut members = session
-        .genesis
-        .validators
-        .iter()
-        .map(|validator| validator.name);
-    let member = arguments
-        .member
-        .or_else(|| members.find(|&name| session.keys.check_key_exists(name).is_ok()))
-        .with_context(|| format!("{} has no key of a member bank", session.keys.0.display()))?;
+    let member = session.select_member(arguments.member)?;
     let key = match arguments.public_key {
         Some(key) => key,
         None => session.keys.prepare_first_key(target.account)?,

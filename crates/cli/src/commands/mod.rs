@@ -4,6 +4,7 @@ pub mod account;
 pub mod archive;
 pub mod audit;
 pub mod balance;
+pub mod credential;
 pub mod demo;
 pub mod devnet;
 pub mod evidence;

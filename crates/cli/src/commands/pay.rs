@@ -35,7 +35,11 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.transaction.connection)?;
     let (account, key) = match session.load_signer(arguments.from).await {
-        Err(error) if error.is::<ReadError>() => {
+        Err(error)
+            if error
+                .downcast_ref()
+                .is_some_and(|error: &ReadError| !error.is_access_denied()) =>
+        {
             // Nothing was sent now, but an earlier attempt with this sequence may have been.
             let cause = format!("cannot read account {}: {error}", arguments.from);
             let sequence = arguments.transaction.sequence;

@@ -14,6 +14,7 @@ class RefusalCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     REFUSAL_CAUSE_INVALID_SIGNATURE: _ClassVar[RefusalCause]
     REFUSAL_CAUSE_OVERLOADED: _ClassVar[RefusalCause]
     REFUSAL_CAUSE_UNAVAILABLE: _ClassVar[RefusalCause]
+    REFUSAL_CAUSE_NOT_PERMITTED: _ClassVar[RefusalCause]
 
 class CertificateKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -32,6 +33,7 @@ REFUSAL_CAUSE_WRONG_NETWORK: RefusalCause
 REFUSAL_CAUSE_INVALID_SIGNATURE: RefusalCause
 REFUSAL_CAUSE_OVERLOADED: RefusalCause
 REFUSAL_CAUSE_UNAVAILABLE: RefusalCause
+REFUSAL_CAUSE_NOT_PERMITTED: RefusalCause
 CERTIFICATE_KIND_UNSPECIFIED: CertificateKind
 CERTIFICATE_KIND_COMMIT: CertificateKind
 CERTIFICATE_KIND_RESULT: CertificateKind
@@ -108,14 +110,16 @@ class GetCertificateResponse(_message.Message):
     def __init__(self, certificate: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementRequest(_message.Message):
-    __slots__ = ("payer", "sequence", "minimum_height")
+    __slots__ = ("payer", "sequence", "minimum_height", "transaction_id")
     PAYER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     payer: str
     sequence: int
     minimum_height: int
-    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ...) -> None: ...
+    transaction_id: bytes
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementResponse(_message.Message):
     __slots__ = ("settlement", "absence")

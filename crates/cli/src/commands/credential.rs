@@ -1,0 +1,141 @@
+//! `vatrena credential`: a member issues and revokes the credentials of its systems.
+//!
+//! The certificate of each issued credential, without its key, is kept in the key directory, so that
+//! the credential can be listed and revoked by name after its file has left the machine.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use vatrena_client::{Credential, CredentialCertificate, Grant, Scope};
+use vatrena_node::key_file::write_private_file;
+use vatrena_storage::read_bounded_text;
+use vatrena_types::AccountId;
+
+use crate::client_config::{KeyDirectory, write_file};
+use crate::output::{Exit, format_timestamp, print_line};
+use crate::session::{ConnectionArguments, Session};
+
+const RECORD_EXTENSION: &str = "crt";
+const PRIVATE_KEY_MARKER: &str = "-----BEGIN PRIVATE KEY-----";
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a credential for one of the member's systems; needs no network
+    Issue(IssueArguments),
+    /// Print the terms of every credential that was issued from the key directory
+    List(ConnectionArguments),
+    /// Print the terms of a credential file
+    Show { file: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct IssueArguments {
+    /// The name of the system that will hold the credential
+    name: AccountId,
+    /// What it allows: submit, read-own or read-all, separated by commas
+    #[arg(long, required = true, value_delimiter = ',')]
+    scope: Vec<Scope>,
+    /// The number of days until it expires
+    #[arg(long, value_name = "DAYS", default_value_t = 365, value_parser = clap::value_parser!(u64).range(1..=36_500))]
+    valid_days: u64,
+    /// The file to create, with mode 600 [default: NAME.pem]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// The member bank [default: the first one whose key is in the key directory]
+    #[arg(long, value_name = "NAME")]
+    member: Option<AccountId>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_command(command: Command) -> Result<Exit> {
+    match command {
+        Command::Issue(arguments) => issue_credential(arguments)?,
+        Command::List(connection) => list_credentials(&Session::open_config(&connection)?.keys)?,
+        Command::Show { file } => print_line(describe_grant(&read_grant(&file)?))?,
+    }
+    Ok(Exit::Success)
+}
+
+fn issue_credential(arguments: IssueArguments) -> Result<()> {
+    let session = Session::open_config(&arguments.connection)?;
+    let member = session.select_member(arguments.member)?;
+    let admin_keys = session.keys.load_candidate_keys(member)?;
+    let mut scopes = arguments.scope;
+    scopes.sort_unstable();
+    scopes.dedup();
+    let now_ms = u64::try_from(jiff::Timestamp::now().as_millisecond())?;
+    let grant = Grant {
+        expires_at_ms: now_ms + arguments.valid_days * DAY_MS,
+        scopes,
+        ..Grant::create_unrestricted(session.chain_id, member)
+    };
+    let name = arguments.name;
+    let record_path = get_record_path(&session.keys, name);
+    ensure!(
+        !record_path.exists(),
+        "a credential named {name} was issued before, as {} records; choose another name",
+        record_path.display()
+    );
+    let text = Credential::issue_pem(grant.clone(), &admin_keys);
+    let (certificate, _) = text
+        .split_once(PRIVATE_KEY_MARKER)
+        .expect("the key follows the certificate");
+    // The record comes first, so that no credential exists whose serial is unknown.
+    write_file(&record_path, certificate.as_bytes())?;
+    let path = arguments.out.unwrap_or(format!("{name}.pem").into());
+    if let Err(error) = write_private_file(&path, &text) {
+        std::fs::remove_file(&record_path)?;
+        return Err(error).with_context(|| format!("cannot create {}", path.display()));
+    }
+    print_line(format_args!("{name}: {}", describe_grant(&grant)))?;
+    print_line(format_args!(
+        "{} is secret; give it only to that system",
+        path.display()
+    ))
+}
+
+fn list_credentials(keys: &KeyDirectory) -> Result<()> {
+    let entries = keys.0.read_dir();
+    let mut paths = entries
+        .and_then(|entries| {
+            entries
+                .map(|entry| Ok(entry?.path()))
+                .collect::<Result<Vec<_>, _>>()
+        })
+        .with_context(|| format!("cannot read key directory {}", keys.0.display()))?;
+    paths.retain(|path| path.extension() == Some(RECORD_EXTENSION.as_ref()));
+    paths.sort();
+    for path in paths {
+        let name = path.file_stem().unwrap_or_default().display();
+        print_line(format_args!(
+            "{name}: {}",
+            describe_grant(&read_grant(&path)?)
+        ))?;
+    }
+    Ok(())
+}
+
+fn get_record_path(keys: &KeyDirectory, name: AccountId) -> PathBuf {
+    keys.0.join(format!("{name}.{RECORD_EXTENSION}"))
+}
+
+fn read_grant(path: &Path) -> Result<Grant> {
+    let parse_file = || -> Result<Grant> {
+        let certificate = CredentialCertificate::parse_pem(&read_bounded_text(path)?)?;
+        Ok(certificate.get_grant().clone())
+    };
+    parse_file().with_context(|| format!("cannot use {}", path.display()))
+}
+
+fn describe_grant(grant: &Grant) -> String {
+    let scopes: Vec<_> = grant.scopes.iter().map(|scope| scope.as_str()).collect();
+    format!(
+        "member {}, serial {}, scope {}, expires {}",
+        grant.member,
+        grant.serial,
+        scopes.join(","),
+        format_timestamp(grant.expires_at_ms)
+    )
+}
