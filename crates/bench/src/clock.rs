@@ -26,7 +26,12 @@ impl RunClock {
 
     /// Returns the seconds since the start, which are negative before it.
     pub fn get_time_s(&self) -> f64 {
-        self.reference_time_s + self.reference.elapsed().as_secs_f64()
+        self.convert_instant(Instant::now())
+    }
+
+    /// Converts an instant after this clock's creation to seconds since the start.
+    pub fn convert_instant(&self, instant: Instant) -> f64 {
+        self.reference_time_s + (instant - self.reference).as_secs_f64()
     }
 
     /// Converts a block timestamp to seconds since the start.

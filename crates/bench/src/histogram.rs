@@ -50,6 +50,10 @@ impl LatencyHistogram {
         self.max_us = self.max_us.max(latency_us);
     }
 
+    pub fn record_infinite(&mut self) {
+        self.infinite_count += 1;
+    }
+
     /// Counts as infinite every one of `total_count` operations that has no latency yet.
     pub fn fill_with_infinite(&mut self, total_count: u64) {
         self.infinite_count = total_count - self.buckets.len();

@@ -11,12 +11,15 @@ use vatrena_node::setup::PortBlock;
 use crate::workload::Workload;
 
 /// The version of `plan.json` and of result files.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// A process may be limited to 20,000 open files, and a migrating client briefly has two connections.
 const MAX_CLIENTS_PER_PROCESS: usize = 9_000;
 
-/// Keeps each load process's dispatcher thread and statistics lock lightly loaded.
+/// A client that shares nothing opens its own connection to each validator that it hedges to.
+const MAX_UNSHARED_CLIENTS_PER_PROCESS: usize = 1_000;
+
+/// Payments and lookups per second. Keeps each load process's dispatcher thread and statistics lock lightly loaded.
 const MAX_RATE_PER_PROCESS: f64 = 25_000.0;
 
 /// A line of the host list.
@@ -86,10 +89,12 @@ impl Plan {
             "{load_host_count} hosts have role load or both; expected 1 to {}",
             workload.clients
         );
-        let peak_rate = (workload.phases.iter())
-            .map(|phase| phase.rate.max(phase.end_rate.unwrap_or(0.0)))
-            .fold(0.0, f64::max);
-        let load_process_count = (workload.clients.div_ceil(MAX_CLIENTS_PER_PROCESS))
+        let peak_rate = workload.get_peak_rate() + workload.traffic.lookups_per_second;
+        let max_client_count = match workload.share_certificates {
+            true => MAX_CLIENTS_PER_PROCESS,
+            false => MAX_UNSHARED_CLIENTS_PER_PROCESS,
+        };
+        let load_process_count = (workload.clients.div_ceil(max_client_count))
             .max((peak_rate / MAX_RATE_PER_PROCESS).ceil() as usize)
             .next_multiple_of(load_host_count)
             .min(workload.clients);

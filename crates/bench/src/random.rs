@@ -19,6 +19,7 @@ pub enum Stream {
     Remittance,
     LookupArrivals,
     Lookups,
+    RegionDelay,
 }
 
 /// Returns generator number `index` of `stream` under `seed`.

@@ -13,9 +13,9 @@ use crate::host::{LogInspection, Observations};
 use crate::load::LoadResult;
 use crate::plan::Plan;
 use crate::schedule::FaultSchedule;
-use crate::system::{Hardware, ResourceUsage};
+use crate::system::{CpuShares, Hardware, ResourceUsage};
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ValidatorResult {
     pub index: usize,
     pub usage: ResourceUsage,
@@ -29,6 +29,7 @@ pub struct HostResult {
     pub plan: Plan,
     pub name: String,
     pub hardware: Hardware,
+    pub cpu_shares: CpuShares,
     /// Set if the host started after the first phase did, as it does after a power cut.
     pub is_restart: bool,
     /// Unset if the validators ran in the `vatrena` binary.

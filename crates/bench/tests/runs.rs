@@ -139,6 +139,24 @@ fn fork_outside_the_fault_model_is_reported() {
 }
 
 #[test]
+fn leader_failure_is_explained_and_its_wait_is_checked() {
+    let fixture = Fixture::new();
+    let fault = "[[fault]]\nat_s = 1\nkind = 'kill'\nvalidators = 'leader'";
+    fixture.write_file("crash.toml", &format!("{SMALL_WORKLOAD}\n{fault}"));
+    let arguments =
+        "run crash.toml --dir run --report report.json --leave-down --with max_wait_ms=1";
+    fixture.run_command(arguments, EXIT_VIOLATION);
+    let report = fixture.read_report();
+    assert!(matches!(&report.violations[..], [only] if only.starts_with("P9: a payment waited")));
+    let change = &report.ended_views[0];
+    assert!(
+        change.is_leader_faulty && !change.blames.is_empty(),
+        "{change}"
+    );
+    assert!(report.timeline[2].faulty_count > 0);
+}
+
+#[test]
 fn hosts_run_their_shares_and_their_results_merge() {
     let fixture = Fixture::new();
     let names = ["127.0.0.1", "127.0.0.2"];

@@ -43,4 +43,4 @@ pub use group::{ClientGroup, GroupStatistics};
 pub use log_reader::{LogReader, VerifiedBlock};
 pub use proto::LogContent;
 pub use receipts::{Committed, Settled};
-pub use submission::Submission;
+pub use submission::{Submission, SubmissionHistory};

@@ -38,7 +38,7 @@ const BACKOFF_LIMIT: Duration = Duration::from_millis(250);
 pub struct Submission {
     client: Client,
     inbox: Arc<Inbox>,
-    started_at: Instant,
+    history: SubmissionHistory,
     deadline: Instant,
     /// The copies that a validator may still answer, oldest first.
     copies: Vec<LiveCopy>,
@@ -54,6 +54,17 @@ pub struct Submission {
     committed: Option<Box<Committed>>,
     settled: Option<Box<Settled>>,
     reported_outcome: Option<Outcome>,
+}
+
+/// What a submission has done so far.
+#[derive(Clone, Copy, Debug)]
+pub struct SubmissionHistory {
+    pub started_at: Instant,
+    /// The validator that got the first copy.
+    pub first_validator: Option<ValidatorIndex>,
+    pub copy_count: u32,
+    /// When the copy that was committed first was sent.
+    pub committed_copy_sent_at: Option<Instant>,
 }
 
 struct LiveCopy {
@@ -77,7 +88,12 @@ impl Submission {
                 .err(),
             inbox: Inbox::new(transaction),
             denials: Denials::default(),
-            started_at: now,
+            history: SubmissionHistory {
+                started_at: now,
+                first_validator: None,
+                copy_count: 0,
+                committed_copy_sent_at: None,
+            },
             deadline: now + client.get_timeout(),
             copies: Vec::with_capacity(1),
             hedge_timer,
@@ -103,6 +119,10 @@ impl Submission {
 
     pub fn get_transaction(&self) -> &Transaction {
         &self.inbox.transaction
+    }
+
+    pub fn get_history(&self) -> SubmissionHistory {
+        self.history
     }
 
     /// Replaces the time at which the waits end with [`SubmitError::Unknown`].
@@ -191,7 +211,7 @@ impl Submission {
         if now >= self.deadline {
             let (validator_index, last_error) = self.last_error.clone();
             return Err(SubmitError::Unknown {
-                elapsed: now - self.started_at,
+                elapsed: now - self.history.started_at,
                 validator_index,
                 last_error,
             });
@@ -272,6 +292,7 @@ impl Submission {
         if self.committed.is_some() {
             return;
         }
+        self.history.committed_copy_sent_at = Some(self.copies[copy_index].sent_at);
         // A copy that loses to one sent in a later round is late, even if nothing else showed it.
         let winner_hedge_count = self.copies[copy_index].hedge_count;
         self.score_copies(now, |live| match live.is_committed {
@@ -418,7 +439,7 @@ impl Submission {
     fn wait_in_backlog(&mut self) {
         self.backlog_release = Some(join_backlog(
             &self.client.get_group().context,
-            self.started_at,
+            self.history.started_at,
         ));
     }
 
@@ -438,7 +459,7 @@ impl Submission {
             None => Duration::ZERO,
             Some(exponent) => INITIAL_BACKOFF.saturating_mul(2u32.saturating_pow(exponent)),
         };
-        let limit = BACKOFF_LIMIT.max((now - self.started_at) / 8);
+        let limit = BACKOFF_LIMIT.max((now - self.history.started_at) / 8);
         self.retry_at = Some(now + backoff.min(limit).mul_f32(rand::random_range(0.5..1.0)));
     }
 
@@ -461,6 +482,10 @@ impl Submission {
     }
 
     fn send_copy(&mut self, connection: Arc<Connection>, now: Instant) {
+        self.history
+            .first_validator
+            .get_or_insert(connection.validator_index);
+        self.history.copy_count += 1;
         let copy = connection.send_copy(&self.inbox, now);
         self.copies.push(LiveCopy {
             copy,

@@ -9,7 +9,7 @@ use super::serials::{Approximation, SerialBitmap, SerialRanges};
 /// Payments with consecutive serials that share one outcome checksum.
 pub(super) const BUCKET_SIZE: u32 = 16_384;
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PaymentClass {
     Funded,
@@ -19,7 +19,7 @@ pub enum PaymentClass {
 
 /// Identifies a generated payment. It is carried in the remittance bytes. Each load process numbers
 /// each class from 0, so in a correct run every set of serials is one range.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub struct PaymentTag {
     pub process: u16,
     pub class: PaymentClass,
@@ -54,8 +54,23 @@ pub struct PaymentRecord {
     pub payee: u32,
     pub amount: u64,
     pub sequence: u64,
-    /// The first eight bytes of the signature.
-    pub signature_prefix: u64,
+    /// Eight bytes that depend on the transaction's id and signature, and so on all its bytes.
+    pub fingerprint: u64,
+}
+
+impl PaymentRecord {
+    /// Returns a checksum of every field but the tag's process and class.
+    pub(super) fn compute_checksum(&self) -> u64 {
+        let fields = [
+            self.tag.serial.into(),
+            self.payer.into(),
+            self.payee.into(),
+            self.amount,
+            self.sequence,
+            self.fingerprint,
+        ];
+        fields.into_iter().fold(0, mix_field)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -114,9 +129,8 @@ impl PaymentRecorder {
         self.get_stream(tag).submitted_count += 1;
     }
 
-    /// Returns whether this is the payment's first commit.
-    pub fn record_commit(&mut self, tag: PaymentTag) -> bool {
-        self.get_stream(tag).committed.insert_serial(tag.serial)
+    pub fn record_commit(&mut self, tag: PaymentTag) {
+        self.get_stream(tag).committed.insert_serial(tag.serial);
     }
 
     /// Records that `payment` took effect at `height`. Call it once per payment.
@@ -131,16 +145,7 @@ impl PaymentRecorder {
         if bucket_index >= stream.outcomes.len() {
             (stream.outcomes).resize(bucket_index + 1, OutcomeDigest::default());
         }
-        let fields = [
-            serial.into(),
-            payment.payer.into(),
-            payment.payee.into(),
-            payment.amount,
-            payment.sequence,
-            payment.signature_prefix,
-            height,
-            verdict as u64,
-        ];
+        let fields = [payment.compute_checksum(), height, verdict as u64];
         let digest = &mut stream.outcomes[bucket_index];
         digest.count += 1;
         digest.checksum = (digest.checksum).wrapping_add(fields.into_iter().fold(0, mix_field));

@@ -1,12 +1,14 @@
 //! A reference ledger for the generated payments, independent of the product's.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::payments::{PaymentRecorder, StreamHistory};
 use super::serials::Approximation;
-use super::{PaymentRecord, Verdict};
+use super::{PaymentRecord, PaymentTag, Verdict};
 
 /// Every account's genesis balance in minor units. It covers all funded payments of a run.
 pub const INITIAL_BALANCE: u64 = 100_000_000_000;
@@ -33,7 +35,8 @@ pub struct Replay {
     pub height: u64,
     /// Occurrences of a payment after its first: planned duplicates, retries and hedged copies.
     pub repeated_count: u64,
-    /// Transactions that no load process can have generated.
+    /// Transactions that no load process can have generated, including those that repeat the tag of
+    /// an earlier payment with other content.
     pub(super) foreign_count: u64,
     pub(super) streams: Vec<StreamHistory>,
     pub(super) accounts: BTreeMap<u32, AccountState>,
@@ -42,6 +45,8 @@ pub struct Replay {
 pub struct Replayer {
     accounts: Vec<AccountState>,
     payments: PaymentRecorder,
+    /// The checksum of the first occurrence of each tag.
+    checksums: HashMap<PaymentTag, u64>,
     height: u64,
     repeated_count: u64,
     foreign_count: u64,
@@ -56,6 +61,7 @@ impl Replayer {
         Self {
             accounts: vec![initial_state; account_count as usize],
             payments: PaymentRecorder::default(),
+            checksums: HashMap::default(),
             height: 0,
             repeated_count: 0,
             foreign_count: 0,
@@ -76,10 +82,13 @@ impl Replayer {
 
     fn apply_payment(&mut self, payment: &PaymentRecord) {
         // The generator assigns tags and (payer, sequence) pairs one to one.
-        if !self.payments.record_commit(payment.tag) {
-            self.repeated_count += 1;
-            return;
-        }
+        let checksum = payment.compute_checksum();
+        match self.checksums.entry(payment.tag) {
+            Entry::Occupied(first) if *first.get() == checksum => return self.repeated_count += 1,
+            Entry::Occupied(_) => return self.foreign_count += 1,
+            Entry::Vacant(entry) => entry.insert(checksum),
+        };
+        self.payments.record_commit(payment.tag);
         let payer = &mut self.accounts[payment.payer as usize];
         let verdict = if payer.balance < payment.amount {
             Verdict::InsufficientFunds

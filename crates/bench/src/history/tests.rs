@@ -25,7 +25,7 @@ fn build_payment(serial: u32) -> PaymentRecord {
         payee: 1,
         amount: AMOUNT,
         sequence: serial.into(),
-        signature_prefix: 99,
+        fingerprint: 99,
     }
 }
 
@@ -176,6 +176,23 @@ fn unauthorized_transactions_are_reported() {
         let mut scenario = Scenario::new();
         scenario.blocks[0].push(transaction);
         scenario.assert_violation(expected);
+    }
+}
+
+#[test]
+fn repeated_serial_with_other_content_is_reported() {
+    let changes: [fn(&mut PaymentRecord); 5] = [
+        |payment| payment.payer = 5,
+        |payment| payment.payee = 6,
+        |payment| payment.amount += 1,
+        |payment| payment.sequence += 100,
+        |payment| payment.fingerprint += 1,
+    ];
+    for change_field in changes {
+        let (mut scenario, mut payment) = (Scenario::new(), build_payment(1));
+        change_field(&mut payment);
+        scenario.blocks[3].push(Some(payment));
+        scenario.assert_violation("P6: the log holds 1 transactions that no client sent");
     }
 }
 

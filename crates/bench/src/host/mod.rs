@@ -30,7 +30,7 @@ use crate::load::{LoadReady, LoadResult};
 use crate::plan::{HostShare, Plan, RunDirectory};
 use crate::result::HostResult;
 use crate::schedule::{FaultEvent, FaultSchedule, ScheduledFault, Transition};
-use crate::system::Hardware;
+use crate::system::{CpuTicks, Hardware};
 use crate::workload::FaultKind;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -99,6 +99,8 @@ struct Host {
     share: HostShare,
     committee: Committee,
     supervisors: Vec<SupervisorHandle>,
+    /// At the start of the first phase and at the end of the last.
+    cpu_ticks: [OnceLock<CpuTicks>; 2],
 }
 
 /// Runs the share of host `name` of the network in `directory`. The first phase starts at
@@ -135,6 +137,7 @@ pub fn run_host(
     let host = Host {
         supervisors: supervisors.collect::<Result<_>>()?,
         committee: genesis.build_committee(),
+        cpu_ticks: Default::default(),
         state,
         share,
     };
@@ -180,8 +183,10 @@ impl Host {
         let run_end_s = self.state.plan.workload.get_duration().as_secs_f64();
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                for (time_s, counts_cpu) in [(0.0, true), (run_end_s, false)] {
+                let samples = [(0.0, true), (run_end_s, false)];
+                for ((time_s, counts_cpu), ticks) in samples.into_iter().zip(&self.cpu_ticks) {
                     clock.sleep_until(time_s);
+                    ticks.get_or_init(CpuTicks::read_current);
                     (self.supervisors.iter()).for_each(|supervisor| {
                         supervisor.send_instruction(Instruction::CountCpu(counts_cpu))
                     });
@@ -314,7 +319,11 @@ impl Host {
         let validators = SupervisorHandle::stop_validators(self.supervisors)?;
         let load = load?.into_iter().reduce(LoadResult::merge_with);
         let state = &self.state;
+        let [start_ticks, end_ticks] = self
+            .cpu_ticks
+            .map(|ticks| ticks.into_inner().unwrap_or_default());
         Ok(HostResult {
+            cpu_shares: end_ticks.compute_shares_since(&start_ticks),
             logs: logs::inspect_logs(state, self.share.validators, genesis),
             plan: state.plan.clone(),
             name: self.share.name,

@@ -22,6 +22,10 @@ pub struct ControlDelays {
 }
 
 impl ControlDelays {
+    pub fn get_breach_percent(&self) -> f64 {
+        100.0 * self.breach_count as f64 / self.message_count.max(1) as f64
+    }
+
     pub fn get_max_delay_ms(&self) -> f64 {
         self.max_delay_us as f64 / 1e3
     }
@@ -44,7 +48,15 @@ pub struct Observations {
     pub control_bytes_sent: u64,
     /// By second of the run: the messages received while both ends of their link were non-faulty.
     pub control_delays: BTreeMap<usize, ControlDelays>,
+    /// The same messages, by their sender.
+    pub sender_delays: BTreeMap<usize, ControlDelays>,
+    /// By second of the run: the senders of those messages that breached Δ.
+    pub late_senders: BTreeMap<usize, Vec<usize>>,
     pub stages: StageHistograms,
+    /// The leader of each view that was seen.
+    pub leaders: BTreeMap<u64, usize>,
+    /// The reasons for which the validator blamed a leader, by view.
+    pub blame_reasons: BTreeMap<u64, String>,
     /// The view at the start; `None` if the validator was not running then.
     pub initial_view: Option<u64>,
     /// When each later view was first seen.
@@ -85,6 +97,7 @@ impl Monitor {
     /// Handles a report from before the start of the first phase.
     pub fn handle_early_status(&mut self, status: &StatusReport) {
         self.observations.initial_view = Some(status.view);
+        self.observations.leaders = [(status.view, status.leader.into())].into();
         self.previous_bytes_sent = list_bytes_sent(status);
         self.previous_stages = StageHistograms::read_status(status);
     }
@@ -103,6 +116,9 @@ impl Monitor {
         observations
             .stages
             .add_difference(&self.previous_stages, &previous_stages);
+        observations
+            .leaders
+            .insert(status.view, status.leader.into());
         if Some(status.view) > observations.initial_view {
             observations
                 .view_times_s
@@ -152,22 +168,53 @@ impl Monitor {
         }
     }
 
-    pub fn build_observations(mut self, schedule: &FaultSchedule) -> Observations {
+    /// Returns the observations of a validator whose processes wrote `log`.
+    pub fn build_observations(mut self, schedule: &FaultSchedule, log: &str) -> Observations {
         for (&(second, peer), &delays) in &self.link_delays {
             let is_faulty = |validator| {
                 schedule.is_faulty_between(validator, second as f64, second as f64 + 1.0)
             };
             if !is_faulty(self.validator) && !is_faulty(peer) {
-                let total = self.observations.control_delays.entry(second).or_default();
-                *total = [*total, delays].into_iter().sum();
+                let observations = &mut self.observations;
+                for total in [
+                    observations.control_delays.entry(second).or_default(),
+                    observations.sender_delays.entry(peer).or_default(),
+                ] {
+                    *total = [*total, delays].into_iter().sum();
+                }
+                if delays.breach_count > 0 {
+                    observations
+                        .late_senders
+                        .entry(second)
+                        .or_default()
+                        .push(peer);
+                }
             }
         }
         Observations {
+            blame_reasons: log.lines().filter_map(parse_blame).collect(),
             catch_up_s: self.catch_up.get_worst_s(),
             rejoin_s: self.rejoin.get_worst_s(),
             ..self.observations
         }
     }
+}
+
+/// Returns the view and the reason of a log line that reports a blame. Numbers in the reason are
+/// masked, so that reasons of one kind are equal.
+fn parse_blame(line: &str) -> Option<(u64, String)> {
+    let (_, fields) = line.split_once("blaming the leader view=")?;
+    let (view, reason) = fields.split_once(" reason=")?;
+    let words = reason
+        .split(' ')
+        .map(|word| match word.starts_with(char::is_numeric) {
+            true => "N",
+            false => word,
+        });
+    Some((
+        view.split(' ').next()?.parse().ok()?,
+        words.collect::<Vec<_>>().join(" "),
+    ))
 }
 
 fn list_bytes_sent(status: &StatusReport) -> [u64; 2] {

@@ -256,9 +256,14 @@ impl Supervisor {
         Ok(())
     }
 
+    fn read_log(&self) -> String {
+        let log_path = self.host.directory.get_log_path(self.validator);
+        std::fs::read_to_string(log_path).unwrap_or_default()
+    }
+
     fn record_exit(&self, description: &str) {
         let log_path = self.host.directory.get_log_path(self.validator);
-        let log = std::fs::read_to_string(&log_path).unwrap_or_default();
+        let log = self.read_log();
         let last_lines: Vec<_> = log.lines().rev().take(3).collect();
         let log_tail = last_lines.into_iter().rev().collect::<Vec<_>>().join(" | ");
         *self.state.lock() = ValidatorState {
@@ -315,10 +320,13 @@ impl Supervisor {
                 None => self.record_exit(&format!("still ran {SHUTDOWN_TIMEOUT:?} after SIGTERM")),
             }
         }
+        let log = self.read_log();
         Ok(ValidatorResult {
             index: self.validator,
             usage: self.meter.usage,
-            observations: self.monitor.build_observations(&self.host.schedule.read()),
+            observations: self
+                .monitor
+                .build_observations(&self.host.schedule.read(), &log),
             lie_counts: read_lie_counts(&self.host.directory, self.validator),
             unexpected_exit: self.state.lock().unexpected_exit.take(),
         })

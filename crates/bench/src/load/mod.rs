@@ -4,10 +4,12 @@
 //! start time from its standard input, each as one line of JSON.
 
 mod clients;
+mod dispatch;
 mod payments;
 mod reads;
 mod signing;
 mod statistics;
+mod tail;
 mod traffic;
 
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use vatrena_types::Genesis;
 
 pub use signing::describe_payment;
 pub use statistics::LoadStatistics;
+pub use tail::TailReport;
 
 use self::clients::ClientPool;
 use self::signing::PaymentSigner;
@@ -34,7 +37,8 @@ use crate::system::{ResourceUsage, UsageMeter, raise_session_priority};
 /// A payment without a receipt this long after the last phase is unresolved.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A payment costs about 0.1 ms of client CPU time, half of it in the kernel.
+/// A payment costs about 0.1 ms of client CPU time, half of it in the kernel. Clients that share no
+/// certificates need several times that, and get every core.
 const MAX_CLIENT_THREADS: usize = 4;
 
 /// Signals that the clients are connected and the first payments are signed.
@@ -86,7 +90,11 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let core_count = std::thread::available_parallelism()?
         .get()
         .div_ceil(host.load_processes.len());
-    let runtime = build_runtime("client", core_count.min(MAX_CLIENT_THREADS))?;
+    let client_thread_count = match plan.workload.share_certificates {
+        true => core_count.min(MAX_CLIENT_THREADS),
+        false => core_count,
+    };
+    let runtime = build_runtime("client", client_thread_count)?;
     let start = spawn_start_reader();
 
     let pool = ClientPool::new(&plan, process, &genesis);
@@ -126,13 +134,15 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         pool,
     });
     let usage = runtime.spawn(measure_usage(context.clone()));
-    let lookups = runtime.spawn(reads::run_lookups(context.clone()));
     // Verifying whole blocks must not delay the payments' receipts.
     let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
-    payments::submit_payments(&context, &runtime, payments);
+    std::thread::scope(|scope| {
+        scope.spawn(|| reads::run_lookups(&context, &runtime));
+        payments::submit_payments(&context, &runtime, payments);
+    });
     let usage = runtime.block_on(async {
-        tokio::try_join!(lookups, log_readers)?;
+        log_readers.await?;
         reads::read_final_balances(&context).await;
         usage.await
     })?;

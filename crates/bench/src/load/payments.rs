@@ -1,7 +1,7 @@
 //! Submits each payment at its scheduled time, however many are outstanding.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
@@ -10,13 +10,12 @@ use vatrena_client::{Submission, SubmitError};
 use vatrena_types::{Outcome, ValidatorIndex};
 
 use super::clients::KnownOutcome;
+use super::dispatch::dispatch_tasks;
 use super::signing::{SignedPayment, describe_payment};
+use super::tail::PaymentTrace;
 use super::traffic::PlannedPayment;
 use super::{LoadContext, RECEIPT_TIMEOUT};
 use crate::history::{PaymentClass, Verdict, get_hash_prefix};
-
-/// The dispatcher sleeps at least this long, which bounds its wake-ups. The lag counts as latency.
-const MIN_SLEEP: Duration = Duration::from_micros(250);
 
 /// Returns once every payment has a settlement receipt, has been refused or has timed out.
 pub fn submit_payments(
@@ -28,23 +27,13 @@ pub fn submit_payments(
         .clock
         .get_remaining((context.run_duration + RECEIPT_TIMEOUT).as_secs_f64());
     let deadline = Instant::now() + remaining;
-    // Each task holds a sender, so the channel closes when the last one ends.
-    let (task_token, completion) = channel::<()>();
-    for payment in payments.into_iter().flatten() {
-        let remaining = context
-            .clock
-            .get_remaining(payment.planned.submit_time.as_secs_f64());
-        if !remaining.is_zero() {
-            std::thread::sleep(remaining.max(MIN_SLEEP));
-        }
-        let (context, task_token) = (context.clone(), task_token.clone());
-        runtime.spawn(async move {
-            run_payment(&context, payment, deadline).await;
-            drop(task_token);
-        });
-    }
-    drop(task_token);
-    _ = completion.recv();
+    let tasks = payments.into_iter().flatten().map(|payment| {
+        let (context, submit_time) = (context.clone(), payment.planned.submit_time);
+        (submit_time, async move {
+            run_payment(&context, payment, deadline).await
+        })
+    });
+    dispatch_tasks(&context.clock, runtime, tasks);
 }
 
 async fn run_payment(context: &LoadContext, payment: SignedPayment, deadline: Instant) {
@@ -119,6 +108,7 @@ async fn wait_for_receipts(
 
     let committed = submission.wait_for_commit().await?;
     let latency = get_latency(context, planned);
+    let final_validator = committed.validator_index;
     let (height, hash) = (
         committed.get_height(),
         get_hash_prefix(&committed.get_block_hash().0),
@@ -126,11 +116,27 @@ async fn wait_for_receipts(
     let block_time_s =
         (context.clock).convert_timestamp(committed.receipt.proof.get_block().timestamp_ms);
     tracked.raise_seen_height(height);
+    let history = submission.get_history();
+    let convert_instant = |instant: Instant| context.clock.convert_instant(instant.into_std());
+    let submit_time_s = planned.submit_time.as_secs_f64();
+    let trace = PaymentTrace {
+        times_s: [
+            submit_time_s,
+            convert_instant(history.started_at),
+            convert_instant(history.committed_copy_sent_at.unwrap_or(history.started_at)),
+            block_time_s,
+            submit_time_s + latency.as_secs_f64(),
+        ],
+        first_validator: history.first_validator.unwrap_or(final_validator).into(),
+        is_rerouted: history.first_validator != Some(final_validator),
+        copy_count: history.copy_count,
+    };
     {
         let mut records = context.records.lock();
         records.history.record_commit(planned.tag, height, hash);
         let statistics = &mut records.statistics;
         statistics.record_commit(planned.submit_time, latency, context.run_duration);
+        statistics.record_trace(&trace, context.run_duration);
         statistics
             .block_to_receipt
             .record_latency(context.clock.get_elapsed(block_time_s));

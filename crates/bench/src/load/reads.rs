@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rand::RngExt;
+use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use vatrena_client::LogContent;
 
 use super::LoadContext;
 use super::clients::{KnownOutcome, READ_TIMEOUT, TrackedClient, create_client};
+use super::dispatch::dispatch_tasks;
 use super::traffic::{Arrivals, ZipfIndex};
 use crate::history::{BalanceRead, ReadMonitor, get_hash_prefix, list_tracked_accounts};
 use crate::identity::{create_client_group, format_account_id};
@@ -21,7 +23,7 @@ const VALIDATOR_SWITCH_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_BALANCE_READS: usize = 32;
 
 /// Runs this process's share of the lookups: half payment lookups, half balance reads.
-pub async fn run_lookups(context: Arc<LoadContext>) {
+pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
     let workload = &context.plan.workload;
     let phase = Phase {
         duration_s: context.run_duration.as_secs_f64(),
@@ -32,31 +34,36 @@ pub async fn run_lookups(context: Arc<LoadContext>) {
     let [arrival_generator, mut generator] = [Stream::LookupArrivals, Stream::Lookups]
         .map(|stream| create_generator(workload.seed, stream, context.process as u64));
     let accounts = ZipfIndex::new(workload.accounts, workload.traffic.payer_zipf);
-    let mut tasks = JoinSet::new();
-    for time in Arrivals::new(&[phase], share, arrival_generator) {
-        sleep(context.clock.get_remaining(time.as_secs_f64())).await;
-        while tasks.try_join_next().is_some() {}
+    let tasks = Arrivals::new(&[phase], share, arrival_generator).map(|time| {
         let client_index = generator.random_range(0..context.pool.clients.len());
         let (account, is_payment_lookup) =
             (accounts.draw_index(&mut generator), generator.random());
         let context = context.clone();
-        tasks.spawn(async move {
+        let task = async move {
             let tracked = &context.pool.clients[client_index];
             let known = tracked.last_outcome.lock().filter(|_| is_payment_lookup);
+            let lag = context.clock.get_elapsed(time.as_secs_f64());
             let is_answered = match known {
                 Some(known) => look_up_payment(&context, tracked, known).await,
                 None => read_balance(&context, tracked, account).await.is_some(),
             };
             let latency = context.clock.get_elapsed(time.as_secs_f64());
             let statistics = &mut context.records.lock().statistics;
-            match (is_answered, known) {
-                (false, _) => statistics.counters.add_count("lookup_timeouts", 1),
-                (true, Some(_)) => statistics.payment_lookup.record_latency(latency),
-                (true, None) => statistics.balance_lookup.record_latency(latency),
+            statistics.lookup_scheduling_lag.record_latency(lag);
+            let histogram = match known {
+                Some(_) => &mut statistics.payment_lookup,
+                None => &mut statistics.balance_lookup,
+            };
+            if is_answered {
+                histogram.record_latency(latency);
+            } else {
+                histogram.record_infinite();
+                statistics.counters.add_count("lookup_timeouts", 1);
             }
-        });
-    }
-    tasks.join_all().await;
+        };
+        (time, task)
+    });
+    dispatch_tasks(&context.clock, runtime, tasks);
 }
 
 /// Looks up a payment whose receipt the client holds, and returns whether there was an answer.

@@ -46,7 +46,8 @@ pub fn describe_payment(transaction: &Transaction) -> Option<PaymentRecord> {
         payee: parse_account_index(&payee)?,
         amount,
         sequence: body.sequence,
-        signature_prefix: u64::from_le_bytes(*signature.first_chunk()?),
+        fingerprint: u64::from_le_bytes(*signature.first_chunk()?)
+            ^ u64::from_le_bytes(*transaction.get_id().0.first_chunk()?),
     })
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::tail::{PaymentTrace, TailTraces};
 use crate::counters::Counters;
 use crate::histogram::LatencyHistogram;
 
@@ -46,6 +47,9 @@ pub struct LoadStatistics {
     pub seconds: Vec<PaymentLatencies>,
     /// From a payment's scheduled submit time to its hand-over to the client library.
     pub scheduling_lag: LatencyHistogram,
+    /// The same for lookups.
+    pub lookup_scheduling_lag: LatencyHistogram,
+    pub tail: TailTraces,
     /// From a block's timestamp to the verification of a commit receipt in it.
     pub block_to_receipt: LatencyHistogram,
     pub payment_lookup: LatencyHistogram,
@@ -90,6 +94,13 @@ impl LoadStatistics {
         }
     }
 
+    /// Records `trace`, unless it is from the warm-up of a run that lasts beyond it.
+    pub fn record_trace(&mut self, trace: &PaymentTrace, run_duration: Duration) {
+        if run_duration <= WARM_UP || trace.get_submit_time_s() >= WARM_UP.as_secs_f64() {
+            self.tail.record_trace(trace);
+        }
+    }
+
     pub fn record_settlement(&mut self, submit_time: Duration, latency: Duration) {
         self.update_latencies(submit_time, |set| set.settle.record_latency(latency));
     }
@@ -126,6 +137,9 @@ impl LoadStatistics {
             target.merge_from(source);
         }
         self.scheduling_lag.merge_from(&other.scheduling_lag);
+        self.lookup_scheduling_lag
+            .merge_from(&other.lookup_scheduling_lag);
+        self.tail.merge_from(&other.tail);
         self.block_to_receipt.merge_from(&other.block_to_receipt);
         self.payment_lookup.merge_from(&other.payment_lookup);
         self.balance_lookup.merge_from(&other.balance_lookup);

@@ -1,11 +1,14 @@
 //! Combines the hosts' results, checks the history and builds the report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 
+use super::timeliness::LateLinks;
+use super::views::{FaultHistory, check_leader_stability};
 use super::{BlockBytes, HardwareGroup, LoadReport, Report, TimelineEntry, ValidatorReport};
 use crate::counters::Counters;
+use crate::histogram::LatencyHistogram;
 use crate::history::{Replayer, Violations, check_history};
 use crate::host::{ControlDelays, LogSizes};
 use crate::load::{LoadResult, LoadStatistics};
@@ -14,6 +17,11 @@ use crate::result::{HostResult, ValidatorResult};
 use crate::schedule::FaultSchedule;
 use crate::stages::StageHistograms;
 use crate::system::ResourceUsage;
+
+/// The generator was the limit if the p99 of its scheduling lag exceeds both this time and this
+/// fraction of the p99 of the latency that it measures.
+const MAX_SCHEDULING_LAG_MS: f64 = 10.0;
+const MAX_SCHEDULING_LAG_FRACTION: f64 = 0.1;
 
 pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
     let plan = check_plans(hosts)?;
@@ -50,7 +58,19 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         violations.add_violation("exit", message);
     }
 
-    let (view_changes, view_change_times_s) = count_view_changes(&honest);
+    let faults = FaultHistory {
+        workload,
+        schedule: &schedule,
+        late_links: LateLinks::collect_links(&validators),
+        failed_validators: list_failed_validators(hosts),
+    };
+    let ended_views = faults.list_view_changes(&honest);
+    check_leader_stability(&ended_views, workload, &mut violations);
+    let mut view_change_times_s: Vec<_> = ended_views.iter().map(|change| change.time_s).collect();
+    view_change_times_s.dedup();
+    let untimely_by_second: Vec<_> = (0..load.statistics.seconds.len())
+        .map(|second| faults.late_links.find_untimely(second..=second, None))
+        .collect();
     let control_delays: ControlDelays = honest
         .iter()
         .map(|validator| sum_control_delays(validator))
@@ -68,6 +88,7 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         steady_commit_ms: steady.commit.get_percentiles(),
         steady_settle_ms: steady.settle.get_percentiles(),
         block_to_receipt_ms: load.statistics.block_to_receipt.get_percentiles(),
+        slowest_payments: load.statistics.tail.build_report(),
         stages_ms: StageHistograms::compute_percentiles(
             honest
                 .iter()
@@ -78,7 +99,8 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
             max: sizes.block_bytes_max,
         },
         ledger_bytes: sizes.ledger_bytes,
-        view_changes,
+        view_changes: ended_views.len() as u64,
+        ended_views,
         view_change_times_s,
         control_delay_max_ms: control_delays.get_max_delay_ms(),
         delta_breaches: control_delays.breach_count,
@@ -86,7 +108,7 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         violations: Vec::new(),
         checked,
         lies: sum_lie_counts(&validators),
-        faults: schedule,
+        faults: schedule.clone(),
         restarted_hosts: hosts
             .iter()
             .filter(|host| host.is_restart)
@@ -94,6 +116,10 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
             .collect(),
         load: build_load_report(&load, plan),
         hardware: group_hardware(hosts),
+        hosts: hosts
+            .iter()
+            .map(|host| (host.name.clone(), host.cpu_shares))
+            .collect(),
         validator_program: match hosts
             .iter()
             .any(|host| host.uses_hooks && !host.validators.is_empty())
@@ -102,13 +128,13 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
             false => "vatrena node".into(),
         },
         workload: workload.clone(),
-        timeline: build_timeline(&load.statistics, &honest),
+        timeline: build_timeline(&load.statistics, &honest, &faults, &untimely_by_second),
         validators: validators
             .iter()
-            .map(|result| build_validator_report(result, plan))
+            .map(|result| build_validator_report(result, plan, &honest, &untimely_by_second))
             .collect(),
     };
-    check_leader_stability(&report, &mut violations);
+    check_longest_wait(&report, &mut violations);
     report.violations = violations.0;
     Ok(report)
 }
@@ -130,6 +156,9 @@ fn list_validators(hosts: &[HostResult], end_s: f64) -> Vec<ValidatorResult> {
             .retain(|_, time_s| *time_s <= end_s);
         observations
             .control_delays
+            .retain(|&second, _| (second as f64) < end_s);
+        observations
+            .late_senders
             .retain(|&second, _| (second as f64) < end_s);
     }
     validators
@@ -172,40 +201,25 @@ fn merge_schedules(hosts: &[HostResult]) -> FaultSchedule {
     schedule
 }
 
-/// Returns the number of views that ended, and the times at which a new view was first seen.
-fn count_view_changes(validators: &[&ValidatorResult]) -> (u64, Vec<f64>) {
-    let mut view_times_s = BTreeMap::new();
-    for (&view, &time_s) in validators.iter().flat_map(|v| &v.observations.view_times_s) {
-        let earliest_s = view_times_s.entry(view).or_insert(time_s);
-        *earliest_s = time_s.min(*earliest_s);
-    }
-    let initial_views = validators
-        .iter()
-        .filter_map(|v| v.observations.initial_view);
-    let initial_view = initial_views.max().unwrap_or(0);
-    view_times_s.retain(|&view, _| view > initial_view);
-    let last_view = view_times_s.keys().last().copied().unwrap_or(initial_view);
-    (
-        last_view - initial_view,
-        view_times_s.into_values().collect(),
-    )
+/// Returns the validators that exited unasked, or whose host was restarted.
+fn list_failed_validators(hosts: &[HostResult]) -> BTreeSet<usize> {
+    let failed = hosts.iter().flat_map(|host| {
+        (host.validators.iter())
+            .filter(|result| host.is_restart || result.unexpected_exit.is_some())
+    });
+    failed.map(|result| result.index).collect()
 }
 
-/// P4: if no validator was faulty and every control message met Δ, no bulk delay changes the leader.
-fn check_leader_stability(report: &Report, violations: &mut Violations) {
-    let has_faulty_validator = report
-        .faults
-        .faults
-        .iter()
-        .any(|fault| fault.kind.counts_as_faulty())
-        || !report.restarted_hosts.is_empty()
-        || report.delta_breaches > 0;
-    if report.view_changes > 0 && !has_faulty_validator {
+/// P9: no payment waits longer for its settlement than the workload allows.
+fn check_longest_wait(report: &Report, violations: &mut Violations) {
+    let wait_ms = report.settle_ms.max.unwrap_or(f64::INFINITY);
+    if let Some(max_wait_ms) = report.workload.max_wait_ms
+        && wait_ms > max_wait_ms
+    {
         let message = format!(
-            "{} view changes without a faulty validator or a breach of Δ",
-            report.view_changes
+            "a payment waited {wait_ms:.0} ms for its settlement; max_wait_ms is {max_wait_ms}"
         );
-        violations.add_violation("P4", message);
+        violations.add_violation("P9", message);
     }
 }
 
@@ -246,6 +260,8 @@ fn sum_control_delays(validator: &ValidatorResult) -> ControlDelays {
 fn build_timeline(
     statistics: &LoadStatistics,
     validators: &[&ValidatorResult],
+    faults: &FaultHistory,
+    untimely_by_second: &[BTreeSet<usize>],
 ) -> Vec<TimelineEntry> {
     let sum_second = |second| -> ControlDelays {
         (validators.iter())
@@ -261,6 +277,10 @@ fn build_timeline(
             commit_max_ms: latencies.commit.get_quantile_ms(1.0),
             settle_p99_ms: latencies.settle.get_quantile_ms(0.99),
             control_delay_max_ms: sum_second(second).get_max_delay_ms(),
+            untimely_count: untimely_by_second[second].len(),
+            faulty_count: faults
+                .find_faulty(second as f64, second as f64 + 1.0, None)
+                .len(),
         })
         .collect()
 }
@@ -276,7 +296,21 @@ fn list_thread_cores(usage: &ResourceUsage, plan: &Plan) -> BTreeMap<String, f64
         .collect()
 }
 
-fn build_validator_report(result: &ValidatorResult, plan: &Plan) -> ValidatorReport {
+fn build_validator_report(
+    result: &ValidatorResult,
+    plan: &Plan,
+    honest: &[&ValidatorResult],
+    untimely_by_second: &[BTreeSet<usize>],
+) -> ValidatorReport {
+    let sent_delays: ControlDelays = (honest.iter())
+        .filter_map(|receiver| {
+            receiver
+                .observations
+                .sender_delays
+                .get(&result.index)
+                .copied()
+        })
+        .sum();
     let (usage, observations) = (&result.usage, &result.observations);
     let control_delays = sum_control_delays(result);
     ValidatorReport {
@@ -292,10 +326,23 @@ fn build_validator_report(result: &ValidatorResult, plan: &Plan) -> ValidatorRep
         control_bytes_sent: observations.control_bytes_sent,
         control_delay_max_ms: control_delays.get_max_delay_ms(),
         delta_breaches: control_delays.breach_count,
+        late_received_percent: control_delays.get_breach_percent(),
+        late_sent_percent: sent_delays.get_breach_percent(),
+        untimely_seconds: untimely_by_second
+            .iter()
+            .filter(|untimely| untimely.contains(&result.index))
+            .count(),
         catch_up_s: observations.catch_up_s,
         rejoin_s: observations.rejoin_s,
         unexpected_exit: result.unexpected_exit.clone(),
     }
+}
+
+/// Returns whether the generator's `lag` is a substantial part of `latency`, which includes it.
+fn is_lag_substantial(lag: &LatencyHistogram, latency: &LatencyHistogram) -> bool {
+    let [lag_ms, latency_ms] =
+        [lag, latency].map(|histogram| histogram.get_quantile_ms(0.99).unwrap_or(0.0));
+    lag_ms > MAX_SCHEDULING_LAG_MS.max(MAX_SCHEDULING_LAG_FRACTION * latency_ms)
 }
 
 fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
@@ -305,6 +352,14 @@ fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
         cpu_cores: convert_to_cores(load.usage.cpu_seconds, plan),
         run_queue_cores: convert_to_cores(load.usage.run_queue_seconds, plan),
         thread_cpu_cores: list_thread_cores(&load.usage, plan),
+        is_generator_limited: is_lag_substantial(
+            &statistics.scheduling_lag,
+            &statistics.total.commit,
+        ) || is_lag_substantial(
+            &statistics.lookup_scheduling_lag,
+            &statistics.balance_lookup,
+        ),
+        lookup_scheduling_lag_ms: statistics.lookup_scheduling_lag.get_percentiles(),
         scheduling_lag_ms: statistics.scheduling_lag.get_percentiles(),
         payment_lookup_ms: statistics.payment_lookup.get_percentiles(),
         balance_lookup_ms: statistics.balance_lookup.get_percentiles(),

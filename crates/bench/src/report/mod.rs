@@ -2,6 +2,8 @@
 
 mod merge;
 mod summary;
+mod timeliness;
+mod views;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -10,13 +12,15 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 pub use merge::merge_results;
+pub use views::ViewChange;
 
 use crate::counters::Counters;
 use crate::histogram::Percentiles;
 use crate::history::CheckCoverage;
+use crate::load::TailReport;
 use crate::schedule::FaultSchedule;
 use crate::stages::StagePercentiles;
-use crate::system::Hardware;
+use crate::system::{CpuShares, Hardware};
 use crate::workload::Workload;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -32,12 +36,14 @@ pub struct Report {
     pub steady_commit_ms: Percentiles,
     pub steady_settle_ms: Percentiles,
     pub block_to_receipt_ms: Percentiles,
+    pub slowest_payments: TailReport,
     /// Over the honest validators, by their own measurement.
     pub stages_ms: BTreeMap<String, StagePercentiles>,
     pub block_bytes: BlockBytes,
     pub ledger_bytes: u64,
     pub view_changes: u64,
     pub view_change_times_s: Vec<f64>,
+    pub ended_views: Vec<ViewChange>,
     pub control_delay_max_ms: f64,
     pub delta_breaches: u64,
     pub control_messages: u64,
@@ -50,6 +56,8 @@ pub struct Report {
     pub restarted_hosts: Vec<String>,
     pub load: LoadReport,
     pub hardware: Vec<HardwareGroup>,
+    /// By host name.
+    pub hosts: BTreeMap<String, CpuShares>,
     /// The program in which the validators ran.
     pub validator_program: String,
     pub workload: Workload,
@@ -73,6 +81,10 @@ pub struct TimelineEntry {
     pub commit_max_ms: Option<f64>,
     pub settle_p99_ms: Option<f64>,
     pub control_delay_max_ms: f64,
+    /// The validators that the breaches of Δ are attributed to.
+    pub untimely_count: usize,
+    /// Those, and the validators with a fault.
+    pub faulty_count: usize,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -89,6 +101,11 @@ pub struct ValidatorReport {
     pub control_bytes_sent: u64,
     pub control_delay_max_ms: f64,
     pub delta_breaches: u64,
+    /// The shares of the control messages that it received, and of those that it sent, over Δ.
+    pub late_received_percent: f64,
+    pub late_sent_percent: f64,
+    /// The number of seconds in which breaches of Δ are attributed to it.
+    pub untimely_seconds: usize,
     pub catch_up_s: Option<f64>,
     pub rejoin_s: Option<f64>,
     /// Also a violation, unless the validator was Byzantine.
@@ -102,7 +119,10 @@ pub struct LoadReport {
     pub cpu_cores: f64,
     pub run_queue_cores: f64,
     pub thread_cpu_cores: BTreeMap<String, f64>,
+    /// Set if the generator's own delay is a substantial part of the latencies.
+    pub is_generator_limited: bool,
     pub scheduling_lag_ms: Percentiles,
+    pub lookup_scheduling_lag_ms: Percentiles,
     pub payment_lookup_ms: Percentiles,
     pub balance_lookup_ms: Percentiles,
     pub log_read_lag_ms: Percentiles,

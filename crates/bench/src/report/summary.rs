@@ -3,13 +3,90 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Formatter, Result};
 
-use super::Report;
+use super::{Report, ViewChange};
 use crate::histogram::Percentiles;
+use crate::load::TailReport;
 
 /// The timeline is summarized in at most this many columns.
 const TIMELINE_COLUMN_COUNT: usize = 40;
 
-const CATCH_UP_ENTRY_COUNT: usize = 4;
+/// The number of entries in a list of the worst validators, seconds or hosts.
+const WORST_ENTRY_COUNT: usize = 4;
+
+const VIEW_CHANGE_ROW_COUNT: usize = 12;
+
+/// Lists the keys of `entries` with the highest percentages.
+fn format_highest<Key: Display>(
+    entries: impl Iterator<Item = (Key, f64)>,
+    precision: usize,
+) -> String {
+    let mut entries: Vec<_> = entries.collect();
+    entries.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let texts: Vec<_> = (entries.iter().take(WORST_ENTRY_COUNT))
+        .map(|(key, percent)| format!("{key}: {percent:.precision$}%"))
+        .collect();
+    texts.join(", ")
+}
+
+impl Display for TailReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let (tail, all) = (self.stages_ms, self.overall_stages_ms);
+        write!(
+            formatter,
+            "mean ms (all payments): generator {} ({}), failover {} ({}), ordering {} ({}), receipt {} ({})",
+            tail.generator,
+            all.generator,
+            tail.failover,
+            all.failover,
+            tail.ordering,
+            all.ordering,
+            tail.receipt,
+            all.receipt
+        )
+    }
+}
+
+impl TailReport {
+    fn format_distributions(&self) -> String {
+        let convert_to_percent = |count| 100.0 * count as f64 / self.payment_count.max(1) as f64;
+        let [validators, copies, seconds] = [
+            &self.by_first_validator,
+            &self.by_copy_count,
+            &self.by_second,
+        ]
+        .map(|counts| {
+            format_highest(
+                counts
+                    .iter()
+                    .map(|(key, &count)| (key, convert_to_percent(count))),
+                0,
+            )
+        });
+        let rerouted_percent = convert_to_percent(self.rerouted_count);
+        format!(
+            "ingress {validators}; copies {copies}; {rerouted_percent:.0}% rerouted; second {seconds}"
+        )
+    }
+}
+
+impl Display for ViewChange {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        write!(
+            formatter,
+            "{:.1} s: {} leader {}, {} faulty; {}",
+            self.time_s,
+            if self.is_leader_faulty {
+                "faulty"
+            } else {
+                "timely"
+            },
+            self.leader
+                .map_or("unknown".to_owned(), |leader| leader.to_string()),
+            self.faulty_count,
+            self.blames
+        )
+    }
+}
 
 impl Display for Percentiles {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
@@ -69,6 +146,9 @@ impl Display for Report {
             write_row("steady settle", self.steady_settle_ms.to_string())?;
         }
         write_row("commit p99", self.format_timeline())?;
+        write_row("worst second", self.format_worst_second())?;
+        write_row("slowest 1%", self.slowest_payments.to_string())?;
+        write_row("", self.slowest_payments.format_distributions())?;
         write_row(
             "blocks",
             format!(
@@ -82,14 +162,19 @@ impl Display for Report {
         write_row(
             "control",
             format!(
-                "{} view changes {:.1?}, {} messages, max delay {:.1} ms, {} over Δ",
+                "{} view changes, {} messages, max delay {:.1} ms, {} over Δ",
                 self.view_changes,
-                self.view_change_times_s,
                 self.control_messages,
                 self.control_delay_max_ms,
                 self.delta_breaches
             ),
         )?;
+        if self.delta_breaches > 0 {
+            write_row("untimely", self.format_untimely())?;
+        }
+        for change in self.ended_views.iter().take(VIEW_CHANGE_ROW_COUNT) {
+            write_row("view change", change.to_string())?;
+        }
         let stages = self
             .stages_ms
             .iter()
@@ -104,6 +189,16 @@ impl Display for Report {
                 load.process_count, load.cpu_cores, load.run_queue_cores, load.scheduling_lag_ms
             ),
         )?;
+        if load.is_generator_limited {
+            let lag = load.lookup_scheduling_lag_ms;
+            write_row(
+                "warning",
+                format!(
+                    "the generator was the limit; its lag counts as latency (lookup lag {lag})"
+                ),
+            )?;
+        }
+        write_row("hosts", self.format_hosts())?;
         write_row("clients", load.counters.to_string())?;
         if workload.traffic.lookups_per_second > 0.0 {
             write_row("lookups", load.payment_lookup_ms.to_string())?;
@@ -156,6 +251,52 @@ impl Report {
         format!("per {interval_s} s: {}", columns.join(" "))
     }
 
+    fn format_worst_second(&self) -> String {
+        let (second, p99_ms) = (self.timeline.iter())
+            .map(|entry| (entry.second, entry.commit_p99_ms.unwrap_or(f64::INFINITY)))
+            .max_by(|left, right| left.1.total_cmp(&right.1))
+            .unwrap_or_default();
+        format!("commit p99 {p99_ms:.1} ms in second {second}")
+    }
+
+    fn format_untimely(&self) -> String {
+        let counts = self.timeline.iter().map(|entry| entry.untimely_count);
+        let late_percents = self.validators.iter().map(|validator| {
+            (
+                validator.index,
+                validator
+                    .late_received_percent
+                    .max(validator.late_sent_percent),
+            )
+        });
+        format!(
+            "up to {} validators, in {} of {} s; messages over Δ by validator {}",
+            counts.clone().max().unwrap_or(0),
+            counts.filter(|&count| count > 0).count(),
+            self.timeline.len(),
+            format_highest(late_percents, 3)
+        )
+    }
+
+    fn format_hosts(&self) -> String {
+        let hosts = self.hosts.iter();
+        format!(
+            "busy {}; steal mean {:.1}%, {}",
+            format_highest(
+                hosts
+                    .clone()
+                    .map(|(name, shares)| (name, shares.busy_percent)),
+                0
+            ),
+            hosts
+                .clone()
+                .map(|(_, shares)| shares.steal_percent)
+                .sum::<f64>()
+                / self.hosts.len() as f64,
+            format_highest(hosts.map(|(name, shares)| (name, shares.steal_percent)), 0),
+        )
+    }
+
     /// Lists the validators that took longest to catch up.
     fn format_catch_up(&self) -> Option<String> {
         let mut times: Vec<_> = (self.validators.iter())
@@ -164,7 +305,7 @@ impl Report {
             })
             .collect();
         times.sort_by(|left, right| right.0.total_cmp(&left.0));
-        let entries: Vec<_> = (times.iter().take(CATCH_UP_ENTRY_COUNT))
+        let entries: Vec<_> = (times.iter().take(WORST_ENTRY_COUNT))
             .map(|(catch_up_s, rejoin_s, index)| {
                 format!("{index}: {catch_up_s:.1} s (header {rejoin_s:.1} s)")
             })

@@ -12,7 +12,7 @@ use rustix::process::{
 };
 
 pub use hardware::Hardware;
-pub use usage::{ResourceUsage, UsageMeter};
+pub use usage::{CpuShares, CpuTicks, ResourceUsage, UsageMeter};
 
 /// Raises the soft limit of open files to the hard limit. Child processes inherit it.
 pub fn raise_open_file_limit() -> Result<()> {

@@ -1,9 +1,9 @@
-//! CPU time and memory of a process, accumulated over its restarts.
+//! CPU time and memory of a process, accumulated over its restarts, and CPU time of the host.
 
 use std::collections::{BTreeMap, HashMap};
 
-use procfs::ProcResult;
 use procfs::process::{Process, Stat};
+use procfs::{CurrentSI, KernelStats, ProcResult};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -69,5 +69,55 @@ impl UsageMeter {
             }
         }
         Ok(())
+    }
+}
+
+/// Shares of a host's CPU time during the phases.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct CpuShares {
+    /// Used by any process or by the kernel.
+    pub busy_percent: f64,
+    /// Withheld by the hypervisor.
+    pub steal_percent: f64,
+}
+
+/// The host's CPU time since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTicks {
+    busy: u64,
+    steal: u64,
+    idle: u64,
+}
+
+impl CpuTicks {
+    /// Returns zeros if `/proc/stat` cannot be read.
+    pub fn read_current() -> Self {
+        KernelStats::current().map_or_else(
+            |_| Self::default(),
+            |KernelStats { total, .. }| Self {
+                busy: total.user
+                    + total.nice
+                    + total.system
+                    + total.irq.unwrap_or(0)
+                    + total.softirq.unwrap_or(0),
+                steal: total.steal.unwrap_or(0),
+                idle: total.idle + total.iowait.unwrap_or(0),
+            },
+        )
+    }
+
+    pub fn compute_shares_since(&self, earlier: &Self) -> CpuShares {
+        let [busy, steal, idle] = [
+            (self.busy, earlier.busy),
+            (self.steal, earlier.steal),
+            (self.idle, earlier.idle),
+        ]
+        .map(|(current, previous)| current.saturating_sub(previous));
+        let convert_to_percent =
+            |ticks| (1000 * ticks / (busy + steal + idle).max(1)) as f64 / 10.0;
+        CpuShares {
+            busy_percent: convert_to_percent(busy),
+            steal_percent: convert_to_percent(steal),
+        }
     }
 }

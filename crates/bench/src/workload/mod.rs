@@ -27,7 +27,10 @@ pub struct Workload {
     pub block_interval_ms: Option<u64>,
     /// Shorthand for `commit_rule` in `parameters`.
     pub commit_rule: Option<String>,
-    /// Whether the clients of one load process verify each certificate once between them.
+    /// A correctly signed payment that waits longer for its settlement is a violation of P9.
+    pub max_wait_ms: Option<f64>,
+    /// Whether the clients of one load process share verified certificates, scores of the validators
+    /// and spare connections.
     #[serde(default = "get_default_share_certificates")]
     pub share_certificates: bool,
     /// Validators whose stored log is audited after the run, client signatures included.
@@ -106,6 +109,11 @@ pub struct Network {
     #[serde(default)]
     pub bulk_jitter_ms: f64,
     pub bulk_mbit_s: Option<f64>,
+    /// Validator I is in region I modulo this count. Default: one region.
+    pub regions: Option<usize>,
+    /// Added to both planes between two regions, and drawn once per pair of regions.
+    #[serde(default)]
+    pub region_delay_ms: [f64; 2],
     #[serde(default)]
     pub slow: Vec<SlowValidators>,
 }
@@ -140,6 +148,18 @@ impl Workload {
         Duration::from_secs_f64(self.phases.iter().map(|phase| phase.duration_s).sum())
     }
 
+    /// Returns the highest rate of payments in any phase.
+    pub fn get_peak_rate(&self) -> f64 {
+        (self.phases.iter())
+            .map(|phase| phase.rate.max(phase.end_rate.unwrap_or(0.0)))
+            .fold(0.0, f64::max)
+    }
+
+    /// Returns f, the number of validators that may be faulty at a time.
+    pub fn get_fault_limit(&self) -> usize {
+        (self.validators - 1) / 2
+    }
+
     /// Returns whether validators need link shaping or Byzantine hooks.
     pub fn needs_hooks(&self) -> bool {
         self.network.is_some() || self.faults.iter().any(|fault| fault.kind.needs_hooks())
@@ -163,6 +183,7 @@ impl Workload {
             let ranges = network.slow.iter().filter_map(|slow| slow.bulk_delay_ms);
             ranges.fold(network.bulk_delay_ms[1], |max, range| max.max(range[1]))
                 + network.bulk_jitter_ms
+                + network.region_delay_ms[1]
         });
         Duration::from_secs_f64(delay_ms / 1e3)
     }

@@ -21,6 +21,11 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     check_range("clients", workload.clients, 1..=MAX_CLIENTS)?;
     check_range("accounts", workload.accounts, 2..=MAX_ACCOUNTS)?;
     check_indexes(&workload.audit, workload.validators).context("invalid audit list")?;
+    check_range(
+        "max_wait_ms",
+        workload.max_wait_ms.unwrap_or(0.0),
+        DELAY_RANGE_MS,
+    )?;
     validate_traffic(&workload.traffic)?;
     ensure!(!workload.phases.is_empty(), "there is no [[phase]]");
     for phase in &workload.phases {
@@ -71,6 +76,8 @@ fn validate_network(network: &Network, validator_count: usize) -> Result<()> {
     check_delay_range("control_delay_ms", network.control_delay_ms)?;
     check_delay_range("bulk_delay_ms", network.bulk_delay_ms)?;
     check_range("bulk_jitter_ms", network.bulk_jitter_ms, DELAY_RANGE_MS)?;
+    check_delay_range("region_delay_ms", network.region_delay_ms)?;
+    check_range("regions", network.regions.unwrap_or(1), 1..=MAX_VALIDATORS)?;
     for slow in &network.slow {
         check_indexes(&slow.validators, validator_count)?;
         check_delay_range("slow bulk_delay_ms", slow.bulk_delay_ms.unwrap_or_default())?;

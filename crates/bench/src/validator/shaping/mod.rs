@@ -105,16 +105,24 @@ impl Shaper {
             return Duration::ZERO;
         };
         let ends = [self.validator.min(peer), self.validator.max(peer)];
-        let [min_ms, max_ms] = match plane {
+        let range_ms = match plane {
             Plane::Control => network.control_delay_ms,
             Plane::Bulk => (network.slow.iter().rev())
                 .filter(|slow| ends.iter().any(|end| slow.validators.contains(end)))
                 .find_map(|slow| slow.bulk_delay_ms)
                 .unwrap_or(network.bulk_delay_ms),
         };
-        let link_index = (ends[0] << 32 | ends[1] << 1 | plane as usize) as u64;
-        let mut generator = create_generator(self.workload.seed, Stream::LinkDelay, link_index);
-        Duration::from_secs_f64(generator.random_range(min_ms..=max_ms) / 1e3)
+        let draw_ms = |stream, index: usize, [min_ms, max_ms]: [f64; 2]| {
+            create_generator(self.workload.seed, stream, index as u64).random_range(min_ms..=max_ms)
+        };
+        let link_index = ends[0] << 32 | ends[1] << 1 | plane as usize;
+        let mut delay_ms = draw_ms(Stream::LinkDelay, link_index, range_ms);
+        let [first, second] = ends.map(|end| end % network.regions.unwrap_or(1));
+        if first != second {
+            let pair_index = first.min(second) << 32 | first.max(second);
+            delay_ms += draw_ms(Stream::RegionDelay, pair_index, network.region_delay_ms);
+        }
+        Duration::from_secs_f64(delay_ms / 1e3)
     }
 }
 

@@ -122,3 +122,15 @@ fn end_of_stream_is_delayed_like_data() {
         [None, None, Some(4), Some(0)]
     );
 }
+
+#[test]
+fn region_delay_is_equal_for_all_links_between_two_regions() {
+    let workload = build_workload("[network]\nregions = 3\nregion_delay_ms = [20, 40]");
+    let draw_delay =
+        |plane, validator, peer| Shaper::new(&workload, validator).draw_delay(plane, peer);
+    assert_eq!(draw_delay(Plane::Control, 0, 3), Duration::ZERO);
+    let delay = draw_delay(Plane::Control, 0, 1);
+    assert!((20 * MILLISECOND..=40 * MILLISECOND).contains(&delay));
+    assert_eq!(draw_delay(Plane::Bulk, 4, 6), delay);
+    assert_ne!(draw_delay(Plane::Control, 0, 2), delay);
+}
