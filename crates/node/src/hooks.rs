@@ -7,5 +7,5 @@ use vatrena_network::MeshHooks;
 pub struct Hooks {
     pub control: MeshHooks,
     pub bulk: MeshHooks,
-    pub api_filter: Option<std::sync::Arc<dyn crate::api::ApiFilter>>,
+    pub api_filter: Option<std::sync::Arc<dyn vatrena_api::ApiFilter>>,
 }

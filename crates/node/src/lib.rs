@@ -2,7 +2,6 @@
 //!
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
-pub mod api;
 mod bulk;
 pub mod chain;
 pub mod config;

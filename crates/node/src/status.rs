@@ -41,6 +41,7 @@ pub struct Status {
     pub bulk_bytes_received: Gauge,
 
     // Every thread but control, which keeps its own statistics.
+    pub api: Arc<vatrena_api::ApiMetrics>,
     pub stages: Arc<crate::stages::StageLatencies>,
 
     // Execution thread.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use vatrena_api::{ApiConfig, ApiContext, OwnLane};
 use vatrena_execution::{ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_replica::Role;
 use vatrena_runtime::{Supervisor, watch::create_watch};
@@ -11,7 +12,6 @@ use vatrena_types::Signer;
 
 use crate::{
     Hooks,
-    api::{self, ApiConfig, ApiContext, OwnLane},
     bulk::{self, BulkContext, BulkQueues, BulkWatches},
     chain::{self, ChainContext, ChainQueues},
     control::{self, ControlContext, ControlQueues},
@@ -200,8 +200,9 @@ pub(crate) fn start_subsystems(
         connected_count,
         bulk_round_trip,
         stages: status.stages.clone(),
+        metrics: status.api.clone(),
     };
-    api::start_threads(&Arc::new(api_context), settlements, hooks.api_filter)?;
+    vatrena_api::start_threads(&Arc::new(api_context), settlements, hooks.api_filter)?;
     operator::start_thread(&Arc::new(OperatorContext {
         supervisor: supervisor.clone(),
         directory: directory.clone(),

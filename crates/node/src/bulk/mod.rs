@@ -12,6 +12,7 @@ mod writer;
 use std::sync::Arc;
 
 use anyhow::Result;
+use vatrena_api::OwnLane;
 use vatrena_network::BulkShares;
 use vatrena_replica::{
     Peer, Role,
@@ -26,7 +27,6 @@ use vatrena_types::{Batch, Committee, SecretKey};
 
 pub(crate) use self::driver::start_threads;
 use crate::{
-    api::OwnLane,
     config::{NodeConfig, NodeDirectory},
     status::Status,
 };

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tonic::Status;
+use vatrena_api::ApiFilter;
 use vatrena_client::proto::{
     GetAccountRequest, GetAccountResponse, GetHeadResponse, GetSettlementRequest,
     GetSettlementResponse, ReadLogRequest,
 };
-use vatrena_node::api::{ApiFilter, SubmissionAction};
 use vatrena_types::Transaction;
 
 use super::stale_read::{self, StaleReads};
@@ -35,16 +35,16 @@ impl ApiSwitch {
 }
 
 impl ApiFilter for ApiSwitch {
-    fn filter_submission(&self, transaction: &Transaction) -> SubmissionAction {
+    fn filter_submission(&self, transaction: Transaction) -> Option<Transaction> {
         match self.adversary.get_coalition() {
             Some(coalition) if coalition.behavior == Behavior::Censor => {
                 censor::filter_submission(transaction, &coalition)
             }
             Some(coalition) if coalition.behavior == Behavior::Silent => {
                 coalition.count_lie("ignored_submissions");
-                SubmissionAction::Drop
+                None
             }
-            _ => SubmissionAction::Accept,
+            _ => Some(transaction),
         }
     }
 

@@ -3,7 +3,6 @@
 //! Members also ignore the victims' polls and complaints, so that those need every other validator.
 
 use vatrena_consensus::Message;
-use vatrena_node::api::SubmissionAction;
 use vatrena_types::Transaction;
 
 use super::Coalition;
@@ -41,10 +40,10 @@ impl Strategy<ControlMessage> for LaneCensor {
 }
 
 /// Serving the other half keeps the validator looking healthy to the clients.
-pub fn filter_submission(transaction: &Transaction, coalition: &Coalition) -> SubmissionAction {
+pub fn filter_submission(transaction: Transaction, coalition: &Coalition) -> Option<Transaction> {
     if parse_account_index(&transaction.get_body().payer).is_some_and(|index| index % 2 == 1) {
-        return SubmissionAction::Accept;
+        return Some(transaction);
     }
     coalition.count_lie("ignored_submissions");
-    SubmissionAction::Drop
+    None
 }

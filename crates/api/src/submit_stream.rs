@@ -18,8 +18,8 @@ use vatrena_client::proto::{
 };
 use vatrena_types::Transaction;
 
-use super::{
-    ApiState, SubmissionAction,
+use crate::{
+    ApiState,
     admission::{refuse_as_overloaded, refuse_permanently},
     session::Session,
 };
@@ -31,7 +31,7 @@ const MIN_DELAY_CHANGE_MS: u32 = 100;
 const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_millis(2);
 const MAX_PENALTY_ALLOWANCE: Duration = Duration::from_millis(500);
 
-pub(super) struct SubmitStream {
+pub(crate) struct SubmitStream {
     api: Arc<ApiState>,
     session: Arc<Session>,
     /// `None` once the client has ended its side.
@@ -62,30 +62,20 @@ impl SubmitStream {
     }
 
     fn handle_request(&mut self, SubmitRequest { tag, transaction }: SubmitRequest) {
+        self.api.context.metrics.count_submission();
         self.announce_delay_change();
         let result = self
             .check_penalty()
             .and_then(|()| self.decode_transaction(transaction))
             .and_then(|transaction| {
-                let filter = self.api.filter.as_ref();
-                match filter.map_or(SubmissionAction::Accept, |filter| {
-                    filter.filter_submission(&transaction)
-                }) {
-                    SubmissionAction::Accept => {
-                        self.api
-                            .enqueue_transaction(&self.session, tag, transaction)
-                    }
-                    SubmissionAction::Drop => Ok(()),
-                    SubmissionAction::Refuse(refusal) => Err(refusal),
-                    SubmissionAction::Delay(delay) => {
-                        let (api, session) = (self.api.clone(), self.session.clone());
-                        tokio::spawn(async move {
-                            tokio::time::sleep(delay).await;
-                            _ = api.enqueue_transaction(&session, tag, transaction);
-                        });
-                        Ok(())
-                    }
-                }
+                let transaction = match &self.api.filter {
+                    Some(filter) => filter.filter_submission(transaction),
+                    None => Some(transaction),
+                };
+                transaction.map_or(Ok(()), |transaction| {
+                    self.api
+                        .enqueue_transaction(&self.session, tag, transaction)
+                })
             });
         if let Err(refusal) = result {
             self.session.push_response(tag, Event::Refusal(refusal));
@@ -125,6 +115,9 @@ impl SubmitStream {
         if matches!(&response.event, Some(Event::Refusal(refusal)) if refusal.cause() == RefusalCause::InvalidSignature)
         {
             *self.penalized_until.get_or_insert_with(Instant::now) += INVALID_SIGNATURE_PENALTY;
+        }
+        if let Some(Event::Refusal(refusal)) = &response.event {
+            self.api.context.metrics.count_refusal(refusal.cause());
         }
         if let Some(filter) = &self.api.filter {
             filter.filter_submit_response(&mut response);
@@ -172,7 +165,7 @@ impl Drop for SubmitStream {
 }
 
 impl ApiState {
-    pub(super) fn get_expected_delay_ms(&self) -> u32 {
+    pub(crate) fn get_expected_delay_ms(&self) -> u32 {
         u32::try_from(self.context.bulk_round_trip.get_value().0 / 1_000).unwrap_or(u32::MAX)
     }
 

@@ -30,7 +30,7 @@ const ENDORSEMENT_DOMAIN: &str = "vatrena/1/api-certificate";
 /// The signature follows in hexadecimal, in a subject alternative name.
 const ENDORSEMENT_URI_PREFIX: &str = "vatrena:endorsement:";
 
-pub(super) struct TlsAcceptor {
+pub(crate) struct TlsAcceptor {
     raw_key_config: Arc<ServerConfig>,
     certificate_config: Arc<ServerConfig>,
 }

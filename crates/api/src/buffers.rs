@@ -25,7 +25,7 @@ use hyper::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::listener::MAX_SUBMIT_REQUEST_BYTES;
+use crate::listener::MAX_SUBMIT_REQUEST_BYTES;
 
 /// An estimate of a stream's task, headers and initial codec buffers.
 const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
@@ -35,7 +35,7 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(20);
 const MESSAGE_PREFIX_BYTES: usize = 5;
 
 /// The charges of all connections.
-pub(super) struct BufferBudget {
+pub(crate) struct BufferBudget {
     limit_bytes: usize,
     charged_bytes: AtomicUsize,
     connections: Mutex<Vec<Weak<ConnectionBuffers>>>,
@@ -94,7 +94,7 @@ impl BufferBudget {
 }
 
 /// The charges of one connection.
-pub(super) struct ConnectionBuffers {
+pub(crate) struct ConnectionBuffers {
     budget: Arc<BufferBudget>,
     charged_bytes: AtomicUsize,
     evicted: Notify,
@@ -181,7 +181,7 @@ impl AsRef<[u8]> for ChargedData {
 
 /// A request or response body. A codec buffer never shrinks, so its stream is charged for the
 /// largest request message and the largest response frame.
-pub(super) struct ChargedBody<B> {
+pub(crate) struct ChargedBody<B> {
     body: B,
     stream_charge: Arc<Charge>,
     peak_bytes: usize,

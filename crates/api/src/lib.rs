@@ -18,6 +18,7 @@ mod finality;
 mod ingress;
 mod listener;
 mod log_stream;
+mod metrics;
 mod own_lane;
 mod service;
 mod session;
@@ -37,7 +38,8 @@ use self::{
 };
 pub use self::{
     context::{ApiConfig, ApiContext},
-    filter::{ApiFilter, SubmissionAction},
+    filter::ApiFilter,
+    metrics::{ApiMetrics, ApiReport},
     own_lane::OwnLane,
 };
 
@@ -57,7 +59,7 @@ struct ApiState {
 }
 
 /// Binds `api_listen` and starts the threads of the API. A follower serves only reads.
-pub(crate) fn start_threads(
+pub fn start_threads(
     context: &Arc<ApiContext>,
     settlements: Settlements,
     filter: Option<Arc<dyn ApiFilter>>,

@@ -15,11 +15,11 @@ use tokio::sync::Notify;
 use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
 use vatrena_types::{Outcome, SettlementReceipt, Transaction, encode};
 
-use super::{ApiState, commits::OwnBatch, session::Deliveries};
+use crate::{ApiState, commits::OwnBatch, session::Deliveries};
 
 /// The own batches that wait for certified outcomes. Their tickets bound their size.
 #[derive(Default)]
-pub(super) struct CommittedBatches {
+pub(crate) struct CommittedBatches {
     blocks: Mutex<VecDeque<CommittedBlock>>,
     block_added: Notify,
 }
@@ -59,7 +59,7 @@ impl CommittedBatches {
     }
 }
 
-pub(super) fn run_settlement_thread(api: &ApiState) -> Result<()> {
+pub(crate) fn run_settlement_thread(api: &ApiState) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     let mut settled_height = api.settlements.subscribe_height();
     while !api.context.supervisor.is_stopping() {
@@ -170,7 +170,7 @@ fn answer_non_final_outcome(api: &ApiState, submitted: &Transaction, outcome: Ou
     }
 }
 
-pub(super) fn encode_settlement(receipt: &SettlementReceipt) -> Settlement {
+pub(crate) fn encode_settlement(receipt: &SettlementReceipt) -> Settlement {
     Settlement {
         proof: encode(&receipt.proof).into(),
         certificate: encode(&receipt.certificate).into(),

@@ -19,7 +19,7 @@ const AVERAGING_TIME: Duration = Duration::from_millis(1_500);
 /// A longer time without completions is an outage or idleness, not a measure of capacity.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(750);
 
-pub(super) struct WindowEstimator {
+pub(crate) struct WindowEstimator {
     bytes_per_second: f64,
     sampled_at: Instant,
     sampled_bytes: u64,

@@ -12,7 +12,7 @@ use vatrena_types::{
     ValidatorIndex, encode,
 };
 
-use super::{
+use crate::{
     ApiState,
     admission::refuse_as_unavailable,
     own_lane::{AppendError, OwnLane},
@@ -23,14 +23,14 @@ use super::{
 const GAP_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// An own batch, with one ticket per transaction.
-pub(super) struct OwnBatch {
+pub(crate) struct OwnBatch {
     pub batch: Arc<Batch>,
     pub tickets: Vec<Ticket>,
 }
 
 /// The own batches that wait for finality, in ascending height. Their tickets bound their size.
 #[derive(Default)]
-pub(super) struct SealedBatches(Mutex<VecDeque<OwnBatch>>);
+pub(crate) struct SealedBatches(Mutex<VecDeque<OwnBatch>>);
 
 impl SealedBatches {
     /// Appends a batch to the own lane, or returns the tickets.
@@ -63,7 +63,7 @@ impl SealedBatches {
     }
 }
 
-pub(super) fn run_commit_thread(api: &ApiState) -> Result<()> {
+pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
     let own_lane = api.context.role.get_validator_index();
     // Every own batch that a block up to this height orders has been answered.
     let mut answered_height = api.recent_blocks.get_head_height();

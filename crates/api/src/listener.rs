@@ -16,7 +16,7 @@ use tonic::codegen::Service;
 use vatrena_client::{proto::ledger_server::LedgerServer, transport::configure_socket};
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
-use super::{
+use crate::{
     ApiState,
     buffers::{BufferBudget, ChargedBody},
     service::LedgerService,
@@ -35,12 +35,12 @@ const SEND_BUFFER_BYTES: usize = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
-pub(super) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
 const SUBMIT_PATH: &str = "/vatrena.v1.Ledger/Submit";
 
-pub(super) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
+pub(crate) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
     let create_runtime = |_| {
         Builder::new_current_thread()
             .enable_all()
@@ -51,7 +51,7 @@ pub(super) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
     (0..shard_count).map(create_runtime).collect()
 }
 
-pub(super) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Result<()> {
+pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Result<()> {
     let context = &api.context;
     let address = context.config.api_listen;
     let listener = {
@@ -60,6 +60,9 @@ pub(super) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
     };
     let acceptor = Arc::new(TlsAcceptor::new(&context.secret_key)?);
     let max_connections = limit_connections(context.config.max_api_connections);
+    context
+        .metrics
+        .update_report(|report| report.connection_limit = max_connections as u64);
     api.shards[0].spawn(accept_connections(
         api.clone(),
         listener,
@@ -132,6 +135,7 @@ async fn accept_connections(
         };
         // Closing at once lets the client fail over at once.
         let Ok(permit) = connection_permits.clone().try_acquire_owned() else {
+            api.context.metrics.count_closed_connection("limit");
             continue;
         };
         let (connection_api, acceptor, budget) = (api.clone(), acceptor.clone(), budget.clone());

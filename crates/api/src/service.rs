@@ -12,7 +12,7 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{self, ledger_server::Ledger};
 use vatrena_types::{AccountId, encode};
 
-use super::{
+use crate::{
     ApiFilter, ApiState, log_stream, session::Session, settlements::encode_settlement,
     submit_stream::SubmitStream,
 };
@@ -24,7 +24,7 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SUBMIT_STREAMS: usize = 4;
 
 /// The service of one connection.
-pub(super) struct LedgerService {
+pub(crate) struct LedgerService {
     api: Arc<ApiState>,
     shard_index: usize,
     submit_permits: Arc<Semaphore>,
@@ -41,12 +41,17 @@ impl LedgerService {
 
     fn filter_result<T>(
         &self,
+        method: &str,
         mut result: Result<T, Status>,
         apply_filter: impl FnOnce(&dyn ApiFilter, &mut Result<T, Status>),
     ) -> Result<Response<T>, Status> {
         if let Some(filter) = &self.api.filter {
             apply_filter(&**filter, &mut result);
         }
+        let code = result
+            .as_ref()
+            .map_or_else(Status::code, |_| tonic::Code::Ok);
+        self.api.context.metrics.count_call(method, code);
         result.map(Response::new)
     }
 }
@@ -143,7 +148,7 @@ impl Ledger for LedgerService {
                 .map(|result| proto::GetSettlementResponse {
                     result: Some(result),
                 });
-        self.filter_result(result, |filter, result| {
+        self.filter_result("GetSettlement", result, |filter, result| {
             filter.filter_settlement(&request, result)
         })
     }
@@ -159,7 +164,7 @@ impl Ledger for LedgerService {
                 .map(|result| proto::GetAccountResponse {
                     result: Some(result),
                 });
-        self.filter_result(result, |filter, result| {
+        self.filter_result("GetAccount", result, |filter, result| {
             filter.filter_account(&request, result)
         })
     }
@@ -183,7 +188,9 @@ impl Ledger for LedgerService {
                 block: encode(&head.header.get_summary()).into(),
             }
         });
-        self.filter_result(result, |filter, result| filter.filter_head(result))
+        self.filter_result("GetHead", result, |filter, result| {
+            filter.filter_head(result)
+        })
     }
 
     async fn read_log(
@@ -303,7 +310,7 @@ async fn wait_for_height(
 }
 
 /// Runs a read that may block on the disk outside of the shard's thread.
-pub(super) async fn run_blocking<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     api: &Arc<ApiState>,
     read: impl FnOnce(&ApiState) -> Result<T, Status> + Send + 'static,
 ) -> Result<T, Status> {
@@ -313,6 +320,6 @@ pub(super) async fn run_blocking<T: Send + 'static>(
         .map_err(to_unavailable)?
 }
 
-pub(super) fn to_unavailable(error: impl Display) -> Status {
+pub(crate) fn to_unavailable(error: impl Display) -> Status {
     Status::unavailable(error.to_string())
 }

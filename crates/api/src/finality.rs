@@ -10,12 +10,12 @@ use tokio::sync::watch;
 use vatrena_storage::{FinalizedLog, StorageError};
 use vatrena_types::FinalizedBlock;
 
-use super::ApiState;
+use crate::ApiState;
 
 /// About 1.5 MB at 64 validators.
 const MAX_RECENT_BLOCKS: usize = 256;
 
-pub(super) struct RecentBlocks {
+pub(crate) struct RecentBlocks {
     state: RwLock<State>,
     /// The height of `State::head`.
     head_height: watch::Sender<u64>,
@@ -88,7 +88,7 @@ impl RecentBlocks {
 
 impl ApiState {
     /// Returns a finalized block, or `None` while the node lacks it. It may block on the disk.
-    pub(super) fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
+    pub(crate) fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
         let recent_block = self.recent_blocks.state.read().blocks.get(&height).cloned();
         recent_block.map_or_else(
             || self.context.log.get_block(height),

@@ -14,7 +14,7 @@ use vatrena_client::proto::{
 use vatrena_storage::LogError;
 use vatrena_types::{FinalizedBlock, encode};
 
-use super::{
+use crate::{
     ApiState,
     service::{run_blocking, to_unavailable},
 };
@@ -28,7 +28,7 @@ const LARGE_CHUNK_BYTES: usize = 2 << 20;
 const MAX_LARGE_CHUNKS: usize = 32;
 const MISSING_ITEM_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-pub(super) struct LogPermits {
+pub(crate) struct LogPermits {
     streams: Arc<Semaphore>,
     large_chunks: Arc<Semaphore>,
 }
@@ -209,7 +209,7 @@ impl LogStream {
     }
 }
 
-pub(super) fn open_stream(
+pub(crate) fn open_stream(
     api: Arc<ApiState>,
     mut request: ReadLogRequest,
 ) -> Result<BoxStream<'static, Result<ReadLogResponse, Status>>, Status> {

@@ -11,7 +11,7 @@ use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_runtime::stages::Stage;
 use vatrena_types::{Batch, Transaction, TransactionError, find_invalid_signatures};
 
-use super::{
+use crate::{
     ApiState,
     admission::{
         AdmissionController, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently,
@@ -33,7 +33,7 @@ const IDLE_WAKE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Admitted transactions whose signatures are not verified yet.
 #[derive(Default)]
-pub(super) struct IngressQueue {
+pub(crate) struct IngressQueue {
     state: Mutex<QueueState>,
     wake_condition: Condvar,
     is_congested: AtomicBool,
@@ -121,7 +121,7 @@ struct Sealer<'a> {
     first_admitted_at: Option<Instant>,
 }
 
-pub(super) fn run_ingress_thread(api: &ApiState) -> Result<()> {
+pub(crate) fn run_ingress_thread(api: &ApiState) -> Result<()> {
     let mut sealer = Sealer {
         api,
         deliveries: Deliveries::new(api),
@@ -250,7 +250,8 @@ mod tests {
 
     use vatrena_types::testing::{TestNetwork, derive_key};
 
-    use super::{super::session::Session, *};
+    use super::*;
+    use crate::session::Session;
 
     #[test]
     fn isolates_invalid_signatures_in_any_number_of_groups() {

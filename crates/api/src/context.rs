@@ -11,7 +11,7 @@ use vatrena_runtime::{
 use vatrena_storage::FinalizedLog;
 use vatrena_types::{Committee, FinalizedBlock, Genesis, SecretKey};
 
-use super::OwnLane;
+use crate::{ApiMetrics, OwnLane};
 
 /// The API's settings from `node.toml`.
 pub struct ApiConfig {
@@ -38,4 +38,5 @@ pub struct ApiContext {
     pub connected_count: WatchReader<ConnectedValidatorCount>,
     pub bulk_round_trip: WatchReader<BulkRoundTripMicros>,
     pub stages: Arc<StageLatencies>,
+    pub metrics: Arc<ApiMetrics>,
 }

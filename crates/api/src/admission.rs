@@ -1,6 +1,6 @@
 //! Admission control: whether to accept a transaction now, and if not, why.
 //!
-//! Overload is met by the [windows](super::window) and by fair shares of them. Beyond that, a validator
+//! Overload is met by the [windows](crate::window) and by fair shares of them. Beyond that, a validator
 //! that cannot make progress refuses everything, so that its clients leave at once.
 
 use std::{
@@ -13,7 +13,7 @@ use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_lanes::OWN_LANE_QUOTA_BYTES;
 use vatrena_types::{Parameters, Transaction};
 
-use super::{
+use crate::{
     ApiState,
     session::{Session, SessionTotals, Ticket},
     window::WindowEstimator,
@@ -43,7 +43,7 @@ const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 const STARTING_MESSAGE: &str = "the validator is starting";
 
 /// Refuses a transaction that no validator can accept.
-pub(super) fn refuse_permanently(cause: RefusalCause, message: impl ToString) -> Refusal {
+pub(crate) fn refuse_permanently(cause: RefusalCause, message: impl ToString) -> Refusal {
     Refusal {
         cause: cause.into(),
         message: message.to_string(),
@@ -51,7 +51,7 @@ pub(super) fn refuse_permanently(cause: RefusalCause, message: impl ToString) ->
     }
 }
 
-pub(super) fn refuse_as_overloaded(message: impl ToString) -> Refusal {
+pub(crate) fn refuse_as_overloaded(message: impl ToString) -> Refusal {
     let retry_after_ms = OVERLOAD_RETRY_AFTER.as_millis() as u32;
     Refusal {
         retry_after_ms,
@@ -59,7 +59,7 @@ pub(super) fn refuse_as_overloaded(message: impl ToString) -> Refusal {
     }
 }
 
-pub(super) fn refuse_as_unavailable(message: impl ToString) -> Refusal {
+pub(crate) fn refuse_as_unavailable(message: impl ToString) -> Refusal {
     let retry_after_ms = UNAVAILABLE_RETRY_AFTER.as_millis() as u32;
     Refusal {
         retry_after_ms,
@@ -156,7 +156,7 @@ fn get_control_delay(parameters: &Parameters) -> Duration {
 }
 
 /// Renews the limits of an [`Admission`]. The ingress thread runs it on every iteration.
-pub(super) struct AdmissionController {
+pub(crate) struct AdmissionController {
     commit_window: WindowEstimator,
     settlement_window: WindowEstimator,
 }
@@ -186,7 +186,7 @@ impl AdmissionController {
     }
 }
 
-pub(super) struct Admission {
+pub(crate) struct Admission {
     limits: RwLock<Limits>,
     pub totals: Arc<SessionTotals>,
 }

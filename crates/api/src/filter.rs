@@ -1,29 +1,17 @@
 //! The hook through which a test harness makes the API misbehave.
 
-use std::time::Duration;
-
 use tonic::Status;
 use vatrena_client::proto::{
     GetAccountRequest, GetAccountResponse, GetHeadResponse, GetSettlementRequest,
-    GetSettlementResponse, ReadLogRequest, ReadLogResponse, Refusal, SubmitResponse,
+    GetSettlementResponse, ReadLogRequest, ReadLogResponse, SubmitResponse,
 };
 use vatrena_types::Transaction;
-
-/// What to do with a well-formed submission.
-#[derive(Debug, Clone)]
-pub enum SubmissionAction {
-    Accept,
-    /// Never answer it.
-    Drop,
-    Delay(Duration),
-    Refuse(Refusal),
-}
 
 /// Sees every request and response of the API. It runs on the API threads and must not block.
 /// Every default method changes nothing.
 pub trait ApiFilter: Send + Sync {
-    fn filter_submission(&self, _transaction: &Transaction) -> SubmissionAction {
-        SubmissionAction::Accept
+    fn filter_submission(&self, transaction: Transaction) -> Option<Transaction> {
+        Some(transaction)
     }
 
     /// Clearing `response.event` withholds the answer.

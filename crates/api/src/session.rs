@@ -16,7 +16,7 @@ use vatrena_client::proto::{
     CertificateGroupId, CertificateKind, Refusal, SubmitResponse, submit_response::Event,
 };
 
-use super::ApiState;
+use crate::ApiState;
 
 /// A stream is closed when this many bytes of its responses are unread.
 const MAX_SESSION_UNREAD_BYTES: usize = 32 << 20;
@@ -26,7 +26,7 @@ const REDUCED_SESSION_UNREAD_BYTES: usize = 16 << 10;
 
 /// The streams of one client process. It remembers which certificates any of them was sent.
 #[derive(Default)]
-pub(super) struct CertificateGroup {
+pub(crate) struct CertificateGroup {
     commit_height: AtomicU64,
     result_height: AtomicU64,
 }
@@ -53,7 +53,7 @@ impl CertificateGroup {
 }
 
 #[derive(Default)]
-pub(super) struct CertificateGroups(Mutex<HashMap<CertificateGroupId, Weak<CertificateGroup>>>);
+pub(crate) struct CertificateGroups(Mutex<HashMap<CertificateGroupId, Weak<CertificateGroup>>>);
 
 impl CertificateGroups {
     pub fn join_group(&self, id: CertificateGroupId) -> Arc<CertificateGroup> {
@@ -73,7 +73,7 @@ impl CertificateGroups {
 
 /// Totals over all sessions.
 #[derive(Default)]
-pub(super) struct SessionTotals {
+pub(crate) struct SessionTotals {
     /// The charges of all tickets, and of those without a commit.
     pub in_flight_bytes: AtomicUsize,
     pub uncommitted_bytes: AtomicUsize,
@@ -85,7 +85,7 @@ pub(super) struct SessionTotals {
     unread_bytes: AtomicUsize,
 }
 
-pub(super) struct Session {
+pub(crate) struct Session {
     pub shard_index: usize,
     pub certificate_group: Arc<CertificateGroup>,
     totals: Arc<SessionTotals>,
@@ -183,7 +183,7 @@ impl Session {
 }
 
 /// An admitted transaction that is owed its final answer. It is charged until it is dropped.
-pub(super) struct Ticket {
+pub(crate) struct Ticket {
     pub session: Arc<Session>,
     tag: u64,
     pub charged_bytes: usize,
@@ -257,7 +257,7 @@ enum Delivery {
 
 /// Answers on their way to the shards. Waking a task from another thread costs a system call, so
 /// they are handed over together and the shard does the waking.
-pub(super) struct Deliveries<'a> {
+pub(crate) struct Deliveries<'a> {
     api: &'a ApiState,
     by_shard: Vec<Vec<Delivery>>,
 }

@@ -1,0 +1,74 @@
+//! What the API counts for operators. No decision depends on it.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tonic::Code;
+use vatrena_client::proto::RefusalCause;
+
+/// Counts start with the process.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiReport {
+    pub connection_count: u64,
+    /// `max_api_connections`, or less if the limit on open files demands it.
+    pub connection_limit: u64,
+    pub log_stream_count: u64,
+    /// Connections that the node closed or refused, by cause.
+    pub closed_connection_counts: BTreeMap<String, u64>,
+    pub submitted_count: u64,
+    /// Submissions that were answered from the log instead of being stored again.
+    pub replay_count: u64,
+    /// Refused submissions, by the lowercase name of their `RefusalCause`.
+    pub refusal_counts: BTreeMap<String, u64>,
+    /// Calls by method, and then by gRPC status.
+    pub call_counts: BTreeMap<String, BTreeMap<String, u64>>,
+    /// Why the node now refuses every transaction, if it does.
+    pub submission_refusal: Option<String>,
+    /// Why the node now refuses reads, if it does.
+    pub read_refusal: Option<String>,
+}
+
+#[derive(Debug, Default)]
+pub struct ApiMetrics {
+    /// Apart from the report, since every payment increments it.
+    submitted_count: AtomicU64,
+    report: Mutex<ApiReport>,
+}
+
+impl ApiMetrics {
+    pub fn get_report(&self) -> ApiReport {
+        ApiReport {
+            submitted_count: self.submitted_count.load(Relaxed),
+            ..self.report.lock().clone()
+        }
+    }
+
+    pub(crate) fn update_report(&self, update: impl FnOnce(&mut ApiReport)) {
+        update(&mut self.report.lock());
+    }
+
+    pub(crate) fn count_submission(&self) {
+        self.submitted_count.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn count_refusal(&self, cause: RefusalCause) {
+        let name = cause.as_str_name().trim_start_matches("REFUSAL_CAUSE_");
+        let name = name.to_ascii_lowercase();
+        *self.report.lock().refusal_counts.entry(name).or_default() += 1;
+    }
+
+    pub(crate) fn count_closed_connection(&self, cause: &str) {
+        let counts = &mut self.report.lock().closed_connection_counts;
+        *counts.entry(cause.to_owned()).or_default() += 1;
+    }
+
+    pub(crate) fn count_call(&self, method: &str, code: Code) {
+        let (method, code) = (method.to_owned(), format!("{code:?}"));
+        let counts = &mut self.report.lock().call_counts;
+        *counts.entry(method).or_default().entry(code).or_default() += 1;
+    }
+}
