@@ -1,14 +1,14 @@
 //! Client requests and the transactions in them, executed as if their signatures were valid.
 #![no_main]
 
-use std::sync::LazyLock;
+use std::{collections::HashSet, sync::LazyLock};
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use prost::Message;
 use vatrena_client::proto::{GetAccountRequest, GetSettlementRequest, SubmitRequest};
 use vatrena_fuzz::{NETWORK, join_parts, split_parts, write_seeds};
-use vatrena_ledger::{Ledger, StateTree};
+use vatrena_ledger::{Ledger, StateTree, UsedIds};
 use vatrena_types::{
     AccountId, Operation, Transaction,
     testing::{derive_key, get_euro, parse_account},
@@ -47,16 +47,14 @@ fn list_seeds() -> Vec<Vec<u8>> {
 fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     _ = SubmitRequest::decode(input);
     _ = GetAccountRequest::decode(input).map(|request| request.name.parse::<AccountId>());
-    _ = GetSettlementRequest::decode(input).map(|request| request.payer.parse::<AccountId>());
+    _ = GetSettlementRequest::decode(input).map(|request| request.parse_claim());
 
     let mut ledger = LEDGER.clone();
-    let mut consumed = Vec::new();
+    let (mut consumed, mut used_ids) = (HashSet::new(), UsedIds::default());
     for part in split_parts(input) {
         let Ok(transaction) = Transaction::decode(Bytes::copy_from_slice(part)) else { continue };
-        let body = transaction.get_body();
-        if ledger.execute_transaction(body, 1).outcome.consumes_sequence() {
-            assert!(!consumed.contains(&(body.payer, body.sequence)));
-            consumed.push((body.payer, body.sequence));
+        if ledger.execute_transaction(&transaction, 1, &mut used_ids).outcome.consumes_sequence() {
+            assert!(transaction.get_claims().all(|claim| consumed.insert(claim)));
         }
         ledger.check_conservation().unwrap();
     }

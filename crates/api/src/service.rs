@@ -221,20 +221,20 @@ async fn find_settlement(
     request: &proto::GetSettlementRequest,
 ) -> Result<proto::get_settlement_response::Result, Status> {
     use proto::get_settlement_response::Result::{Absence, Settlement};
-    let (payer, sequence) = (parse_account(&request.payer)?, request.sequence);
+    let claim = request.parse_claim().map_err(Status::invalid_argument)?;
     let look_up = move |api: &ApiState| {
         // The height is read first, so that the lookup covers at least the blocks up to it.
         let height = api.settlements.get_certified_height();
         if let Some(receipt) = api
             .settlements
-            .find_settlement(&payer, sequence)
+            .find_settlement(&claim)
             .map_err(to_unavailable)?
         {
             return Ok(Settlement(encode_settlement(&receipt)));
         }
         build_absence(api, height).map(Absence)
     };
-    match run_blocking(api, look_up).await? {
+    match run_blocking(api, look_up.clone()).await? {
         Absence(absence) if absence.height < request.minimum_height => {
             wait_for_height(
                 api.settlements.subscribe_height(),

@@ -154,10 +154,13 @@ fn answer_block(
 }
 
 /// Answers a transaction that consumed nothing with the receipt of the one that consumed its
-/// sequence, if there is one.
+/// sequence or one of its ids, if there is one.
 fn answer_non_final_outcome(api: &ApiState, submitted: &Transaction, outcome: Outcome) -> Event {
-    let body = submitted.get_body();
-    match api.settlements.find_settlement(&body.payer, body.sequence) {
+    // Such a transaction names the ids of another member, whose receipts are not an answer to it.
+    if outcome == Outcome::WrongMember {
+        return Event::NonFinalOutcome(outcome as u32);
+    }
+    match api.settlements.find_first_settlement(submitted) {
         Ok(Some(receipt)) if receipt.transaction.get_id() == submitted.get_id() => {
             Event::Settlement(Settlement {
                 transaction: Bytes::new(),

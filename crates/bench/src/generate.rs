@@ -181,6 +181,13 @@ fn build_genesis(plan: &Plan, parameters: Parameters, accounts_sha256: Digest) -
         validators: (0..plan.workload.validators)
             .map(describe_validator)
             .collect::<Result<_>>()?,
+        // Every load process adds a sequence range to each payer.
+        members: (0..plan.workload.validators)
+            .map(|validator| vatrena_types::MemberProfile {
+                max_accounts: u32::MAX,
+                ..vatrena_types::MemberProfile::new(format_member_name(validator))
+            })
+            .collect(),
     };
     genesis.validate_fields()?;
     Ok(genesis)

@@ -1,7 +1,10 @@
 //! Text and JSON descriptions of transactions.
 
 use serde_json::{Value, json};
-use vatrena_types::{CurrencyCode, Genesis, Operation, Outcome, SettlementReceipt, Transaction};
+use vatrena_types::{
+    Claim, CurrencyCode, Directory, Genesis, Operation, Outcome, SettlementReceipt, Transaction,
+    decode,
+};
 
 use crate::output::{Exit, format_timestamp};
 
@@ -64,6 +67,19 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
         Operation::Redeem { account, amount } => {
             format!("redeems {} from {account}", format_money(amount))
         }
+        Operation::ApproveDirectory => {
+            // The remittance is the encoded directory.
+            return match decode::<Directory>(transaction.get_remittance()) {
+                Ok(directory) => format!(
+                    "{} approves directory {}",
+                    body.payer,
+                    directory.compute_digest()
+                ),
+                Err(_) => format!("{} approves a malformed directory", body.payer),
+            };
+        }
+        Operation::ReserveId => "reserves an id".to_owned(),
+        Operation::RevokeCredential { serial } => format!("revokes credential {serial}"),
     };
     match transaction.get_remittance() {
         [] => format!("{} {action}", body.payer),
@@ -111,11 +127,39 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
         Operation::Redeem { account, amount } => {
             describe_amount("redeem", "account", account, amount)
         }
+        Operation::ApproveDirectory => {
+            let directory = decode::<Directory>(transaction.get_remittance()).ok();
+            json!({ "operation": "approve_directory", "directory": directory })
+        }
+        Operation::ReserveId => json!({ "operation": "reserve_id" }),
+        Operation::RevokeCredential { serial } => {
+            json!({ "operation": "revoke_credential", "serial": serial })
+        }
     };
+    if let Some(details) = transaction.get_details() {
+        let member = genesis.validators.get(usize::from(details.member));
+        object["member"] = json!(member.map(|validator| validator.name));
+        object["uetr"] = json!(details.uetr);
+        object["reference"] = json!(details.reference);
+        object["debtor_agent"] = json!(details.debtor_agent);
+        object["creditor_agent"] = json!(details.creditor_agent);
+        object["end_to_end_id"] = json!(details.end_to_end_id);
+        object["debtor_name"] = json!(details.debtor_name);
+        object["creditor_name"] = json!(details.creditor_name);
+        object["attributes"] = json!(details.attributes);
+    }
     object["id"] = json!(transaction.get_id());
     object["payer"] = json!(body.payer);
-    object["sequence"] = json!(body.sequence);
-    object["remittance"] = json!(String::from_utf8_lossy(transaction.get_remittance()));
+    object["sequence"] = json!(
+        transaction
+            .get_id_digests()
+            .is_empty()
+            .then_some(body.sequence)
+    );
+    object["remittance"] = json!(match body.operation {
+        Operation::ApproveDirectory => "".into(),
+        _ => String::from_utf8_lossy(transaction.get_remittance()),
+    });
     object
 }
 
@@ -127,6 +171,15 @@ pub fn classify_outcome(outcome: Outcome) -> (&'static str, Exit) {
     }
 }
 
+/// Describes the sequence or the ids of `transaction`, such as `sequence 7`.
+pub fn describe_claims(transaction: &Transaction) -> String {
+    let claims = transaction.get_claims().map(|claim| match claim {
+        Claim::Sequence { sequence, .. } => format!("sequence {sequence}"),
+        Claim::Payment { id, .. } => id.to_string(),
+    });
+    claims.collect::<Vec<_>>().join(", ")
+}
+
 /// Describes a verified settlement receipt in one line.
 pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
     let status = match receipt.proof.outcome {
@@ -134,9 +187,9 @@ pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> St
         reason => format!("rejected ({reason})"),
     };
     format!(
-        "{status}: {} (sequence {}, height {}, {})",
+        "{status}: {} ({}, height {}, {})",
         describe_transaction(genesis, &receipt.transaction),
-        receipt.transaction.get_body().sequence,
+        describe_claims(&receipt.transaction),
         receipt.proof.header.height,
         format_timestamp(receipt.proof.header.timestamp_ms),
     )

@@ -118,6 +118,7 @@ pub fn assemble_genesis(
         parameters,
         currencies: Vec::new(),
         validators: Vec::new(),
+        members: Vec::new(),
     };
     for descriptor in descriptors {
         genesis.validators.push(descriptor.validator);

@@ -10,7 +10,10 @@ use anyhow::{Context, Result, ensure};
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_node::config::{NodeConfig, NodeDirectory, read_genesis};
 use vatrena_node::setup::{PortBlock, write_node_directory};
-use vatrena_types::{Currency, Digest, GENESIS_VERSION, Genesis, Parameters, SecretKey};
+use vatrena_types::{
+    AccountId, Currency, Digest, GENESIS_VERSION, Genesis, MemberProfile, Parameters, SecretKey,
+    derive_settlement_account,
+};
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::commands::member::create_currency;
@@ -21,6 +24,7 @@ const DEFAULT_VALIDATOR_COUNT: usize = 4;
 const DEFAULT_DELTA_MS: u64 = 50;
 const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const FUNDED_ACCOUNTS: [&str; 2] = ["alice", "bob"];
+const FIRST_BANK_CODE: usize = 37_040_043;
 const OPENING_BALANCE_CENTS: u64 = 1_000_000 * 100;
 /// The processes of a network that was just killed may need a moment to exit.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -111,6 +115,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         ),
         currencies: vec![euro.clone()],
         validators: Vec::new(),
+        members: Vec::new(),
     };
     for (index, (ports, key)) in port_blocks.iter().zip(&node_keys).enumerate() {
         let name = format!("member-{index}").parse()?;
@@ -118,6 +123,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         let validator =
             ports.describe_validator(&HOST.to_string(), name, key.get_public_key(), admin_key);
         genesis.validators.push(validator);
+        genesis.members.push(create_profile(name, index)?);
     }
     let accounts_path = directory.join("accounts.csv");
     genesis.accounts_sha256 = Some(write_accounts(
@@ -146,6 +152,18 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
     Ok(genesis)
 }
 
+/// Gives the members the BICs `BANKAAAA`, `BANKBBBB` and so on, and consecutive German bank codes. The
+/// second member's code is that of the customary example IBAN, `DE89370400440532013000`.
+fn create_profile(name: AccountId, index: usize) -> Result<MemberProfile> {
+    let [institution, country] = [index / 26 + usize::from(b'K' - b'A'), index % 26]
+        .map(|offset| char::from(b'A' + offset as u8));
+    Ok(MemberProfile {
+        routing_ids: vec![format!("BAN{institution}{}", country.to_string().repeat(4)).parse()?],
+        account_prefixes: vec![format!("DE??{}", FIRST_BANK_CODE + index).parse()?],
+        ..MemberProfile::new(name)
+    })
+}
+
 fn write_accounts(
     path: &Path,
     genesis: &Genesis,
@@ -153,14 +171,16 @@ fn write_accounts(
     key_directory: &KeyDirectory,
 ) -> Result<Digest> {
     let mut writer = AccountsWriter::default();
-    for (name, validator) in FUNDED_ACCOUNTS
-        .iter()
-        .zip(genesis.validators.iter().cycle())
-    {
-        let account = name.parse()?;
+    let members = genesis.list_member_names();
+    let customers =
+        (FUNDED_ACCOUNTS.iter().map(|name| name.parse().ok())).zip(members.iter().cycle());
+    let settlement_accounts =
+        (members.iter()).map(|member| (derive_settlement_account(*member, currency.code), member));
+    for (account, &member) in customers.chain(settlement_accounts) {
+        let account = account.with_context(|| format!("an account name of {member} is invalid"))?;
         let row = AccountRow {
             account,
-            member: validator.name,
+            member,
             currency: currency.code,
             key: key_directory.generate_key(account)?.get_public_key(),
             balance: OPENING_BALANCE_CENTS,

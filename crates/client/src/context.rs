@@ -22,6 +22,8 @@ use crate::{
 
 pub(crate) struct GroupContext {
     pub committee: Arc<Committee>,
+    /// The account whose record holds the directory of members.
+    pub directory_holder: vatrena_types::AccountId,
     pub endpoints: Vec<Endpoint>,
     pub commit_certificates: CertificateCache<CommitVote>,
     pub result_certificates: CertificateCache<ResultHeader>,
@@ -61,6 +63,7 @@ impl GroupContext {
             hedge_policy: Mutex::new(hedge_policy),
             backlog: Backlog::default(),
             counters: Counters::default(),
+            directory_holder: genesis.validators[0].name,
             committee,
             endpoints,
         }

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
+use vatrena_types::{Claim, PaymentId};
 
 tonic::include_proto!("vatrena.v1");
 
@@ -46,5 +47,47 @@ where
 
     fn decoder(&mut self) -> Self::Decoder {
         ProstDecoder::new(BufferSettings::new(CODEC_BUFFER_BYTES, CODEC_FLUSH_BYTES))
+    }
+}
+
+impl GetSettlementRequest {
+    pub fn from_claim(claim: &Claim, minimum_height: u64) -> Self {
+        let mut request = Self {
+            minimum_height,
+            ..Self::default()
+        };
+        match claim {
+            Claim::Sequence { payer, sequence } => {
+                (request.payer, request.sequence) = (payer.to_string(), *sequence)
+            }
+            Claim::Payment { member, id } => {
+                request.member = (*member).into();
+                match id {
+                    PaymentId::Uetr(uetr) => request.uetr = uetr.to_string(),
+                    PaymentId::Reference(reference) => request.reference = reference.to_string(),
+                }
+            }
+        }
+        request
+    }
+
+    /// Returns the requested claim, or the reason why the fields name none.
+    pub fn parse_claim(&self) -> Result<Claim, String> {
+        let member = (self.member.try_into())
+            .map_err(|_| format!("member {} is out of range", self.member))?;
+        let create_claim = |id| Claim::Payment { member, id };
+        match (&*self.payer, &*self.uetr, &*self.reference) {
+            (payer, "", "") => payer.parse().map(|payer| Claim::Sequence {
+                payer,
+                sequence: self.sequence,
+            }),
+            ("", uetr, "") => uetr.parse().map(PaymentId::Uetr).map(create_claim),
+            ("", "", reference) => reference
+                .parse()
+                .map(PaymentId::Reference)
+                .map(create_claim),
+            _ => return Err("expected only one of payer, uetr and reference".to_owned()),
+        }
+        .map_err(|error| error.to_string())
     }
 }

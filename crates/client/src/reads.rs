@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout};
 use vatrena_types::{
-    AccountId, AccountProof, CommitCertificate, Digest, SettlementReceipt, ValidatorIndex,
-    ValidatorSet, decode,
+    AccountId, AccountProof, Claim, CommitCertificate, Digest, Directory, SettlementReceipt,
+    ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
@@ -80,8 +80,17 @@ impl Client {
         payer: AccountId,
         sequence: u64,
     ) -> Result<Option<Settled>, ReadError> {
+        self.get_settlement_by_claim(Claim::Sequence { payer, sequence })
+            .await
+    }
+
+    /// Like [`Self::get_settlement`], also for a UETR or a reference.
+    pub async fn get_settlement_by_claim(
+        &self,
+        claim: Claim,
+    ) -> Result<Option<Settled>, ReadError> {
         Ok(self
-            .find_settlement(payer, sequence, self.get_high_water_mark(), None, None)
+            .find_settlement(&claim, self.get_high_water_mark(), None, None)
             .await?
             .into_option())
     }
@@ -97,6 +106,14 @@ impl Client {
         name: AccountId,
     ) -> Result<Option<AccountProof>, ReadError> {
         self.find_account(name, true).await
+    }
+
+    /// Returns the verified directory of members, or `None` if the network has adopted none.
+    pub async fn get_directory(&self) -> Result<Option<Directory>, ReadError> {
+        let proof = self
+            .get_account(self.get_group().context.directory_holder)
+            .await?;
+        Ok(proof.and_then(|proof| proof.account.status.get_member_record()?.directory.clone()))
     }
 
     /// Returns a finalized height that is recent unless a validator lies, and in any case at or above
@@ -147,8 +164,7 @@ impl Client {
 
     pub(crate) async fn find_settlement(
         &self,
-        payer: AccountId,
-        sequence: u64,
+        claim: &Claim,
         minimum_height: u64,
         late_validator: Option<ValidatorIndex>,
         submitted_id: Option<Digest>,
@@ -160,11 +176,9 @@ impl Client {
             .get_latency_limit(Stage::Settlement);
         let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
             let request = GetSettlementRequest {
-                payer: payer.to_string(),
-                sequence,
-                minimum_height,
                 transaction_id: submitted_id
                     .map_or_else(Default::default, |id| id.0.to_vec().into()),
+                ..GetSettlementRequest::from_claim(claim, minimum_height)
             };
             let settlement = match require_result(
                 rpc_client
@@ -179,7 +193,8 @@ impl Client {
                 }
             };
             let transaction = context.decode_settled_transaction(&settlement.transaction)?;
-            let proof = check_settlement(&settlement.proof, &transaction, payer, sequence)?;
+            let proof =
+                check_settlement(&settlement.proof, &transaction, [claim.clone()].into_iter())?;
             let certificate = context
                 .result_certificates
                 .verify_encoded(&proof.header, &settlement.certificate)?;

@@ -1,7 +1,7 @@
 //! Verified results of a submission.
 
 use vatrena_types::{
-    AccountId, CommitReceipt, Digest, Outcome, SettlementProof, SettlementReceipt, Transaction,
+    Claim, CommitReceipt, Digest, Outcome, SettlementProof, SettlementReceipt, Transaction,
     ValidatorIndex, decode,
 };
 
@@ -26,7 +26,7 @@ impl Committed {
     }
 }
 
-/// The final outcome of a (payer, sequence).
+/// The final outcome of a (payer, sequence) or of a payment id.
 #[derive(Debug, Clone)]
 pub struct Settled {
     /// Its transaction is the one that consumed the sequence.
@@ -43,11 +43,12 @@ impl Settled {
         self.receipt.proof.header.height
     }
 
-    /// Returns the outcome of the submitted transaction: [`Outcome::SequenceUsed`] if another one
-    /// consumed its sequence.
+    /// Returns the outcome of the submitted transaction: [`Outcome::SequenceUsed`] or
+    /// [`Outcome::IdUsed`] if another one consumed its sequence or one of its ids.
     pub fn get_outcome(&self) -> Outcome {
         match self.is_other_transaction {
-            true => Outcome::SequenceUsed,
+            true if self.get_transaction().get_id_digests().is_empty() => Outcome::SequenceUsed,
+            true => Outcome::IdUsed,
             false => self.receipt.proof.outcome,
         }
     }
@@ -58,19 +59,17 @@ impl Settled {
     }
 }
 
-/// Decodes a proof, and checks that it shows `transaction` consuming `sequence` of `payer`. The
+/// Decodes a proof, and checks that it shows `transaction` consuming one of `expected_claims`. The
 /// caller still needs a certificate on the proof's header.
 pub(crate) fn check_settlement(
     encoded_proof: &[u8],
     transaction: &Transaction,
-    payer: AccountId,
-    sequence: u64,
+    mut expected_claims: impl Iterator<Item = Claim>,
 ) -> Result<SettlementProof, NodeError> {
-    let body = transaction.get_body();
-    if (body.payer, body.sequence) != (payer, sequence) {
+    if !expected_claims.any(|claim| transaction.has_claim(&claim)) {
         return Err(NodeError::create_invalid_answer(format!(
-            "settlement of sequence {} of {}, expected sequence {sequence} of {payer}",
-            body.sequence, body.payer
+            "settlement of {}, which was not requested",
+            transaction.get_claim()
         )));
     }
     let proof: SettlementProof = decode(encoded_proof)?;

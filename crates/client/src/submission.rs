@@ -376,8 +376,7 @@ impl Submission {
             .counters
             .settlement_lookups
             .fetch_add(1, Ordering::Relaxed);
-        let (client, body) = (self.client.clone(), self.get_transaction().get_body());
-        let (payer, sequence) = (body.payer, body.sequence);
+        let (client, claim) = (self.client.clone(), self.get_transaction().get_claim());
         let minimum_height = self
             .committed
             .as_ref()
@@ -390,13 +389,7 @@ impl Submission {
         let submitted_id = Some(self.get_transaction().get_id());
         Box::pin(async move {
             client
-                .find_settlement(
-                    payer,
-                    sequence,
-                    minimum_height,
-                    late_validator,
-                    submitted_id,
-                )
+                .find_settlement(&claim, minimum_height, late_validator, submitted_id)
                 .await
         })
     }

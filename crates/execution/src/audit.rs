@@ -3,6 +3,7 @@
 //! One thread reads the stores, a pool verifies hashes and signatures, and the calling thread checks the
 //! links and executes the transactions in log order.
 
+mod id_store;
 mod replay;
 mod source;
 #[cfg(test)]
@@ -68,7 +69,7 @@ pub fn audit_log(
         &committee,
         load_genesis_ledger(genesis, directory)?,
         log.get_finalized_height(),
-    );
+    )?;
     thread::scope(|scope| {
         let (job_sender, jobs) = bounded::<Job>(QUEUED_JOBS_PER_THREAD * thread_count.get());
         // This channel restores the order of the jobs, and bounds how many exist.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
-use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule};
+use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule, UsedIds};
 use vatrena_runtime::{stages::Stage, watch::ExecutedHeight};
 use vatrena_storage::sequence_index::{Entry, Key, Position};
 use vatrena_types::{Batch, BlockHeader};
@@ -54,6 +54,8 @@ struct Executor {
     // The block in progress.
     batches: Vec<BatchResults>,
     index_entries: Vec<Entry>,
+    /// The ids that the block has consumed, and those of its transactions that the index has.
+    used_ids: UsedIds,
     transaction_count: u32,
 }
 
@@ -75,11 +77,15 @@ pub fn start_thread(
         total_transaction_count: 0,
         batches: Vec::new(),
         index_entries: Vec::new(),
+        used_ids: UsedIds::default(),
         transaction_count: 0,
     };
     context.spawn_thread("executor", move |context| {
         while let Some(chunk) = receive_item(context, &chunks) {
             for batch in &chunk.batches {
+                if !executor.load_used_ids(chunk.block.height, batch)? {
+                    return Ok(());
+                }
                 executor.execute_batch(&chunk.block, batch);
             }
             if chunk.ends_block {
@@ -92,25 +98,39 @@ pub fn start_thread(
 }
 
 impl Executor {
+    /// Waits while the index is being rebuilt, if `batch` has ids. Returns false when the node stops.
+    fn load_used_ids(&mut self, height: u64, batch: &Batch) -> Result<bool> {
+        while !self.context.is_stopping() {
+            if let Some(used_ids) = self
+                .shared
+                .index
+                .find_used_ids(batch.get_transactions(), height)?
+            {
+                self.used_ids.extend(used_ids);
+                return Ok(true);
+            }
+            std::thread::sleep(BACKPRESSURE_INTERVAL);
+        }
+        Ok(false)
+    }
+
     fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
         let transactions = batch.get_transactions();
-        let executions = self
-            .shared
-            .ledger
-            .lock()
-            .execute_batch(transactions, block.timestamp_ms);
+        let executions = self.shared.ledger.lock().execute_batch(
+            transactions,
+            block.timestamp_ms,
+            &mut self.used_ids,
+        );
         for (transaction, execution) in transactions.iter().zip(&executions) {
-            self.index_entries
-                .extend(execution.consumer.map(|account| Entry {
-                    key: Key {
-                        account,
-                        sequence: transaction.get_body().sequence,
-                    },
-                    position: Position {
-                        height: block.height,
-                        ordinal: self.transaction_count,
-                    },
-                }));
+            if let Some(account) = execution.consumer {
+                let position = Position {
+                    height: block.height,
+                    ordinal: self.transaction_count,
+                };
+                let keys = Key::iter_consumed(transaction, account);
+                self.index_entries
+                    .extend(keys.map(|key| Entry { key, position }));
+            }
             self.transaction_count += 1;
         }
         let outcomes = executions
@@ -128,6 +148,7 @@ impl Executor {
             .index
             .insert_block(block.height, &self.index_entries);
         self.index_entries.clear();
+        self.used_ids.clear();
         let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
         self.total_transaction_count += transaction_count;
         self.context

@@ -89,13 +89,10 @@ fn read_entries(
                         body.payer
                     )
                 })?;
-                entries.push(Entry {
-                    key: Key {
-                        account,
-                        sequence: body.sequence,
-                    },
-                    position: Position { height, ordinal },
-                });
+                let position = Position { height, ordinal };
+                entries.extend(
+                    Key::iter_consumed(transaction, account).map(|key| Entry { key, position }),
+                );
             }
             ordinal += 1;
         }

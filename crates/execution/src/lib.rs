@@ -38,7 +38,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use vatrena_ledger::{Ledger, StateTree};
+use vatrena_ledger::{Ledger, StateTree, accounts_file};
 use vatrena_runtime::{STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
     NodeDirectory, ResultStore, sequence_index::SequenceIndex, snapshot_store::load_snapshot,
@@ -152,7 +152,7 @@ pub(crate) fn load_genesis_ledger(genesis: &Genesis, directory: &NodeDirectory) 
     let path = directory.get_accounts_path();
     let contents = genesis
         .accounts_sha256
-        .map(|_| std::fs::read(&path))
+        .map(|_| vatrena_storage::read_bounded(&path, accounts_file::MAX_FILE_BYTES))
         .transpose();
     let contents = contents
         .with_context(|| format!("cannot read the opening accounts in {}", path.display()))?;

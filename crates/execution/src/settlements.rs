@@ -9,7 +9,7 @@ use vatrena_storage::{
     FinalizedLog, LanePosition, LogError,
     sequence_index::{Key, Lookup, Position},
 };
-use vatrena_types::{AccountId, AccountProof, Batch, SettlementReceipt};
+use vatrena_types::{AccountId, AccountProof, Batch, Claim, SettlementReceipt, Transaction};
 
 use super::Shared;
 
@@ -70,14 +70,10 @@ impl Settlements {
             .map(Some)
     }
 
-    /// Returns the receipt of the transaction that consumed `sequence` of `payer`, or `None` if no certified block
-    /// has one. Blocks.
-    pub fn find_settlement(
-        &self,
-        payer: &AccountId,
-        sequence: u64,
-    ) -> Result<Option<SettlementReceipt>, LookupError> {
-        let Some(Position { height, ordinal }) = self.find_position(payer, sequence)? else {
+    /// Returns the receipt of the transaction that consumed `claim`, or `None` if no certified block has
+    /// one. Blocks.
+    pub fn find_settlement(&self, claim: &Claim) -> Result<Option<SettlementReceipt>, LookupError> {
+        let Some(Position { height, ordinal }) = self.find_position(claim)? else {
             return Ok(None);
         };
         let Some(block) = self.get_block(height)? else {
@@ -85,7 +81,7 @@ impl Settlements {
         };
         let report_mismatch = || {
             LookupError::Internal(anyhow::anyhow!(
-                "the index, the results and the log disagree on sequence {sequence} of {payer} at height {height}"
+                "the index, the results and the log disagree on {claim} at height {height}"
             ))
         };
         let (results, index) = block
@@ -95,11 +91,7 @@ impl Settlements {
         let (batch, prover) = cached.as_deref().ok_or_else(report_mismatch)?;
         let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
         let transaction = batch.get_transactions()[index].clone();
-        if (
-            &transaction.get_body().payer,
-            transaction.get_body().sequence,
-        ) != (payer, sequence)
-        {
+        if !transaction.has_claim(claim) {
             return Err(report_mismatch());
         }
         Ok(Some(SettlementReceipt {
@@ -107,6 +99,17 @@ impl Settlements {
             proof,
             certificate: block.get_certificate().clone(),
         }))
+    }
+
+    /// Returns the receipt of a transaction that consumed one of the claims of `submitted`. Blocks.
+    pub fn find_first_settlement(
+        &self,
+        submitted: &Transaction,
+    ) -> Result<Option<SettlementReceipt>, LookupError> {
+        let mut claims = submitted.get_claims();
+        claims
+            .find_map(|claim| self.find_settlement(&claim).transpose())
+            .transpose()
     }
 
     /// Waits for a certified state at `minimum_height` or above, and proves the account in the newest
@@ -165,17 +168,20 @@ impl Settlements {
         }))
     }
 
-    fn find_position(
-        &self,
-        payer: &AccountId,
-        sequence: u64,
-    ) -> Result<Option<Position>, LookupError> {
-        // The ledger filters out unused sequences, so a miss does not have to read every run.
-        let account = match self.shared.ledger.lock().find_account(payer) {
-            Some((index, account)) if account.sequences.contains_sequence(sequence) => index,
-            _ => return Ok(None),
+    fn find_position(&self, claim: &Claim) -> Result<Option<Position>, LookupError> {
+        let key = match *claim {
+            Claim::Payment { member, ref id } => Key::from_id(id.compute_digest(member)),
+            // The ledger filters out unused sequences, so a miss does not have to read every run.
+            Claim::Sequence { payer, sequence } => {
+                match self.shared.ledger.lock().find_account(&payer) {
+                    Some((index, account)) if account.sequences.contains_sequence(sequence) => {
+                        Key::from_sequence(index, sequence)
+                    }
+                    _ => return Ok(None),
+                }
+            }
         };
-        match self.shared.index.find_position(Key { account, sequence }) {
+        match self.shared.index.find_position(key) {
             Ok(Lookup::Found(position)) => Ok(Some(position)),
             Ok(Lookup::Absent) => Ok(None),
             Ok(Lookup::Unknown) => Err(LookupError::Unavailable("sequence index")),

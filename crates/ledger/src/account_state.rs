@@ -4,7 +4,8 @@ use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    Account, AccountId, CurrencyCode, Digest, PublicKey, Role, SequenceSet, merkle,
+    Account, AccountId, AccountStatus, CurrencyCode, Digest, PublicKey, Role, SequenceSet,
+    ValidatorIndex, merkle,
 };
 
 /// An account's position in order of creation, and its leaf index in the state tree.
@@ -18,7 +19,7 @@ pub struct AccountState {
     pub key: PublicKey,
     pub balance: i64,
     pub credit_limit: u64,
-    pub is_frozen: bool,
+    pub status: AccountStatus,
     pub sequences: SequenceSet,
 }
 
@@ -31,7 +32,7 @@ impl AccountState {
             key,
             balance: 0,
             credit_limit: 0,
-            is_frozen: false,
+            status: AccountStatus::Active,
             sequences: SequenceSet::default(),
         }
     }
@@ -41,6 +42,15 @@ impl AccountState {
         match self.role {
             Role::Customer { currency, .. } | Role::Issuer { currency } => Some(currency),
             Role::Member { .. } => None,
+        }
+    }
+
+    /// Returns the member at which a customer's account is held.
+    #[inline]
+    pub fn get_member(&self) -> Option<ValidatorIndex> {
+        match self.role {
+            Role::Customer { member, .. } => Some(member),
+            Role::Member { .. } | Role::Issuer { .. } => None,
         }
     }
 
@@ -67,7 +77,7 @@ impl AccountState {
             key: self.key,
             balance: self.balance,
             credit_limit: self.credit_limit,
-            is_frozen: self.is_frozen,
+            status: self.status.clone(),
             sequences_digest,
         }
     }
@@ -79,7 +89,7 @@ impl AccountState {
             self.id.as_bytes().len(),
             self.key.0[0],
             self.balance,
-            self.is_frozen,
+            self.status.is_frozen(),
             self.sequences.is_empty(),
         ));
     }

@@ -21,6 +21,9 @@ use vatrena_types::{
 use crate::operations::transfer_funds;
 use crate::{AccountState, Ledger, LedgerError};
 
+/// About ten million accounts.
+pub const MAX_FILE_BYTES: u64 = 1 << 30;
+
 const FILE_NAME: &str = "accounts.csv";
 
 const COLUMNS: [&str; 6] = [
@@ -172,6 +175,10 @@ fn open_account(
     let member = *members
         .get(member)
         .ok_or_else(|| format!("member {member:?} is not in the genesis file"))?;
+    if let Some(directory) = ledger.get_directory() {
+        let member_name = genesis.validators[usize::from(member)].name;
+        name_column("account", directory.check_ownership(member_name, id))?;
+    }
     let currency = name_column("currency", currency.parse())?;
     let (decimals, issuer) = genesis
         .find_currency(currency)

@@ -1,4 +1,4 @@
-//! The account table, and the rule that each (payer, sequence) takes effect at most once.
+//! The account table, and the rule that each (payer, sequence) and each payment id takes effect at most once.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -7,11 +7,12 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use vatrena_types::{
-    AccountId, CurrencyCode, Genesis, Operation, Outcome, Role, Transaction, TransactionBody,
-    ValidatorIndex,
+    AccountId, CurrencyCode, Directory, Genesis, IdDigest, Operation, Outcome, Role, Transaction,
+    TransactionBody, ValidatorIndex,
 };
 
 use crate::accounts_file::{self, AccountsFileError};
+use crate::members::{self, Members};
 use crate::{AccountIndex, AccountState, operations};
 
 /// The accounts of this many transactions fit the L1 cache.
@@ -25,11 +26,15 @@ pub enum LedgerError {
     NotConserved { currency: CurrencyCode, sum: i128 },
 }
 
+/// Consumed payment ids. There are too many for memory, so the ledger's caller stores them, and passes
+/// in at least those that the transactions at hand carry.
+pub type UsedIds = foldhash::HashSet<IdDigest>;
+
 /// What executing one transaction did.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Execution {
     pub outcome: Outcome,
-    /// The payer, if the transaction consumed its sequence.
+    /// The payer, if the transaction consumed its sequence or its ids.
     pub consumer: Option<AccountIndex>,
 }
 
@@ -41,6 +46,7 @@ pub struct Ledger {
     indexes: HashTable<AccountIndex>,
     hasher: RandomState,
     issuers: BTreeMap<CurrencyCode, AccountIndex>,
+    pub(crate) members: Members,
     /// One bit per account, set if it changed since the last [`Self::take_changes`].
     changed_bitmap: Vec<u64>,
 }
@@ -75,6 +81,9 @@ impl Ledger {
             )
         });
         let mut ledger = Self::from_accounts(members.chain(issuers).collect())?;
+        if let Some(directory) = genesis.get_directory() {
+            members::adopt_directory(&mut ledger, &directory);
+        }
         accounts_file::open_accounts(&mut ledger, genesis, accounts_file)?;
         ledger.changed_bitmap.fill(0);
         Ok(ledger)
@@ -102,9 +111,25 @@ impl Ledger {
         Some((index, &self.accounts[index as usize]))
     }
 
+    /// Returns the directory in force, which has one profile per validator.
+    pub fn get_directory(&self) -> Option<&Directory> {
+        self.members.get_directory()
+    }
+
+    pub fn is_credential_revoked(&self, member: ValidatorIndex, serial: u64) -> bool {
+        members::find_record(self, member)
+            .is_some_and(|record| record.revoked_credentials.contains(&serial))
+    }
+
     /// Executes a transaction, whose signature and network were verified, in a block with `timestamp_ms`.
-    pub fn execute_transaction(&mut self, body: &TransactionBody, timestamp_ms: u64) -> Execution {
-        let payer = match self.authorize_transaction(body, timestamp_ms) {
+    /// The ids that it consumes are added to `used_ids`.
+    pub fn execute_transaction(
+        &mut self,
+        transaction: &Transaction,
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+    ) -> Execution {
+        let payer = match self.authorize_transaction(transaction, timestamp_ms, used_ids) {
             Ok(payer) => payer,
             Err(outcome) => {
                 return Execution {
@@ -113,10 +138,11 @@ impl Ledger {
                 };
             }
         };
-        self.edit_account(payer)
-            .sequences
-            .insert_sequence(body.sequence);
-        let outcome = operations::apply_operation(self, payer, &body.operation).err();
+        match transaction.get_id_digests() {
+            [] => self.consume_sequence(payer, transaction.get_body().sequence),
+            digests => used_ids.extend(digests),
+        }
+        let outcome = operations::apply_operation(self, payer, transaction).err();
         Execution {
             outcome: outcome.unwrap_or(Outcome::Settled),
             consumer: Some(payer),
@@ -128,13 +154,14 @@ impl Ledger {
         &mut self,
         transactions: &[Transaction],
         timestamp_ms: u64,
+        used_ids: &mut UsedIds,
     ) -> Vec<Execution> {
         let mut executions = Vec::with_capacity(transactions.len());
         for group in transactions.chunks(PREFETCH_TRANSACTIONS) {
             self.prefetch_accounts(group);
             executions.extend(
                 group.iter().map(|transaction| {
-                    self.execute_transaction(transaction.get_body(), timestamp_ms)
+                    self.execute_transaction(transaction, timestamp_ms, used_ids)
                 }),
             );
         }
@@ -177,21 +204,30 @@ impl Ledger {
         })
     }
 
-    /// Returns the payer if the transaction may consume its sequence.
+    /// Returns the payer if the transaction may consume its sequence or its ids.
     ///
-    /// The sequence is checked first, so a repeated transaction is reported as such even after it has
-    /// expired or its key has been replaced.
-    fn authorize_transaction(
+    /// Those are checked first, so a repeated transaction is reported as such even after it has expired
+    /// or its key has been replaced.
+    pub fn authorize_transaction(
         &self,
-        body: &TransactionBody,
+        transaction: &Transaction,
         timestamp_ms: u64,
+        used_ids: &UsedIds,
     ) -> Result<AccountIndex, Outcome> {
+        let (body, id_digests) = (transaction.get_body(), transaction.get_id_digests());
         let (index, payer) = self
             .find_account(&body.payer)
             .ok_or(Outcome::UnknownPayer)?;
-        if payer.sequences.contains_sequence(body.sequence) {
-            let is_consumed = payer.sequences.is_consumed(body.sequence);
-            Err(if is_consumed {
+        let (uses_sequence, sequences) = (id_digests.is_empty(), &payer.sequences);
+        if transaction
+            .get_details()
+            .is_some_and(|details| payer.get_member() != Some(details.member))
+        {
+            Err(Outcome::WrongMember)
+        } else if id_digests.iter().any(|digest| used_ids.contains(digest)) {
+            Err(Outcome::IdUsed)
+        } else if uses_sequence && sequences.contains_sequence(body.sequence) {
+            Err(if sequences.is_consumed(body.sequence) {
                 Outcome::SequenceUsed
             } else {
                 Outcome::SequenceRetired
@@ -200,9 +236,22 @@ impl Ledger {
             Err(Outcome::WrongKey)
         } else if timestamp_ms > body.expires_at_ms {
             Err(Outcome::Expired)
+        } else if uses_sequence
+            && !self.members.can_add_range(payer)
+            && !sequences.is_adjacent(body.sequence)
+        {
+            Err(Outcome::SequenceLimit)
         } else {
             Ok(index)
         }
+    }
+
+    fn consume_sequence(&mut self, payer: AccountIndex, sequence: u64) {
+        let sequences = &mut self.edit_account(payer).sequences;
+        let previous_count = sequences.get_range_count();
+        sequences.insert_sequence(sequence);
+        self.members
+            .update_range_count(&self.accounts[payer as usize], previous_count);
     }
 
     /// Loads the accounts of `group` into the cache. Finding an account takes three dependent cache
@@ -283,6 +332,7 @@ impl Ledger {
         if let Role::Issuer { currency } = account.role {
             self.issuers.insert(currency, index);
         }
+        self.members.add_account(&account);
         self.accounts.push(account);
         self.changed_bitmap
             .resize(self.accounts.len().div_ceil(64), 0);

@@ -10,6 +10,7 @@ pub mod accounts_file;
 mod block_results;
 mod checkpoint;
 mod ledger;
+mod members;
 mod operations;
 mod results;
 mod state_tree;
@@ -19,7 +20,8 @@ pub use block_results::{
     BatchProver, BatchResults, BlockResults, Certificates, ResultRecord, SettledBlock,
 };
 pub use checkpoint::CheckpointSchedule;
-pub use ledger::{Execution, Ledger, LedgerError};
+pub use ledger::{Execution, Ledger, LedgerError, UsedIds};
+pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use results::{
     build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,
 };

@@ -1,20 +1,26 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
-use vatrena_types::{AccountId, CurrencyCode, Operation, Outcome, PublicKey, Role};
+use vatrena_types::{
+    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentDetails, PublicKey, Role,
+    Transaction, ValidatorIndex,
+};
 
-use crate::{AccountIndex, AccountState, Ledger};
+use crate::{AccountIndex, AccountState, Ledger, members};
 
 /// The error is the reason for the rejection.
-type OperationResult<T = ()> = Result<T, Outcome>;
+pub(crate) type OperationResult<T = ()> = Result<T, Outcome>;
 
-/// Applies `operation` on the authority of the account at `signer`.
+/// Applies the operation of `transaction` on the authority of the account at `signer`.
 pub(crate) fn apply_operation(
     ledger: &mut Ledger,
     signer: AccountIndex,
-    operation: &Operation,
+    transaction: &Transaction,
 ) -> OperationResult {
-    check_condition(!ledger.get_account(signer).is_frozen, Outcome::PayerFrozen)?;
-    match *operation {
+    check_condition(
+        !ledger.get_account(signer).status.is_frozen(),
+        Outcome::PayerFrozen,
+    )?;
+    match transaction.get_body().operation {
         Operation::Pay {
             payee,
             currency,
@@ -22,7 +28,10 @@ pub(crate) fn apply_operation(
         } => {
             let (payee, _) = ledger.find_account(&payee).ok_or(Outcome::UnknownAccount)?;
             check_customer_currency(ledger.get_account(signer), currency)?;
-            check_customer_currency(ledger.get_account(payee), currency)?;
+            let payee_member = check_customer_currency(ledger.get_account(payee), currency)?;
+            if let Some(details) = transaction.get_details() {
+                check_agents(ledger, details, payee_member)?;
+            }
             transfer_funds(
                 ledger,
                 signer,
@@ -36,13 +45,16 @@ pub(crate) fn apply_operation(
             currency,
             key,
         } => {
-            let Role::Member { member } = ledger.get_account(signer).role else {
-                return Err(Outcome::NotPermitted);
-            };
+            let member = get_signing_member(ledger, signer)?;
             ledger
                 .find_issuer(currency)
                 .ok_or(Outcome::UnknownCurrency)?;
             check_key(&key)?;
+            check_condition(
+                ledger.find_account(&account).is_none(),
+                Outcome::AccountExists,
+            )?;
+            ledger.members.check_opening(member, account)?;
             let opened = AccountState::new(account, Role::Customer { member, currency }, key);
             ledger
                 .insert_account(opened)
@@ -51,7 +63,11 @@ pub(crate) fn apply_operation(
         }
         Operation::SetFrozen { account, is_frozen } => {
             let target = find_target(ledger, signer, &account, is_member_of)?;
-            ledger.edit_account(target).is_frozen = is_frozen;
+            ledger.edit_account(target).status = if is_frozen {
+                AccountStatus::Frozen
+            } else {
+                AccountStatus::Active
+            };
             Ok(())
         }
         Operation::RotateKey { account, key } => {
@@ -79,7 +95,50 @@ pub(crate) fn apply_operation(
             let target = find_target(ledger, signer, &account, is_issuer_of)?;
             transfer_funds(ledger, target, signer, amount, Some(0))
         }
+        Operation::ApproveDirectory => {
+            let member = get_signing_member(ledger, signer)?;
+            members::approve_directory(ledger, member, transaction.get_remittance())
+        }
+        // Authorization has checked the signer's role, and has consumed the ids.
+        Operation::ReserveId => Ok(()),
+        Operation::RevokeCredential { serial } => {
+            let member = get_signing_member(ledger, signer)?;
+            members::revoke_credential(ledger, member, serial)
+        }
     }
+}
+
+fn get_signing_member(ledger: &Ledger, signer: AccountIndex) -> OperationResult<ValidatorIndex> {
+    match ledger.get_account(signer).role {
+        Role::Member { member } => Ok(member),
+        Role::Customer { .. } | Role::Issuer { .. } => Err(Outcome::NotPermitted),
+    }
+}
+
+fn check_agents(
+    ledger: &Ledger,
+    details: &PaymentDetails,
+    payee_member: ValidatorIndex,
+) -> OperationResult {
+    [
+        (
+            &details.debtor_agent,
+            details.member,
+            Outcome::WrongDebtorAgent,
+        ),
+        (
+            &details.creditor_agent,
+            payee_member,
+            Outcome::WrongCreditorAgent,
+        ),
+    ]
+    .into_iter()
+    .try_for_each(|(agent, member, rejection)| {
+        let is_valid = agent
+            .as_ref()
+            .is_none_or(|agent| ledger.members.is_agent(member, agent));
+        check_condition(is_valid, rejection)
+    })
 }
 
 /// The only function that changes a balance, which makes conservation a local property. The source's
@@ -95,8 +154,8 @@ pub(crate) fn transfer_funds(
         ledger.get_account(source_index),
         ledger.get_account(destination_index),
     );
-    check_condition(!source.is_frozen, Outcome::PayerFrozen)?;
-    check_condition(!destination.is_frozen, Outcome::PayeeFrozen)?;
+    check_condition(!source.status.is_frozen(), Outcome::PayerFrozen)?;
+    check_condition(!destination.status.is_frozen(), Outcome::PayeeFrozen)?;
     check_condition(
         amount > 0 && i64::try_from(amount).is_ok(),
         Outcome::InvalidAmount,
@@ -143,10 +202,14 @@ fn is_issuer_of(signer: &AccountState, target: &AccountState) -> bool {
     matches!(target.role, Role::Customer { currency, .. } if signer.role == Role::Issuer { currency })
 }
 
-fn check_customer_currency(account: &AccountState, expected: CurrencyCode) -> OperationResult {
+/// Returns the customer's member.
+fn check_customer_currency(
+    account: &AccountState,
+    expected: CurrencyCode,
+) -> OperationResult<ValidatorIndex> {
     match account.role {
-        Role::Customer { currency, .. } => {
-            check_condition(currency == expected, Outcome::CurrencyMismatch)
+        Role::Customer { member, currency } => {
+            check_condition(currency == expected, Outcome::CurrencyMismatch).map(|()| member)
         }
         Role::Member { .. } | Role::Issuer { .. } => Err(Outcome::NotPermitted),
     }
@@ -156,6 +219,6 @@ fn check_key(key: &PublicKey) -> OperationResult {
     check_condition(!key.has_small_order(), Outcome::InvalidKey)
 }
 
-fn check_condition(condition: bool, rejection: Outcome) -> OperationResult {
+pub(crate) fn check_condition(condition: bool, rejection: Outcome) -> OperationResult {
     if condition { Ok(()) } else { Err(rejection) }
 }

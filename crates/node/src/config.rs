@@ -141,7 +141,11 @@ impl NodeConfig {
 
 /// Reads and validates a genesis file.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
-    parse_file(path, |text| Ok(Genesis::parse_toml(text)?))
+    parse_file(path, |text| {
+        let genesis = Genesis::parse_toml(text)?;
+        genesis.check_addresses()?;
+        Ok(genesis)
+    })
 }
 
 fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Result<T> {

@@ -11,14 +11,15 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use borsh::BorshSerialize;
 use vatrena_ledger::{AccountState, Ledger, StateTree};
 use vatrena_types::{Committee, StateCertificate, decode};
 
 use crate::{create_directory, sync_directory};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds the members' records; a file of version 1 is a valid one without any.
+const FORMAT_VERSION: u8 = 2;
 const CURRENT_FILE: &str = "current";
 /// Used if the current snapshot is corrupt.
 const PREVIOUS_FILE: &str = "previous";
@@ -59,9 +60,9 @@ pub fn decode_snapshot(
     committee: &Committee,
     max_height: u64,
 ) -> Result<Snapshot> {
-    let encoding = contents
-        .strip_prefix(&[FORMAT_VERSION])
-        .with_context(|| format!("its format version is not {FORMAT_VERSION}"))?;
+    let [1..=FORMAT_VERSION, encoding @ ..] = &contents[..] else {
+        bail!("its format version is not between 1 and {FORMAT_VERSION}");
+    };
     let (certificate, accounts): (Arc<StateCertificate>, Vec<AccountState>) = decode(encoding)?;
     drop(contents);
     certificate.verify_quorum(committee)?;

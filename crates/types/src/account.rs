@@ -1,11 +1,11 @@
 //! Account names, currency codes and the provable state of an account.
 
-use std::{fmt, io, str::FromStr};
+use std::{fmt, io, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, PublicKey, ValidatorIndex, crypto::implement_serde_as_text, encode,
+    Digest, MemberRecord, PublicKey, ValidatorIndex, crypto::implement_serde_as_text, encode,
     encoding::to_io_error, merkle,
 };
 
@@ -17,6 +17,16 @@ pub enum NameError {
     Account(String),
     #[error("invalid currency code {0:?}: expected 3 uppercase ASCII letters")]
     Currency(String),
+    #[error("invalid UETR {0:?}: expected a UUID, such as 8a562c67-ca16-48ba-b074-65581be6f011")]
+    Uetr(String),
+    #[error("invalid reference {0:?}: expected 1 to 140 bytes without control characters")]
+    Reference(String),
+    #[error("invalid routing id {0:?}: expected a BIC, or 1 to 35 ASCII letters and digits")]
+    RoutingId(String),
+    #[error(
+        "invalid account prefix {0:?}: expected the start of an account name, with '?' for any one character"
+    )]
+    AccountPrefix(String),
 }
 
 /// The case-sensitive name of an account. It is long enough for an IBAN.
@@ -139,6 +149,50 @@ macro_rules! implement_text_traits {
 }
 implement_text_traits!(AccountId, CurrencyCode);
 
+/// Defines a string that the type's `normalize_text` function accepts and leaves unchanged.
+macro_rules! define_validated_text {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, borsh::BorshSerialize)]
+        pub struct $name(String);
+
+        impl $name {
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = crate::NameError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                Self::normalize_text(text).map(Self)
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&self.0)
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                let text = String::deserialize_reader(reader)?;
+                let value: Self = text.parse().map_err(crate::encoding::to_io_error)?;
+                if value.0 != text {
+                    let reason = format!("{text:?} is not canonical, expected {:?}", value.0);
+                    return Err(crate::encoding::to_io_error(reason));
+                }
+                Ok(value)
+            }
+        }
+
+        crate::crypto::implement_serde_as_text!($name);
+    };
+}
+pub(crate) use define_validated_text;
+
 /// What an account may do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -153,6 +207,30 @@ pub enum Role {
     Issuer { currency: CurrencyCode },
 }
 
+/// The first two variants encode as a `bool`, so accounts that predate the third keep their leaves.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AccountStatus {
+    Active,
+    /// Only a customer's account can be frozen.
+    Frozen,
+    /// An active account of a member that has a record.
+    Member(Arc<MemberRecord>),
+}
+
+impl AccountStatus {
+    #[inline]
+    pub fn is_frozen(&self) -> bool {
+        matches!(self, Self::Frozen)
+    }
+
+    pub fn get_member_record(&self) -> Option<&MemberRecord> {
+        match self {
+            Self::Member(record) => Some(record),
+            Self::Active | Self::Frozen => None,
+        }
+    }
+}
+
 /// The state of one account: a leaf of the state tree.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {
@@ -162,7 +240,7 @@ pub struct Account {
     /// In minor units; at least `-credit_limit` after any payment.
     pub balance: i64,
     pub credit_limit: u64,
-    pub is_frozen: bool,
+    pub status: AccountStatus,
     /// The digest of the account's [`SequenceSet`](crate::SequenceSet).
     pub sequences_digest: Digest,
 }

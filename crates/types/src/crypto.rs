@@ -5,6 +5,7 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest as _, Sha256};
 
 use crate::{
@@ -202,6 +203,11 @@ impl PublicKey {
     pub fn verify_message(&self, domain: &str, message: &[u8], signature: &Signature) -> bool {
         let key: signing::VerifyingKey = convert_bytes(&self.0);
         key.verify(domain.as_bytes(), message, &convert_bytes(&signature.0))
+    }
+
+    /// Returns whether the key encodes a point of the curve. No signature is valid under any other.
+    pub fn is_on_curve(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some()
     }
 
     /// Returns whether the key is a point of small order, for which anyone can sign.

@@ -6,7 +6,7 @@ use crate::{Certificate, Digest, Statement, merkle};
 
 /// What executing one transaction did.
 ///
-/// Codes below 128 consume the (payer, sequence) and are final. The others leave the ledger
+/// Codes below 128 consume the transaction's [`Claim`](crate::Claim)s and are final. The others leave the ledger
 /// unchanged, and the same transaction may still take effect later, so they yield no receipt.
 #[derive(
     Debug,
@@ -46,6 +46,16 @@ pub enum Outcome {
     InvalidKey = 9,
     /// The genesis file does not list the currency.
     UnknownCurrency = 10,
+    /// The debtor agent is not a routing id of the payer's member.
+    WrongDebtorAgent = 11,
+    /// The creditor agent is not a routing id of the payee's member.
+    WrongCreditorAgent = 12,
+    /// The account name belongs to another member, or is an IBAN outside the member's prefixes.
+    ForeignAccount = 13,
+    /// The member has the maximum number of accounts, or of revoked credentials.
+    MemberLimit = 14,
+    /// The directory is malformed, lists a stranger or has overlapping profiles.
+    InvalidDirectory = 15,
     /// An earlier transaction, possibly the same one, consumed the sequence.
     SequenceUsed = 128,
     /// The payer's account does not exist.
@@ -56,9 +66,16 @@ pub enum Outcome {
     Expired = 131,
     /// The sequence is in or below a retired gap. An earlier transaction may have consumed it.
     SequenceRetired = 132,
+    /// An earlier transaction, possibly the same one, consumed the UETR or the reference.
+    IdUsed = 133,
+    /// The payer is not a customer of the member that the details name.
+    WrongMember = 134,
+    /// The sequence would start a new range, and the payer's member has the maximum number of ranges.
+    SequenceLimit = 135,
 }
 
 impl Outcome {
+    /// Returns whether the transaction consumed its sequence, or its ids.
     pub fn consumes_sequence(self) -> bool {
         (self as u8) < 128
     }

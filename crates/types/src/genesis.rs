@@ -1,13 +1,21 @@
 //! The genesis file: the only thing that a validator or a client trusts.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    net::{Ipv4Addr, Ipv6Addr},
+    num::NonZeroU16,
+};
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Committee, CurrencyCode, Digest, MAX_VALIDATORS, PublicKey};
+use crate::{
+    AccountId, Committee, CurrencyCode, Digest, Directory, DirectoryError, MAX_VALIDATORS,
+    MemberProfile, PublicKey, ValidatorIndex, encode,
+};
 
-pub const GENESIS_VERSION: u32 = 1;
+/// Version 1 has no directory of members.
+pub const GENESIS_VERSION: u32 = 2;
 
 const MAX_DECIMALS: u8 = 9;
 const MAX_DURATION_MS: u64 = 3_600_000;
@@ -17,7 +25,7 @@ const MAX_WINDOW_ROUNDS: u64 = 1_024;
 pub enum GenesisError {
     #[error("malformed genesis file: {0}")]
     Syntax(toml::de::Error),
-    #[error("genesis version {0} is not supported, expected {GENESIS_VERSION}")]
+    #[error("genesis version {0} is not supported, expected 1 or {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("genesis {name} is {value}, expected {minimum} to {maximum}")]
     OutOfRange {
@@ -30,6 +38,21 @@ pub enum GenesisError {
     Duplicate { kind: &'static str, value: String },
     #[error("genesis key {0} has small order, so anyone can sign for it")]
     SmallOrderKey(PublicKey),
+    #[error("genesis key {0} is not a point of the Ed25519 curve, so nobody can sign for it")]
+    InvalidKey(PublicKey),
+    #[error(
+        "genesis address {address:?} of {validator} is invalid: expected HOST:PORT with a port from 1 to 65535"
+    )]
+    InvalidAddress {
+        validator: AccountId,
+        address: String,
+    },
+    #[error(
+        "a genesis file of version 1 has no [[member]] tables; its network adopts a directory with `vatrena member approve`"
+    )]
+    DirectoryInVersion1,
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
 }
 
 /// When a validator votes and commit-votes; see `docs/protocol.md`.
@@ -108,6 +131,13 @@ pub struct Validator {
     pub api_address: String,
 }
 
+impl Validator {
+    /// Returns the control, bulk and API addresses.
+    pub fn get_addresses(&self) -> [&str; 3] {
+        [&self.control_address, &self.bulk_address, &self.api_address]
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
 pub struct Currency {
@@ -132,10 +162,14 @@ pub struct Genesis {
     pub currencies: Vec<Currency>,
     #[serde(rename = "validator")]
     pub validators: Vec<Validator>,
+    /// The profiles of the initial directory. The members may replace it later.
+    #[serde(rename = "member", default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(skip)]
+    pub members: Vec<MemberProfile>,
 }
 
 impl Genesis {
-    /// Parses and validates a genesis file.
+    /// Parses a genesis file and validates what its chain id covers; see also [`Self::check_addresses`].
     pub fn parse_toml(text: &str) -> Result<Self, GenesisError> {
         let genesis: Self = toml::from_str(text).map_err(GenesisError::Syntax)?;
         genesis.validate_fields()?;
@@ -147,7 +181,7 @@ impl Genesis {
     }
 
     pub fn validate_fields(&self) -> Result<(), GenesisError> {
-        if self.version != GENESIS_VERSION {
+        if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::UnsupportedVersion(self.version));
         }
         let parameters = &self.parameters;
@@ -208,16 +242,63 @@ impl Genesis {
                 .map(|validator| validator.name)
                 .chain(issuers),
         )?;
-        let small_order_key = validators
-            .flat_map(|validator| [validator.key, validator.admin_key])
-            .chain(currencies.map(|currency| currency.issuer_key))
-            .find(PublicKey::has_small_order);
-        small_order_key.map_or(Ok(()), |key| Err(GenesisError::SmallOrderKey(key)))
+        let keys = validators.flat_map(|validator| [validator.key, validator.admin_key]);
+        for key in keys.chain(currencies.map(|currency| currency.issuer_key)) {
+            if key.has_small_order() {
+                return Err(GenesisError::SmallOrderKey(key));
+            } else if !key.is_on_curve() {
+                return Err(GenesisError::InvalidKey(key));
+            }
+        }
+        match self.get_directory() {
+            Some(directory) => Ok(directory.validate_profiles(&self.list_member_names())?),
+            None if self.members.is_empty() => Ok(()),
+            None => Err(GenesisError::DirectoryInVersion1),
+        }
+    }
+
+    /// Checks that every address is a DNS name or an IP address, with a port.
+    pub fn check_addresses(&self) -> Result<(), GenesisError> {
+        for validator in &self.validators {
+            let mut addresses = validator.get_addresses().into_iter();
+            if let Some(address) = addresses.find(|address| !is_valid_address(address)) {
+                return Err(GenesisError::InvalidAddress {
+                    validator: validator.name,
+                    address: address.to_owned(),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the initial directory, which a network of version 1 does not have.
+    pub fn get_directory(&self) -> Option<Directory> {
+        (self.version > 1).then(|| Directory {
+            members: self.members.clone(),
+        })
+    }
+
+    /// Returns the validators' names in committee order.
+    pub fn list_member_names(&self) -> Vec<AccountId> {
+        self.validators
+            .iter()
+            .map(|validator| validator.name)
+            .collect()
+    }
+
+    pub fn find_member(&self, name: &AccountId) -> Option<ValidatorIndex> {
+        let index = self
+            .validators
+            .iter()
+            .position(|validator| validator.name == *name);
+        index.map(|index| index as ValidatorIndex)
     }
 
     /// Hashes everything but the addresses. Members compare this value before they launch.
     pub fn compute_chain_id(&self) -> Digest {
-        Digest::hash_value("vatrena/1/genesis", self)
+        let mut bytes = encode(self);
+        bytes.extend(self.get_directory().iter().flat_map(encode));
+        Digest::hash_bytes("vatrena/1/genesis", &bytes)
     }
 
     pub fn build_committee(&self) -> Committee {
@@ -235,6 +316,37 @@ impl Genesis {
             .iter()
             .find(|currency| currency.code == code)
     }
+}
+
+/// Returns whether `host` is a DNS name, an IPv4 address, or an IPv6 address in brackets.
+pub fn is_valid_host(host: &str) -> bool {
+    let is_label = |label: &str| {
+        let is_label_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        (1..=63).contains(&label.len()) && label.bytes().all(is_label_byte)
+    };
+    if let Some(address) = host
+        .strip_prefix('[')
+        .and_then(|rest| rest.strip_suffix(']'))
+    {
+        address.parse::<Ipv6Addr>().is_ok()
+    } else if host
+        .bytes()
+        .all(|byte| byte.is_ascii_digit() || byte == b'.')
+    {
+        host.parse::<Ipv4Addr>().is_ok()
+    } else {
+        host.len() <= 254
+            && host
+                .strip_suffix('.')
+                .unwrap_or(host)
+                .split('.')
+                .all(is_label)
+    }
+}
+
+fn is_valid_address(address: &str) -> bool {
+    (address.rsplit_once(':'))
+        .is_some_and(|(host, port)| is_valid_host(host) && port.parse::<NonZeroU16>().is_ok())
 }
 
 fn check_range(

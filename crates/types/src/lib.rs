@@ -10,12 +10,14 @@ mod block;
 mod certificate;
 mod committee;
 mod crypto;
+mod directory;
 mod encoding;
 mod execution;
 mod genesis;
 mod height_set;
 pub mod merkle;
 mod parallel_hash;
+mod payment;
 mod receipt;
 mod sequence_pages;
 mod sequences;
@@ -25,7 +27,7 @@ pub mod testing;
 mod transaction;
 mod validator_set;
 
-pub use account::{Account, AccountId, CurrencyCode, NameError, Role};
+pub use account::{Account, AccountId, AccountStatus, CurrencyCode, NameError, Role};
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use batch::{Batch, BatchError, BatchHeader, BatchId, MAX_BATCH_BYTES, SignedBatchHeader};
 pub use block::{
@@ -35,6 +37,10 @@ pub use block::{
 pub use certificate::{Certificate, CertificateError, SignatureCollector};
 pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, ValidatorIndex};
 pub use crypto::{Digest, PublicKey, SecretKey, Signature};
+pub use directory::{
+    AccountPrefix, DEFAULT_MAX_ACCOUNTS, Directory, DirectoryError, MAX_DIRECTORY_BYTES,
+    MemberProfile, MemberRecord, OwnershipError, RoutingId, derive_settlement_account,
+};
 pub use encoding::{DecodeError, decode, encode};
 pub use execution::{
     Outcome, ResultCertificate, ResultHeader, StateCertificate, StateHeader, hash_batch_results,
@@ -42,8 +48,10 @@ pub use execution::{
 };
 pub use genesis::{
     CommitRule, Currency, GENESIS_VERSION, Genesis, GenesisError, Parameters, Validator,
+    is_valid_host,
 };
 pub use height_set::HeightSet;
+pub use payment::{Claim, IdDigest, PaymentDetails, PaymentId, Reference, Uetr};
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,

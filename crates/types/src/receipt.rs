@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Account, BatchHeader, BlockSummary, Certificate, CertificateError, CommitCertificate,
     CommitVote, Committee, DecodeError, Digest, LaneEntry, Outcome, ResultCertificate,
-    ResultHeader, SequenceSet, StateCertificate, Statement, Transaction, TransactionBody,
-    TransactionError, decode, encode, hash_batch_results, hash_result, merkle::MerklePath,
+    ResultHeader, SequenceSet, StateCertificate, Statement, Transaction, TransactionError, decode,
+    encode, hash_batch_results, hash_result, merkle::MerklePath,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -175,7 +175,7 @@ impl SettlementProof {
     }
 }
 
-/// Proves the outcome of the one transaction that consumed a (payer, sequence).
+/// Proves the outcome of the one transaction that consumed a [`Claim`](crate::Claim).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SettlementReceipt {
     pub transaction: Transaction,
@@ -218,10 +218,13 @@ impl AccountProof {
         )
     }
 
-    /// Returns whether the transaction with `body` has had no effect and never will: it had expired by
-    /// the proven state, in which its sequence is unused. The proof must have been checked.
-    pub fn proves_expiry(&self, body: &TransactionBody) -> bool {
+    /// Returns whether `transaction` has had no effect and never will: it had expired by the proven
+    /// state, in which its sequence is unused. The proof must have been checked. It proves nothing about
+    /// a payment with an id, which uses no sequence.
+    pub fn proves_expiry(&self, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
         self.account.id == body.payer
+            && transaction.get_id_digests().is_empty()
             && self.certificate.statement.timestamp_ms >= body.expires_at_ms
             && self
                 .sequences

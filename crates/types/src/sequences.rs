@@ -59,6 +59,17 @@ impl SequenceSet {
         sequence >= self.retired_below && self.contains_sequence(sequence)
     }
 
+    #[inline]
+    pub fn get_range_count(&self) -> u32 {
+        self.paged_range_count + u32::from(self.highest.is_some())
+    }
+
+    /// Returns whether inserting `sequence` would extend a range, instead of adding one.
+    pub fn is_adjacent(&self, sequence: u64) -> bool {
+        let neighbors = [sequence.checked_sub(1), sequence.checked_add(1)];
+        (neighbors.into_iter().flatten()).any(|neighbor| self.contains_sequence(neighbor))
+    }
+
     /// Iterates in ascending order.
     pub fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
         self.pages

@@ -54,6 +54,7 @@ impl TestNetwork {
                 issuer_key: derive_key("issuer-eur").get_public_key(),
             }],
             validators: validators.collect(),
+            members: Vec::new(),
         };
         let committee = Arc::new(genesis.build_committee());
         let signers = keys

@@ -1,21 +1,23 @@
 //! Signed client transactions.
 //!
-//! The encoding is `version || body || remittance || signature`. The id hashes everything before the
-//! signature, and the signature is over the id, so the bytes are hashed only once.
+//! The encoding is `version || body || remittance || signature`; version 2 has payment details after the
+//! body. The id hashes everything before the signature, and the signature is over the id, so the bytes
+//! are hashed only once.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, CurrencyCode, DecodeError, Digest, PublicKey, SecretKey, Signature, SignatureCheck,
-    encoding::to_io_error, merkle, verify_signatures,
+    AccountId, Claim, CurrencyCode, DecodeError, Digest, IdDigest, PaymentDetails, PublicKey,
+    SecretKey, Signature, SignatureCheck, encoding::to_io_error, merkle, verify_signatures,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
 
-const VERSION: u8 = 1;
+const PLAIN_VERSION: u8 = 1;
+const DETAILED_VERSION: u8 = 2;
 const DOMAIN: &str = "vatrena/1/transaction";
 const SIGNATURE_BYTES: usize = 64;
 
@@ -23,10 +25,14 @@ const SIGNATURE_BYTES: usize = 64;
 pub enum TransactionError {
     #[error("transaction has {0} bytes, the maximum is {MAX_TRANSACTION_BYTES}")]
     TooLarge(usize),
-    #[error("transaction version {0} is not supported, expected {VERSION}")]
+    #[error(
+        "transaction version {0} is not supported, expected {PLAIN_VERSION} or {DETAILED_VERSION}"
+    )]
     UnsupportedVersion(u8),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
+    #[error("transaction is inconsistent: {0}")]
+    Inconsistent(&'static str),
     #[error("transaction is for network {actual}, expected {expected}")]
     WrongNetwork { actual: Digest, expected: Digest },
     #[error("transaction signature is not valid")]
@@ -61,6 +67,13 @@ pub enum Operation {
     Issue { account: AccountId, amount: u64 },
     /// Signed by the issuer of the account's currency.
     Redeem { account: AccountId, amount: u64 },
+    /// Signed by a member bank. The remittance is an encoded [`Directory`](crate::Directory), which
+    /// takes effect when a quorum of members has approved it.
+    ApproveDirectory,
+    /// Signed by a customer. It consumes the ids of its details and moves nothing.
+    ReserveId,
+    /// Signed by the member bank that issued the API credential.
+    RevokeCredential { serial: u64 },
 }
 
 /// The structured fields of a transaction.
@@ -71,11 +84,46 @@ pub struct TransactionBody {
     pub key: PublicKey,
     /// The account that authorizes the transaction.
     pub payer: AccountId,
-    /// Chosen by the payer. Each (payer, sequence) takes effect at most once.
+    /// Chosen by the payer. Each (payer, sequence) takes effect at most once. A transaction with a
+    /// UETR or a reference uses no sequence, and has 0 here.
     pub sequence: u64,
     /// Unix time. The transaction has no effect in a block with a later timestamp.
     pub expires_at_ms: u64,
     pub operation: Operation,
+}
+
+/// The details of a version 2 transaction, and the digests of their ids.
+#[derive(Debug, PartialEq, Eq)]
+struct Extension {
+    details: PaymentDetails,
+    id_digests: Vec<IdDigest>,
+}
+
+impl Extension {
+    /// Fails unless `details` are consistent with `body`.
+    fn check_details(
+        body: &TransactionBody,
+        details: Option<PaymentDetails>,
+    ) -> Result<Option<Arc<Self>>, TransactionError> {
+        let extension = details.map(|details| {
+            let ids = details.iter_ids();
+            Arc::new(Self {
+                id_digests: ids.map(|id| id.compute_digest(details.member)).collect(),
+                details,
+            })
+        });
+        let has_ids =
+            (extension.as_ref()).is_some_and(|extension| !extension.id_digests.is_empty());
+        Err(TransactionError::Inconsistent(match body.operation {
+            _ if has_ids && body.sequence != 0 => {
+                "with a UETR or a reference, its sequence must be 0"
+            }
+            Operation::ReserveId if !has_ids => "ReserveId requires a UETR or a reference",
+            Operation::Pay { .. } | Operation::ReserveId => return Ok(extension),
+            _ if extension.is_some() => "only Pay and ReserveId have payment details",
+            _ => return Ok(None),
+        }))
+    }
 }
 
 /// A well-formed transaction. Decoding does not verify its signature or its network.
@@ -84,25 +132,42 @@ pub struct Transaction {
     bytes: Bytes,
     id: Digest,
     body: TransactionBody,
+    extension: Option<Arc<Extension>>,
     signature: Signature,
     remittance_offset: u16,
 }
 
 impl Transaction {
-    /// Signs a transaction with `secret_key`, whose public key should be `body.key`.
+    /// Signs a transaction without details with `secret_key`, whose public key should be `body.key`.
     pub fn sign_body(
         body: TransactionBody,
         remittance: &[u8],
         secret_key: &SecretKey,
     ) -> Result<Self, TransactionError> {
-        let length = Self::compute_length(&body, remittance.len());
+        Self::sign_with_details(body, None, remittance, secret_key)
+    }
+
+    /// Signs a transaction with `secret_key`, whose public key should be `body.key`.
+    pub fn sign_with_details(
+        body: TransactionBody,
+        details: Option<&PaymentDetails>,
+        remittance: &[u8],
+        secret_key: &SecretKey,
+    ) -> Result<Self, TransactionError> {
+        let details_length = details.map_or(0, |details| {
+            borsh::object_length(details).expect("the details fit in memory")
+        });
+        let length = Self::compute_length(&body, details_length + remittance.len());
         if length > MAX_TRANSACTION_BYTES {
             return Err(TransactionError::TooLarge(length));
         }
+        let extension = Extension::check_details(&body, details.cloned())?;
         let mut bytes = Vec::with_capacity(length);
-        (VERSION, body)
-            .serialize(&mut bytes)
-            .expect("writing to a vector succeeds");
+        match details {
+            None => (PLAIN_VERSION, body).serialize(&mut bytes),
+            Some(details) => (DETAILED_VERSION, body, details).serialize(&mut bytes),
+        }
+        .expect("writing to a vector succeeds");
         let remittance_offset = bytes.len() as u16;
         bytes.extend_from_slice(remittance);
         let id = Digest::hash_bytes(DOMAIN, &bytes);
@@ -112,18 +177,20 @@ impl Transaction {
             bytes: bytes.into(),
             id,
             body,
+            extension,
             signature,
             remittance_offset,
         })
     }
 
-    /// Returns the encoded length of a transaction with `body` and `remittance_length` bytes.
-    pub fn compute_length(body: &TransactionBody, remittance_length: usize) -> usize {
-        let prefix_length = borsh::object_length(&(VERSION, body)).expect("a body is short");
-        prefix_length + remittance_length + SIGNATURE_BYTES
+    /// Returns the encoded length of a transaction with `body`, and `payload_length` bytes of encoded
+    /// details and remittance.
+    pub fn compute_length(body: &TransactionBody, payload_length: usize) -> usize {
+        let prefix_length = borsh::object_length(&(PLAIN_VERSION, body)).expect("a body is short");
+        prefix_length + payload_length + SIGNATURE_BYTES
     }
 
-    /// Parses and hashes `bytes` without copying them.
+    /// Parses and hashes `bytes` without copying the remittance.
     pub fn decode(bytes: Bytes) -> Result<Self, TransactionError> {
         if bytes.len() > MAX_TRANSACTION_BYTES {
             return Err(TransactionError::TooLarge(bytes.len()));
@@ -132,14 +199,19 @@ impl Transaction {
         else {
             return Err(DecodeError::new::<Self>(format!("only {} bytes", bytes.len())).into());
         };
-        if *version != VERSION {
+        if ![PLAIN_VERSION, DETAILED_VERSION].contains(version) {
             return Err(TransactionError::UnsupportedVersion(*version));
         }
         let mut remainder = after_version;
         let body =
             TransactionBody::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
+        let details = (*version == DETAILED_VERSION)
+            .then(|| PaymentDetails::deserialize(&mut remainder))
+            .transpose()
+            .map_err(DecodeError::new::<Self>)?;
         Ok(Self {
             id: Digest::hash_bytes(DOMAIN, signed),
+            extension: Extension::check_details(&body, details)?,
             body,
             signature: Signature(*signature),
             remittance_offset: (signed.len() - remainder.len()) as u16,
@@ -157,6 +229,52 @@ impl Transaction {
 
     pub fn get_body(&self) -> &TransactionBody {
         &self.body
+    }
+
+    #[inline]
+    pub fn get_details(&self) -> Option<&PaymentDetails> {
+        self.extension.as_ref().map(|extension| &extension.details)
+    }
+
+    /// Returns the digests of the UETR and the reference. If there is none, the sequence is consumed.
+    #[inline]
+    pub fn get_id_digests(&self) -> &[IdDigest] {
+        (self.extension.as_ref()).map_or(&[], |extension| &extension.id_digests)
+    }
+
+    /// Returns what the transaction consumes: its ids or, if it has none, its sequence.
+    pub fn get_claims(&self) -> impl Iterator<Item = Claim> {
+        let ids = self.get_details().into_iter().flat_map(|details| {
+            let member = details.member;
+            details
+                .iter_ids()
+                .map(move |id| Claim::Payment { member, id })
+        });
+        ids.chain(self.get_id_digests().is_empty().then_some(Claim::Sequence {
+            payer: self.body.payer,
+            sequence: self.body.sequence,
+        }))
+    }
+
+    /// Returns the first claim. The transaction has had no effect while that is unconsumed.
+    pub fn get_claim(&self) -> Claim {
+        (self.get_claims().next()).expect("a transaction has an id or a sequence")
+    }
+
+    pub fn has_claim(&self, claim: &Claim) -> bool {
+        self.get_claims().any(|own| own == *claim)
+    }
+
+    /// Returns whether at most one of the two transactions can take effect.
+    pub fn shares_claim(&self, other: &Self) -> bool {
+        self.get_claims().any(|claim| other.has_claim(&claim))
+    }
+
+    /// Returns whether both transactions ask for the same. Their keys, sequences and expiry times may differ.
+    pub fn has_same_instruction(&self, other: &Self) -> bool {
+        (self.body.payer, self.body.operation) == (other.body.payer, other.body.operation)
+            && self.get_details() == other.get_details()
+            && self.get_remittance() == other.get_remittance()
     }
 
     pub fn get_remittance(&self) -> &[u8] {

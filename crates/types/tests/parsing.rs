@@ -63,8 +63,8 @@ fn transaction_errors_name_the_cause() {
         Err(TransactionError::WrongNetwork { .. })
     ));
     assert_eq!(
-        Transaction::decode(vec![2; 200].into()),
-        Err(TransactionError::UnsupportedVersion(2))
+        Transaction::decode(vec![3; 200].into()),
+        Err(TransactionError::UnsupportedVersion(3))
     );
 }
 
@@ -103,7 +103,7 @@ fn genesis_errors_name_the_field() {
     for (original, replacement, expected) in [
         ("delta_ms", "detla_ms", "unknown field `detla_ms`"),
         ("delta_ms = 50", "delta_ms = 0", "delta_ms is 0"),
-        ("version = 1", "version = 2", "version 2 is not supported"),
+        ("version = 2", "version = 3", "version 3 is not supported"),
         ("member-1", "member-0", "account member-0 twice"),
         (&second_key, &first_key, "validator key"),
         (&second_key, &"0".repeat(64), "small order"),

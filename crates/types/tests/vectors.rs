@@ -9,10 +9,11 @@ use serde_json::{Value, json};
 use vatrena_types::merkle::{self, MerkleTree};
 use vatrena_types::testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account};
 use vatrena_types::{
-    Account, AccountProof, Batch, BlockHeader, CommitProof, CommitReceipt, CommitRule, CommitVote,
-    Digest, Operation, Outcome, Parameters, PublicKey, Receipt, ResultCertificate, ResultHeader,
-    Role, SequenceSet, SettlementProof, SettlementReceipt, Signature, Signer, StateHeader,
-    Transaction, TransactionBody, Vote, encode, hash_batch_results, hash_result,
+    Account, AccountProof, AccountStatus, Batch, BlockHeader, CommitProof, CommitReceipt,
+    CommitRule, CommitVote, Digest, Operation, Outcome, Parameters, PublicKey, Receipt,
+    ResultCertificate, ResultHeader, Role, SequenceSet, SettlementProof, SettlementReceipt,
+    Signature, Signer, StateHeader, Transaction, TransactionBody, Vote, encode, hash_batch_results,
+    hash_result,
 };
 
 const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test-vectors/v1.json");
@@ -43,6 +44,7 @@ fn committed_vectors_are_current() {
 /// States every parameter, so that a change of the recommended ones leaves the vectors as they are.
 fn create_network(name: &str) -> TestNetwork {
     let mut genesis = TestNetwork::new(4).genesis;
+    genesis.version = 1;
     genesis.name = name.to_owned();
     genesis.parameters = Parameters {
         delta_ms: 50,
@@ -397,7 +399,7 @@ fn create_account_vectors(network: &TestNetwork) -> Vec<Value> {
         key: derive_key("alice").get_public_key(),
         balance: -1250,
         credit_limit: 50_000,
-        is_frozen: false,
+        status: AccountStatus::Active,
         sequences_digest: sequences.compute_digest(),
     };
     let tree = MerkleTree::new([Digest::ZERO, Digest([1; 32]), account.hash_leaf()]);

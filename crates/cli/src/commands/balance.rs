@@ -32,7 +32,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             "balance": balance,
             "currency": currency.code,
             "credit_limit": credit_limit,
-            "is_frozen": account.is_frozen,
+            "is_frozen": account.status.is_frozen(),
             "key": account.key,
             "height": state.height,
             "time": time,
@@ -42,7 +42,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         if account.credit_limit > 0 {
             line += &format!(", credit limit {credit_limit}");
         }
-        if account.is_frozen {
+        if account.status.is_frozen() {
             line += ", frozen";
         }
         print_line(format_args!("{line} (height {}, {time})", state.height))?;

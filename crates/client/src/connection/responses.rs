@@ -173,8 +173,7 @@ impl ResponseHandler<'_> {
                 .context
                 .decode_settled_transaction(&settlement.transaction)?,
         };
-        let body = submitted.get_body();
-        let proof = check_settlement(&settlement.proof, &transaction, body.payer, body.sequence)?;
+        let proof = check_settlement(&settlement.proof, &transaction, submitted.get_claims())?;
         let cache = &self.context.result_certificates;
         let certificate = self
             .obtain_certificate(

@@ -9,11 +9,12 @@ use vatrena_types::{
     Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Outcome, encode,
 };
 
-use super::{AuditSummary, source::Step};
+use super::{AuditSummary, id_store::IdStore, source::Step};
 
 pub struct Replay {
     ledger: Ledger,
     tree: StateTree,
+    id_store: IdStore,
     block: BlockHeader,
     /// The id and the parent's id of each batch of `block` so far.
     batch_ids: Vec<(BatchId, BatchId)>,
@@ -22,9 +23,10 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(committee: &Committee, ledger: Ledger, finalized_height: u64) -> Self {
+    pub fn new(committee: &Committee, ledger: Ledger, finalized_height: u64) -> Result<Self> {
         let block = BlockHeader::create_genesis(committee);
-        Self {
+        Ok(Self {
+            id_store: IdStore::create_temporary()?,
             tree: StateTree::new(ledger.get_accounts()),
             summary: AuditSummary {
                 finalized_height,
@@ -35,7 +37,7 @@ impl Replay {
             block,
             batch_ids: Vec::new(),
             batch_results: Vec::new(),
-        }
+        })
     }
 
     pub fn get_summary(&self) -> &AuditSummary {
@@ -45,10 +47,7 @@ impl Replay {
     pub fn apply_step(&mut self, step: Step<Batch>) -> Result<()> {
         match step {
             Step::Header(block) => self.start_block(block),
-            Step::Batch(batch) => {
-                self.execute_batch(&batch);
-                Ok(())
-            }
+            Step::Batch(batch) => self.execute_batch(&batch),
             Step::EndOfBody(record) => self.finish_block(record),
         }
     }
@@ -84,14 +83,10 @@ impl Replay {
         Ok(())
     }
 
-    fn execute_batch(&mut self, batch: &Batch) {
-        let executions = self
-            .ledger
-            .execute_batch(batch.get_transactions(), self.block.timestamp_ms);
-        let outcomes: Vec<_> = executions
-            .iter()
-            .map(|execution| execution.outcome)
-            .collect();
+    fn execute_batch(&mut self, batch: &Batch) -> Result<()> {
+        let outcomes = self
+            .id_store
+            .execute_batch(&mut self.ledger, &self.block, batch)?;
         self.summary.batch_count += 1;
         self.summary.size_bytes += batch.get_bytes().len() as u64;
         self.summary.transaction_count += outcomes.len() as u64;
@@ -103,10 +98,12 @@ impl Replay {
             .push((batch.get_id(), batch.get_header().get_parent_id()));
         self.batch_results
             .push(BatchResults::new(batch, outcomes, false));
+        Ok(())
     }
 
     fn finish_block(&mut self, record: Option<ResultRecord>) -> Result<()> {
         self.check_batch_chains()?;
+        self.id_store.finish_block(self.block.height)?;
         let results = BlockResults::new(std::mem::take(&mut self.batch_results));
         let height = self.block.height;
         (self.summary.height, self.summary.block_hash) = (height, self.block.get_hash());

@@ -127,11 +127,12 @@ fn assert_matches_model(cluster: &mut Cluster, index: usize) {
     let model = replay_payments(cluster);
     for ((payer, sequence), expected) in model.settlements {
         cluster.run_until(|cluster| {
-            match cluster
-                .get_node(index)
-                .settlements
-                .find_settlement(&parse_account(&payer), sequence)
-            {
+            match cluster.get_node(index).settlements.find_settlement(
+                &vatrena_types::Claim::Sequence {
+                    payer: parse_account(&payer),
+                    sequence,
+                },
+            ) {
                 Err(LookupError::Unavailable(_)) => false,
                 result => {
                     let receipt = result.unwrap().unwrap();
@@ -161,7 +162,10 @@ fn assert_matches_model(cluster: &mut Cluster, index: usize) {
             cluster
                 .get_node(index)
                 .settlements
-                .find_settlement(&parse_account(&name), u64::MAX)
+                .find_settlement(&vatrena_types::Claim::Sequence {
+                    payer: parse_account(&name),
+                    sequence: u64::MAX
+                })
                 .unwrap()
                 .is_none()
         );
@@ -206,7 +210,10 @@ fn nothing_is_answered_without_a_quorum_and_missed_signatures_are_fetched() {
     assert_eq!(settlements.get_certified_height(), 0);
     assert!(
         settlements
-            .find_settlement(&parse_account("bob"), 10)
+            .find_settlement(&vatrena_types::Claim::Sequence {
+                payer: parse_account("bob"),
+                sequence: 10
+            })
             .unwrap()
             .is_none()
     );
@@ -425,7 +432,8 @@ fn account_proof_shows_that_an_expired_transaction_had_no_effect() {
 
     let mut proof = prove_account(&cluster, 0, "erin").unwrap();
     assert_eq!(
-        [timely, late, unexpired].map(|body| proof.proves_expiry(&body)),
+        [timely, late, unexpired]
+            .map(|body| proof.proves_expiry(&Transaction::sign_body(body, &[], &key).unwrap())),
         [false, true, false]
     );
     proof.sequences = Some(Default::default());

@@ -4,12 +4,15 @@ mod accounts_file;
 mod properties;
 mod rules;
 
+use std::sync::LazyLock;
+
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
-use vatrena_ledger::{AccountState, Ledger};
+use vatrena_ledger::{AccountState, Execution, Ledger, UsedIds};
 use vatrena_types::testing::TestNetwork;
 use vatrena_types::testing::{derive_key, parse_account};
 use vatrena_types::{
-    Currency, CurrencyCode, Digest, Genesis, Operation, PublicKey, TransactionBody,
+    Currency, CurrencyCode, Digest, Genesis, Operation, PublicKey, SecretKey, Transaction,
+    TransactionBody,
 };
 
 /// (name, member, currency, balance, credit limit) of the opening accounts.
@@ -87,4 +90,12 @@ fn create_body(payer: &str, sequence: u64, operation: Operation) -> TransactionB
 
 fn get_account<'a>(ledger: &'a Ledger, name: &str) -> &'a AccountState {
     ledger.find_account(&parse_account(name)).unwrap().1
+}
+
+/// The ledger verifies no signature, so one key signs for every account.
+static SIGNING_KEY: LazyLock<SecretKey> = LazyLock::new(|| derive_key("any"));
+
+fn execute_body(ledger: &mut Ledger, body: &TransactionBody, timestamp_ms: u64) -> Execution {
+    let transaction = Transaction::sign_body(*body, &[], &SIGNING_KEY).unwrap();
+    ledger.execute_transaction(&transaction, timestamp_ms, &mut UsedIds::default())
 }

@@ -9,7 +9,9 @@ use vatrena_types::merkle::MerkleTree;
 use vatrena_types::testing::parse_account;
 use vatrena_types::{AccountId, CurrencyCode, Operation, Outcome, TransactionBody, decode, encode};
 
-use crate::{create_body, create_ledger, derive_public_key, get_account, parse_currency};
+use crate::{
+    create_body, create_ledger, derive_public_key, execute_body, get_account, parse_currency,
+};
 
 const CUSTOMER_NAMES: &[&str] = &[
     "alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi",
@@ -125,7 +127,7 @@ proptest! {
         let (mut expected_balances, mut consumed) = (list_balances(&ledger), BTreeSet::new());
         for (timestamp_ms, body) in (0..).zip(bodies.iter().chain(&bodies)) {
             let before = ledger.clone();
-            let execution = ledger.execute_transaction(body, timestamp_ms);
+            let execution = execute_body(&mut ledger, body, timestamp_ms);
             let key = (body.payer, body.sequence);
             prop_assert_eq!(execution.outcome == Outcome::SequenceUsed, consumed.contains(&key));
             prop_assert_eq!(execution.outcome.consumes_sequence(), execution.consumer.is_some());
@@ -158,7 +160,7 @@ proptest! {
     ) {
         let mut ledger = create_ledger();
         let operation = Operation::Pay { payee: parse_account("carol"), currency: parse_currency("EUR"), amount: 1 };
-        let outcomes = sequences.iter().map(|&sequence| ledger.execute_transaction(&create_body("alice", sequence, operation), 1).outcome);
+        let outcomes = sequences.iter().map(|&sequence| execute_body(&mut ledger, &create_body("alice", sequence, operation), 1).outcome);
         prop_assert_eq!(outcomes.filter(|&outcome| outcome == Outcome::Settled).count(), 100);
         prop_assert_eq!(get_account(&ledger, "carol").balance, 100);
         prop_assert_eq!(get_account(&ledger, "alice").sequences.iter_ranges().count(), 1);
@@ -176,7 +178,7 @@ proptest! {
                 restarted = Ledger::from_accounts(decode(&encode(restarted.get_accounts())).unwrap()).unwrap();
             }
             for body in &bodies {
-                prop_assert_eq!(ledger.execute_transaction(body, 100), restarted.execute_transaction(body, 100));
+                prop_assert_eq!(execute_body(&mut ledger, body, 100), execute_body(&mut restarted, body, 100));
             }
             replica_tree.apply_update(&tree.update_accounts(&ledger.take_changes()));
             prop_assert_eq!(&replica_tree, &tree);

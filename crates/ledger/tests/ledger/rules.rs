@@ -7,7 +7,9 @@ use vatrena_types::{
     BlockFields, BlockHeader, MAX_SEQUENCE_RANGES, Operation, PublicKey, TransactionBody,
 };
 
-use crate::{create_body, create_ledger, derive_public_key, get_account, parse_currency};
+use crate::{
+    create_body, create_ledger, derive_public_key, execute_body, get_account, parse_currency,
+};
 
 const MAX_AMOUNT: u64 = i64::MAX as u64;
 
@@ -66,9 +68,8 @@ fn create_redemption(name: &str, amount: u64) -> Operation {
 fn run_scenario(steps: &[(&str, Operation, Outcome)]) -> Ledger {
     let mut ledger = create_ledger();
     for (sequence, &(signer, operation, expected)) in (0..).zip(steps) {
-        let outcome = ledger
-            .execute_transaction(&create_body(signer, sequence, operation), 1)
-            .outcome;
+        let outcome =
+            execute_body(&mut ledger, &create_body(signer, sequence, operation), 1).outcome;
         assert_eq!(
             outcome, expected,
             "step {sequence}: {signer} signs {operation:?}"
@@ -259,7 +260,7 @@ fn only_an_authorized_unexpired_transaction_consumes_its_sequence() {
         (retry, 11, SequenceUsed),
     ] {
         assert_eq!(
-            ledger.execute_transaction(&body, timestamp_ms).outcome,
+            execute_body(&mut ledger, &body, timestamp_ms).outcome,
             expected
         );
     }
@@ -270,12 +271,12 @@ fn only_an_authorized_unexpired_transaction_consumes_its_sequence() {
 fn retired_sequence_moves_nothing() {
     let mut ledger = create_ledger();
     let mut execute_sequence = |sequence| {
-        ledger
-            .execute_transaction(
-                &create_body("alice", sequence, create_payment("alice", 1)),
-                1,
-            )
-            .outcome
+        execute_body(
+            &mut ledger,
+            &create_body("alice", sequence, create_payment("alice", 1)),
+            1,
+        )
+        .outcome
     };
     for index in 1..=u64::from(MAX_SEQUENCE_RANGES) + 1 {
         assert_eq!(execute_sequence(2 * index), Settled);

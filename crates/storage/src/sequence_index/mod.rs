@@ -1,4 +1,5 @@
-//! The index from (payer, sequence) to the position of the transaction that consumed the sequence.
+//! The index from a (payer, sequence) or a payment id to the position of the transaction that consumed
+//! it. For ids it is also the ledger's record of which ones are used.
 //!
 //! A key is written once and never changes, so the index needs neither a write-ahead log nor
 //! tombstones. The executor inserts into a hash table. A full table is frozen, sorted and written as an
@@ -6,6 +7,7 @@
 //! run of the next tier. A range of heights that nothing covers (after a crash, or after a corrupt run
 //! was deleted) is a *gap*, which is rebuilt from the log while the index stays in service.
 
+mod filter;
 pub mod page;
 pub mod run;
 #[cfg(test)]
@@ -23,6 +25,7 @@ use std::{fs, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
+use vatrena_types::{IdDigest, Transaction};
 
 use self::run::{RUN_EXTENSION, Run, RunCursor, RunWriter};
 
@@ -48,9 +51,39 @@ const CANCELLATION_CHECK_ENTRIES: u64 = 1024;
     BorshDeserialize,
 )]
 pub struct Key {
-    /// The payer's index in the ledger.
-    pub account: u32,
-    pub sequence: u64,
+    high: u64,
+    low: u64,
+}
+
+impl Key {
+    const ID_FLAG: u64 = 1 << 63;
+
+    /// `account` is the payer's index in the ledger.
+    pub fn from_sequence(account: u32, sequence: u64) -> Self {
+        Self {
+            high: account.into(),
+            low: sequence,
+        }
+    }
+
+    pub fn from_id(IdDigest(digest): IdDigest) -> Self {
+        Self {
+            high: (digest >> u64::BITS) as u64 | Self::ID_FLAG,
+            low: digest as u64,
+        }
+    }
+
+    /// Iterates over the keys that `transaction` consumes, whose payer has the index `account`.
+    pub fn iter_consumed(transaction: &Transaction, account: u32) -> impl Iterator<Item = Self> {
+        let digests = transaction.get_id_digests();
+        let sequence_key = Self::from_sequence(account, transaction.get_body().sequence);
+        (digests.iter().copied().map(Self::from_id))
+            .chain(digests.is_empty().then_some(sequence_key))
+    }
+
+    fn is_id(self) -> bool {
+        self.high & Self::ID_FLAG != 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -131,6 +164,23 @@ impl Contents {
             first_covered = first_height;
         }
         (first_covered > 1).then(|| 1..=first_covered - 1)
+    }
+
+    /// Tells whether the runs and the tables cover every height below `height`.
+    fn covers_heights_below(&self, height: u64) -> bool {
+        let first_table_height = self.frozen.as_deref().unwrap_or(&self.active).first_height;
+        let mut first_uncovered = 1;
+        for heights in self.runs.iter().map(|run| run.get_heights()) {
+            if *heights.start() == first_uncovered {
+                first_uncovered = heights.end() + 1;
+            }
+        }
+        first_uncovered >= height.min(first_table_height)
+    }
+
+    fn find_in_tables(&self, key: Key) -> Option<Position> {
+        let mut tables = std::iter::once(&self.active).chain(self.frozen.as_deref());
+        tables.find_map(|table| table.positions.get(&key)).copied()
     }
 
     fn insert_run(&mut self, run: Run) {
@@ -233,9 +283,8 @@ impl SequenceIndex {
     pub fn find_position(&self, key: Key) -> Result<Lookup, IndexError> {
         let (runs, mut has_gap) = {
             let contents = self.contents.lock();
-            let mut tables = std::iter::once(&contents.active).chain(contents.frozen.as_deref());
-            if let Some(position) = tables.find_map(|table| table.positions.get(&key)) {
-                return Ok(Lookup::Found(*position));
+            if let Some(position) = contents.find_in_tables(key) {
+                return Ok(Lookup::Found(position));
             }
             (contents.runs.clone(), contents.find_gap().is_some())
         };
@@ -251,6 +300,46 @@ impl SequenceIndex {
         } else {
             Lookup::Absent
         })
+    }
+
+    /// Returns the ids of `transactions` that blocks below `height` have consumed, or `None` while a gap
+    /// may hide one. `height` is that of the next block to be inserted.
+    pub fn find_used_ids(
+        &self,
+        transactions: &[Transaction],
+        height: u64,
+    ) -> Result<Option<Vec<IdDigest>>, IndexError> {
+        let digests = transactions.iter().flat_map(Transaction::get_id_digests);
+        let digests: Vec<_> = digests.copied().collect();
+        let mut used_ids = Vec::new();
+        if digests.is_empty() {
+            return Ok(Some(used_ids));
+        }
+        let runs = {
+            let mut contents = self.contents.lock();
+            if !contents.covers_heights_below(height) {
+                discard_runs_ahead(&mut contents, height)?;
+                return Ok(None);
+            }
+            let is_in_tables =
+                |digest: &&IdDigest| contents.find_in_tables(Key::from_id(**digest)).is_some();
+            used_ids.extend(digests.iter().filter(is_in_tables));
+            contents.runs.clone()
+        };
+        // After a restart, the runs can be ahead of execution.
+        for run in runs
+            .iter()
+            .filter(|run| *run.get_heights().start() < height)
+        {
+            for &digest in &digests {
+                match self.discard_if_corrupt(run.find_position(Key::from_id(digest)))? {
+                    Some(Some(position)) if position.height < height => used_ids.push(digest),
+                    Some(_) => {}
+                    None => return Ok(None),
+                }
+            }
+        }
+        Ok(Some(used_ids))
     }
 
     /// Waits up to `timeout` for a frozen table and writes it as a run.
@@ -283,7 +372,8 @@ impl SequenceIndex {
         mut entries: Vec<Entry>,
     ) -> Result<(), IndexError> {
         entries.sort_unstable_by_key(|entry| entry.key);
-        let mut writer = RunWriter::create(&self.directory, heights, 0)?;
+        let id_count = entries.iter().filter(|entry| entry.key.is_id()).count();
+        let mut writer = RunWriter::create(&self.directory, heights, 0, id_count as u64)?;
         entries
             .into_iter()
             .try_for_each(|entry| writer.push_entry(entry))?;
@@ -306,7 +396,14 @@ impl SequenceIndex {
         let Some(output) = self.discard_if_corrupt(merged)?.flatten() else {
             return Ok(false);
         };
-        self.contents.lock().insert_run(output);
+        let mut contents = self.contents.lock();
+        let is_current = |input| contents.runs.iter().any(|run| Arc::ptr_eq(run, input));
+        if !inputs.iter().all(is_current) {
+            // An input was discarded meanwhile, so execution may be inserting its heights again.
+            return remove_file(output.get_path()).map(|()| false);
+        }
+        contents.insert_run(output);
+        drop(contents);
         inputs
             .iter()
             .try_for_each(|run| remove_file(run.get_path()))?;
@@ -342,6 +439,24 @@ impl SequenceIndex {
     }
 }
 
+/// A gap is rebuilt only from executed blocks. If execution, which is at `height`, waits for a gap that
+/// reaches beyond that, this hands the later heights back to the active table.
+fn discard_runs_ahead(contents: &mut Contents, height: u64) -> Result<(), IndexError> {
+    if contents.find_gap().is_none_or(|gap| *gap.end() < height) {
+        return Ok(());
+    }
+    let kept_count = (contents.runs).partition_point(|run| *run.get_heights().start() < height);
+    let discarded = contents.runs.split_off(kept_count);
+    let covered_height = contents
+        .runs
+        .last()
+        .map_or(0, |run| *run.get_heights().end());
+    contents.active = Table::new(height.max(covered_height + 1));
+    discarded
+        .iter()
+        .try_for_each(|run| remove_file(run.get_path()))
+}
+
 fn write_merged_run(
     directory: &Path,
     inputs: &[Arc<Run>],
@@ -349,7 +464,8 @@ fn write_merged_run(
 ) -> Result<Option<Run>, IndexError> {
     let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
     let heights = *first.get_heights().start()..=*last.get_heights().end();
-    let mut writer = RunWriter::create(directory, heights, first.get_tier() + 1)?;
+    let id_count = inputs.iter().map(|run| run.get_id_count()).sum();
+    let mut writer = RunWriter::create(directory, heights, first.get_tier() + 1, id_count)?;
     let mut cursors: Vec<_> = inputs.iter().map(|run| RunCursor::new(run)).collect();
     let mut heads = BinaryHeap::new();
     for (cursor_index, cursor) in cursors.iter_mut().enumerate() {

@@ -10,8 +10,8 @@ use super::{Entry, Key, Position};
 pub const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 4;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 2;
-/// Two 32-bit and two 64-bit variable-length integers.
-const MAX_ENTRY_BYTES: usize = 2 * 5 + 2 * 10;
+/// One 32-bit and three 64-bit variable-length integers.
+const MAX_ENTRY_BYTES: usize = 5 + 3 * 10;
 
 /// Encodes entries into one page at a time.
 pub(super) struct PageEncoder {
@@ -40,15 +40,15 @@ impl PageEncoder {
     /// Appends `entry`, whose key must not be lower than the previous key, to a page that is not full.
     pub fn push_entry(&mut self, entry: Entry) {
         let Entry { key, position } = entry;
-        let account_delta = key.account - self.previous.key.account;
-        let sequence_base = if account_delta == 0 {
-            self.previous.key.sequence
+        let high_delta = key.high - self.previous.key.high;
+        let low_base = if high_delta == 0 {
+            self.previous.key.low
         } else {
             0
         };
         let height_delta = position.height.wrapping_sub(self.previous.position.height) as i64;
-        self.write_integer(account_delta.into());
-        self.write_integer(key.sequence - sequence_base);
+        self.write_integer(high_delta);
+        self.write_integer(key.low - low_base);
         self.write_integer(((height_delta << 1) ^ (height_delta >> 63)) as u64);
         self.write_integer(position.ordinal.into());
         self.entry_count += 1;
@@ -89,19 +89,15 @@ pub fn decode_page(page: &[u8; PAGE_BYTES]) -> Option<Vec<Entry>> {
     let mut entries = Vec::with_capacity(entry_count);
     let mut previous = Entry::default();
     for _ in 0..entry_count {
-        let account_delta = u32::try_from(read_integer(&mut input)?).ok()?;
-        let sequence_base = if account_delta == 0 {
-            previous.key.sequence
-        } else {
-            0
-        };
-        let sequence = sequence_base.checked_add(read_integer(&mut input)?)?;
+        let high_delta = read_integer(&mut input)?;
+        let low_base = if high_delta == 0 { previous.key.low } else { 0 };
+        let low = low_base.checked_add(read_integer(&mut input)?)?;
         let zigzag = read_integer(&mut input)?;
         let height_delta = (zigzag >> 1) ^ (zigzag & 1).wrapping_neg();
         previous = Entry {
             key: Key {
-                account: previous.key.account.checked_add(account_delta)?,
-                sequence,
+                high: previous.key.high.checked_add(high_delta)?,
+                low,
             },
             position: Position {
                 height: previous.position.height.wrapping_add(height_delta),

@@ -8,10 +8,7 @@ const ENTRIES_PER_BLOCK: u32 = 500;
 
 fn create_entries(height: u64) -> Vec<Entry> {
     let create_entry = |ordinal| Entry {
-        key: Key {
-            account: ordinal % 97,
-            sequence: height * 1000 + u64::from(ordinal),
-        },
+        key: Key::from_sequence(ordinal % 97, height * 1000 + u64::from(ordinal)),
         position: Position { height, ordinal },
     };
     (0..ENTRIES_PER_BLOCK).map(create_entry).collect()
@@ -150,8 +147,8 @@ proptest! {
     fn run_agrees_with_a_map(
         rows in prop::collection::vec([generate_integer(), generate_integer(), generate_integer(), generate_integer()], 0..3000),
     ) {
-        let entries = rows.iter().map(|&[account, sequence, height, ordinal]| {
-            (Key { account: account as u32, sequence }, Position { height, ordinal: ordinal as u32 })
+        let entries = rows.iter().map(|&[high, low, height, ordinal]| {
+            (Key { high, low }, Position { height, ordinal: ordinal as u32 })
         });
         let expected: BTreeMap<_, _> = entries.clone().step_by(2).collect();
         let directory = tempfile::tempdir().unwrap();

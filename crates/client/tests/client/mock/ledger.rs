@@ -199,7 +199,7 @@ impl MockLedger {
             key: derive_key(ACCOUNT_NAME).get_public_key(),
             balance: height as i64,
             credit_limit: 0,
-            is_frozen: false,
+            status: vatrena_types::AccountStatus::Active,
             sequences_digest: Digest::ZERO,
         };
         let tree = MerkleTree::new([account.hash_leaf()]);

@@ -1,0 +1,65 @@
+//! The payment ids that the audited log has consumed, in a temporary index, since they may exceed memory.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use tempfile::TempDir;
+use vatrena_ledger::{Ledger, UsedIds};
+use vatrena_storage::sequence_index::{Entry, Key, Position, SequenceIndex};
+use vatrena_types::{Batch, BlockHeader, Outcome};
+
+pub struct IdStore {
+    index: SequenceIndex,
+    _directory: TempDir,
+    // The block in progress.
+    used_ids: UsedIds,
+    entries: Vec<Entry>,
+}
+
+impl IdStore {
+    pub fn create_temporary() -> Result<Self> {
+        let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+        Ok(Self {
+            index: SequenceIndex::open(directory.path().to_owned(), 1)?,
+            _directory: directory,
+            used_ids: UsedIds::default(),
+            entries: Vec::new(),
+        })
+    }
+
+    pub fn execute_batch(
+        &mut self,
+        ledger: &mut Ledger,
+        block: &BlockHeader,
+        batch: &Batch,
+    ) -> Result<Vec<Outcome>> {
+        let (transactions, height) = (batch.get_transactions(), block.height);
+        let used_ids = self.index.find_used_ids(transactions, height)?;
+        self.used_ids
+            .extend(used_ids.context("the temporary index of payment ids is corrupt")?);
+        let executions = ledger.execute_batch(transactions, block.timestamp_ms, &mut self.used_ids);
+        let outcomes: Vec<_> = executions
+            .iter()
+            .map(|execution| execution.outcome)
+            .collect();
+        let consumed_ids = (transactions.iter().zip(&outcomes))
+            .filter(|(_, outcome)| outcome.consumes_sequence())
+            .flat_map(|(transaction, _)| transaction.get_id_digests());
+        self.entries.extend(consumed_ids.map(|&digest| Entry {
+            key: Key::from_id(digest),
+            position: Position { height, ordinal: 0 },
+        }));
+        Ok(outcomes)
+    }
+
+    pub fn finish_block(&mut self, height: u64) -> Result<()> {
+        self.index
+            .insert_block(height, &std::mem::take(&mut self.entries));
+        self.used_ids.clear();
+        if self.index.is_full() {
+            self.index.flush_frozen_table(Duration::ZERO)?;
+            while self.index.merge_runs(|| false)? {}
+        }
+        Ok(())
+    }
+}
