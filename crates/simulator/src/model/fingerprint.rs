@@ -1,6 +1,7 @@
 //! A 128-bit hash that is equal for states with the same future, up to the numbering of blocks and
 //! of honest validators. With 10^9 states, the probability of any collision is below 10^-20.
 
+use super::lock::Lock;
 use super::state::{BlockIndex, Deadline, State, ValidatorSet, count_validators};
 use super::{MAX_HONEST_COUNT, MAX_ROUND_COUNT, MAX_VIEW_COUNT, ModelConfig};
 
@@ -12,6 +13,17 @@ struct Permutation {
     new_indexes: Vec<u8>,
     /// The image of every [`ValidatorSet`].
     new_sets: Vec<ValidatorSet>,
+}
+
+impl Permutation {
+    /// Returns whether the new numbering sorts the validators by `keys`.
+    fn sorts_keys(&self, keys: &[u128; MAX_HONEST_COUNT]) -> bool {
+        let mut sorted = [u128::MAX; MAX_HONEST_COUNT];
+        for (&new_index, &key) in self.new_indexes.iter().zip(keys) {
+            sorted[usize::from(new_index)] = key;
+        }
+        sorted.is_sorted()
+    }
 }
 
 pub(super) struct Fingerprinter {
@@ -68,12 +80,32 @@ impl Fingerprinter {
         for (view, set) in signers.iter_mut().enumerate() {
             *set = state.select_validators(|validator| validator.may_sign_in(view as u8));
         }
+        let mut keys = [0; MAX_HONEST_COUNT];
+        for validator in state.list_validators() {
+            keys[usize::from(validator)] = compute_invariant(state, validator);
+        }
         self.permutations
             .iter()
+            .filter(|permutation| permutation.sorts_keys(&keys))
             .map(|permutation| hash_state(config, state, &signers, permutation))
             .min()
-            .expect("the identity permutation exists")
+            .expect("some permutation sorts the keys")
     }
+}
+
+/// Hashes properties of `validator` that no renumbering changes. Only the permutations that sort
+/// these need to be compared.
+fn compute_invariant(state: &State, validator: u8) -> u128 {
+    let current = state.get_validator(validator);
+    let mut sum = mix_bytes(3, [current.view, u8::from(current.is_active)]);
+    for block in state.blocks[1..].iter().filter(|block| block.view == current.view) {
+        let sets = [block.echoed_by, block.echo_written_by, block.commit_voted_by];
+        let [is_echoed, is_written, is_confirmed] = sets.map(|set| set >> validator & 1);
+        let echo_count = count_validators(block.echoed_by) as u8;
+        let fields = [block.round, echo_count, is_echoed, is_written, is_confirmed];
+        sum = sum.wrapping_add(mix_bytes(4, fields));
+    }
+    sum
 }
 
 /// Hashes `state` under `permutation`. `signers[view]` holds the validators that may still sign in
@@ -96,7 +128,8 @@ fn hash_state(
         names[usize::from(index)] = 1 + slot * MAX_HONEST_COUNT as u8 + lowest_echoer;
     }
     let get_name = |index: BlockIndex| names[usize::from(index)];
-    let get_optional_name = |index: Option<BlockIndex>| index.map_or(u8::MAX, get_name);
+
+    let get_lock_name = |lock: Lock| get_name(lock.block) << 1 | u8::from(lock.is_fast);
 
     // Sums are independent of the order of their terms.
     let mut sum = 0u128;
@@ -104,54 +137,54 @@ fn hash_state(
         let block = state.get_block(index);
         let signers = signers[usize::from(block.view)];
         let is_open = signers != 0;
-        if !is_open && !state.has_quorum_certificate(config, index) {
+        let is_referenced = || state.blocks.iter().any(|other| other.parent == index);
+        if !is_open && !state.is_certified(config, index) && !is_referenced() {
             continue;
         }
-        let count_signatures = |set: ValidatorSet| {
-            let count = count_validators(set);
-            if is_open {
-                count as u8
-            } else {
-                u8::from(count >= config.get_honest_quorum())
-            }
+        // Signatures beyond a certificate have no effect, nor have fewer once the view has ended.
+        let count_signatures = |set: ValidatorSet, quorum: usize| match count_validators(set) {
+            count if count >= quorum => u8::MAX,
+            count if is_open => count as u8,
+            _ => 0,
         };
+        // The wait has no effect on a validator that has locked this round.
+        let voters = signers & state.select_validators(|validator| state.is_above_lock(config, index, validator.lock));
         let fields = [
             get_name(index),
             get_name(block.parent),
             u8::from(block.selects_narrow && is_open),
+            u8::from(block.has_echo_arrived && is_open),
             if is_open { map_set(block.echoed_by) } else { 0 },
+            map_set(block.echo_written_by & signers),
+            map_set(block.echo_barrier_passed_by & signers),
+            map_set(block.wait_barrier_passed_by & voters & !block.voted_by),
+            map_set(block.fast_voted_by & signers),
             map_set(block.voted_by & signers),
-            map_set(block.certificate_held_by & signers),
-            map_set(block.wait_expired_for & signers),
             map_set(block.commit_voted_by & signers),
-            count_signatures(block.voted_by),
-            count_signatures(block.commit_voted_by),
+            count_signatures(block.fast_voted_by, config.get_honest_fast_quorum()),
+            count_signatures(block.voted_by, config.get_honest_quorum()),
+            count_signatures(block.commit_voted_by, config.get_honest_quorum()),
         ];
         sum = sum.wrapping_add(mix_bytes(1, fields));
     }
     for index in state.list_validators() {
         let validator = state.get_validator(index);
-        let mut hash = mix_bytes(
-            2,
-            [
-                map_validator(index),
-                validator.view,
-                u8::from(validator.is_active),
-                u8::from(validator.has_evidence),
-                get_name(validator.lock),
-            ],
-        );
-        if !validator.has_evidence {
-            hash = mix_bytes(hash, validator.seen_blocks.map(get_optional_name));
-        }
-        sum = sum.wrapping_add(hash);
+        let fields = [
+            map_validator(index),
+            validator.view,
+            u8::from(validator.is_active),
+            get_lock_name(validator.lock),
+            get_lock_name(validator.unread_lock),
+            state.arrived_view,
+        ];
+        sum = sum.wrapping_add(mix_bytes(2, fields));
     }
     state.deadlines.iter().fold(sum, |hash, &deadline| {
         let fields = match deadline {
             Deadline::Echo { block } => [0, get_name(block), 0, 0],
-            Deadline::Evidence { view } => [1, view, 0, 0],
-            Deadline::Status { view, lock } => [2, view, get_name(lock), 0],
-            Deadline::CommitWait {
+            Deadline::Blames { view } => [1, view, 0, 0],
+            Deadline::Lock { lock, receivers } => [2, get_lock_name(lock), map_set(receivers), 0],
+            Deadline::VoteWait {
                 validator,
                 block,
                 remaining,
@@ -162,6 +195,11 @@ fn hash_state(
                 remaining,
             } => [4, map_validator(validator), view, remaining],
         };
-        mix_bytes(hash, fields)
+        // The deadlines between two timers expire together, so their order is irrelevant.
+        if deadline.is_timer() {
+            mix_bytes(hash, fields)
+        } else {
+            hash.wrapping_add(mix_bytes(5, fields))
+        }
     })
 }

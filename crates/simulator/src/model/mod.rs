@@ -1,4 +1,4 @@
-//! Exhaustive model check of consensus rules C0-C5.
+//! Exhaustive model check of the consensus rules, with stalls of honest validators.
 //!
 //! The model shares no code with `vatrena-consensus`. It restates the rules over abstract blocks,
 //! and [`check_model`] visits every reachable state in search of two conflicting commit
@@ -7,33 +7,49 @@
 //! # Time
 //!
 //! Time is dense and needs no clock. Every bound is a multiple of Δ, so deadlines expire in the
-//! order of their creation and one FIFO queue represents them exactly. A broadcast appends its
-//! delivery deadline. A timer appends an entry behind the broadcasts of the same step, which is
-//! the timer's margin, and a timer of 2Δ passes through the queue twice. The adversary interleaves
-//! the expiry of the oldest entry with all other steps.
+//! order of their creation and one FIFO queue represents them exactly. The last write of a broadcast
+//! appends its arrival deadline. A timer appends an entry behind the broadcasts of the same step,
+//! which is the timer's margin, and a timer of 2Δ passes through the queue twice. The adversary
+//! interleaves the expiry of the oldest entry with all other steps.
+//!
+//! # Stalls
+//!
+//! Δ bounds the time from a write until the bytes are in the receiver's socket, and nothing else. No
+//! step of an honest validator has a deadline, so each can be stalled before any step for any time.
+//! An arrived message stays unread, except during a barrier; even then it only decides the
+//! signature that the barrier precedes, as if it were read just before the barrier's end. The first
+//! and the last write of an echo, which carries the fast vote, are separate steps. A partly
+//! written lock or blame certificate needs no step, because the adversary has both already.
 //!
 //! # The adversary
 //!
 //! Each abstraction gives the adversary at least the power that it has in the real protocol:
 //!
-//! - If there is a liar, a liar leads every view. Without one, a leader signs one block per round.
-//! - Liars contribute every signature that the adversary can use.
-//! - Votes and commit votes go to the leader only. A certificate exists as soon as enough honest
-//!   validators have signed, and the adversary shows it to any validator at any time, or never.
+//! - If any validator is Byzantine, one of them leads every view. Otherwise a leader signs one block
+//!   per round.
+//! - Byzantine validators contribute every signature that the adversary can use.
+//! - A certificate exists as soon as enough honest validators have signed, and the adversary shows
+//!   it to any validator at any time, or never. That covers broadcast votes, and a stall after the
+//!   write to the first Byzantine validator.
 //! - A blame certificate for any view is available at any time.
-//! - A message that enables a step can arrive as soon as it is sent. A message that prevents a
-//!   step (an echo of a rival, evidence, a lock) arrives at its deadline.
+//! - A message that enables a step can arrive at its first write. A message that prevents a step
+//!   (an echo of a rival, a blame certificate, a lock) arrives Δ after its last write.
 //! - There is no window W, no timestamp check, no availability check and no wait for q statuses.
 //!
-//! Disks, restarts (C7) and progress (C6) are left to the simulator.
+//! Disks, restarts, reconnection and progress are left to the simulator.
 
 mod fingerprint;
+mod lock;
+mod mutation;
 mod rules;
 mod search;
 mod state;
+mod steps;
+mod votes;
 
 use std::fmt;
 
+pub use mutation::ModelMutation;
 pub use search::{ModelReport, check_model};
 
 /// Upper bound on honest validators. Symmetry reduction enumerates their permutations.
@@ -43,38 +59,6 @@ pub const MAX_VIEW_COUNT: usize = 4;
 /// Upper bound on each entry of [`ModelConfig::round_counts`].
 pub const MAX_ROUND_COUNT: usize = 4;
 
-/// The rule that decides when a validator votes and commit-votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum ModelCommitRule {
-    /// Vote with the echo; commit-vote 2Δ after the quorum certificate, or on n votes.
-    Baseline,
-    /// Vote on (n + f) / 2 + 1 echoes or after 2Δ.
-    Wide,
-    /// Vote on n + f - q + 1 echoes or after Δ.
-    Narrow,
-    /// The parent's header selects wide or narrow, and round 0 is wide.
-    ParentSelected,
-    /// Each block selects its own setting. This rule is unsafe; the protocol does not offer it.
-    SelfSelected,
-}
-
-/// A rule to leave out, in order to show that the search finds the resulting fork.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum ModelMutation {
-    /// The wait of C2, or of the baseline rule, has length zero.
-    NoCommitWait,
-    /// The wait of C2, or of the baseline rule, is shorter by Δ.
-    ShortCommitWait,
-    /// One echo fewer permits an early vote.
-    LowEchoThreshold,
-    /// A view becomes active without the wait of 2Δ.
-    NoViewChangeWait,
-    /// The wait before a view becomes active is Δ.
-    ShortViewChangeWait,
-    /// A proposal of round 0 is accepted whatever the rank of its parent.
-    NoLockRule,
-}
-
 /// The bounds and the protocol variant of one search.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ModelConfig {
@@ -82,13 +66,18 @@ pub struct ModelConfig {
     #[arg(long = "validators")]
     pub validator_count: usize,
     /// Number of validators that the adversary controls.
-    #[arg(long = "liars")]
-    pub liar_count: usize,
+    #[arg(long = "byzantine")]
+    pub byzantine_count: usize,
     /// Number of rounds in each view, such as 2,1 for two views.
     #[arg(long = "rounds", value_delimiter = ',', required = true)]
     pub round_counts: Vec<usize>,
-    #[arg(long, value_enum, default_value = "parent-selected")]
-    pub commit_rule: ModelCommitRule,
+    /// The first round is wide, as one that follows a committed block of its view may be. Round 0 of
+    /// every later view is narrow.
+    #[arg(long = "wide-start")]
+    pub has_wide_start: bool,
+    /// Honest validators read every message on arrival, and write every broadcast at once.
+    #[arg(long = "no-stalls", action = clap::ArgAction::SetFalse)]
+    pub has_stalls: bool,
     /// Messages between honest validators may take any time.
     #[arg(long = "unbounded-delays")]
     pub has_unbounded_delays: bool,
@@ -101,11 +90,11 @@ pub struct ModelConfig {
 #[derive(Debug, thiserror::Error)]
 pub enum ModelConfigError {
     #[error(
-        "{validator_count} validators with {liar_count} liars must leave 1 to {MAX_HONEST_COUNT} honest validators and fewer liars than a quorum"
+        "{validator_count} validators with {byzantine_count} Byzantine must leave 1 to {MAX_HONEST_COUNT} honest validators, and fewer Byzantine ones than a quorum"
     )]
     Committee {
         validator_count: usize,
-        liar_count: usize,
+        byzantine_count: usize,
     },
     #[error("rounds {0:?} must list 1 to {MAX_VIEW_COUNT} views of 1 to {MAX_ROUND_COUNT} rounds")]
     RoundCounts(Vec<usize>),
@@ -113,11 +102,11 @@ pub enum ModelConfigError {
 
 impl ModelConfig {
     fn validate_fields(&self) -> Result<(), ModelConfigError> {
-        let honest_count = self.validator_count.saturating_sub(self.liar_count);
-        if !(1..=MAX_HONEST_COUNT).contains(&honest_count) || self.liar_count >= self.get_quorum() {
+        let honest_count = self.validator_count.saturating_sub(self.byzantine_count);
+        if !(1..=MAX_HONEST_COUNT).contains(&honest_count) || self.byzantine_count >= self.get_quorum() {
             return Err(ModelConfigError::Committee {
                 validator_count: self.validator_count,
-                liar_count: self.liar_count,
+                byzantine_count: self.byzantine_count,
             });
         }
         let is_valid_count = |count: &usize| (1..=MAX_ROUND_COUNT).contains(count);
@@ -130,7 +119,7 @@ impl ModelConfig {
     }
 
     fn get_honest_count(&self) -> usize {
-        self.validator_count - self.liar_count
+        self.validator_count - self.byzantine_count
     }
 
     fn get_quorum(&self) -> usize {
@@ -139,29 +128,38 @@ impl ModelConfig {
 
     /// Returns the number of honest signatures that complete a certificate.
     fn get_honest_quorum(&self) -> usize {
-        self.get_quorum() - self.liar_count
+        self.get_quorum() - self.byzantine_count
     }
 
-    /// Returns the number of honest echoes that permit an early vote.
+    fn get_fault_limit(&self) -> usize {
+        (self.validator_count - 1) / 2
+    }
+
+    /// Returns the number of honest fast votes that complete a quorum certificate.
+    fn get_honest_fast_quorum(&self) -> usize {
+        let quorum = (self.validator_count + self.get_fault_limit()) / 2 + 1;
+        let reduction = usize::from(self.has_mutation(ModelMutation::LowFastQuorum));
+        quorum.saturating_sub(self.byzantine_count + reduction)
+    }
+
+    /// Returns the number of honest echoes that permitted an early vote under the previous rules.
     fn get_honest_echo_threshold(&self, is_narrow: bool) -> usize {
-        let fault_limit = (self.validator_count - 1) / 2;
-        let threshold = if is_narrow {
-            self.validator_count + fault_limit - self.get_quorum() + 1
+        if is_narrow {
+            let threshold = self.validator_count + self.get_fault_limit() - self.get_quorum() + 1;
+            threshold - self.byzantine_count
         } else {
-            (self.validator_count + fault_limit) / 2 + 1
-        };
-        let reduction = usize::from(self.has_mutation(ModelMutation::LowEchoThreshold));
-        threshold.saturating_sub(self.liar_count + reduction)
+            self.get_honest_fast_quorum()
+        }
     }
 
-    /// Returns the commit wait in multiples of Δ.
-    fn get_commit_wait(&self, is_narrow: bool) -> u8 {
-        let wait = if is_narrow { 1 } else { 2 };
+    /// Returns the wait before a vote in multiples of Δ.
+    fn get_vote_wait(&self, is_narrow: bool) -> u8 {
         match self.mutation {
             _ if self.has_unbounded_delays => 0,
-            Some(ModelMutation::NoCommitWait) => 0,
-            Some(ModelMutation::ShortCommitWait) => wait - 1,
-            _ => wait,
+            Some(ModelMutation::NoNarrowWait) if is_narrow => 0,
+            Some(ModelMutation::ShortWideWait) => 1,
+            _ if is_narrow => 1,
+            _ => 2,
         }
     }
 
@@ -169,10 +167,15 @@ impl ModelConfig {
     fn get_view_change_wait(&self) -> u8 {
         match self.mutation {
             _ if self.has_unbounded_delays => 0,
-            Some(ModelMutation::NoViewChangeWait) => 0,
             Some(ModelMutation::ShortViewChangeWait) => 1,
             _ => 2,
         }
+    }
+
+    /// Returns whether a lock is written before its confirmation, and not on entering a view.
+    fn has_lock_first(&self) -> bool {
+        !self.has_mutation(ModelMutation::NoLockFirst)
+            && !self.has_mutation(ModelMutation::PreviousRules)
     }
 
     fn has_mutation(&self, mutation: ModelMutation) -> bool {
@@ -184,9 +187,15 @@ impl fmt::Display for ModelConfig {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "n = {}, liars = {}, rounds {:?}, {:?}",
-            self.validator_count, self.liar_count, self.round_counts, self.commit_rule
+            "n = {}, Byzantine = {}, rounds {:?}",
+            self.validator_count, self.byzantine_count, self.round_counts
         )?;
+        if self.has_wide_start {
+            write!(formatter, ", wide start")?;
+        }
+        if !self.has_stalls {
+            write!(formatter, ", no stalls")?;
+        }
         if self.has_unbounded_delays {
             write!(formatter, ", unbounded delays")?;
         }

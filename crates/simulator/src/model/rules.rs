@@ -1,122 +1,12 @@
-//! Rules C0-C5 as a transition relation.
+//! The effect of each step: the consensus rules as a transition relation.
 
-use super::state::{
-    Block, BlockIndex, Deadline, GENESIS, State, Step, Validator, ValidatorSet, contains_validator,
-    count_validators,
-};
-use super::{MAX_ROUND_COUNT, ModelCommitRule, ModelConfig, ModelMutation};
+use super::lock::Lock;
+use super::state::{Block, BlockIndex, Deadline, GENESIS, State, Step, contains_validator};
+use super::{MAX_ROUND_COUNT, ModelConfig, ModelMutation};
 
 impl State {
-    /// Returns every step that the adversary can take.
-    pub fn list_steps(&self, config: &ModelConfig) -> Vec<Step> {
-        let mut steps = Vec::new();
-        for validator in self.list_validators() {
-            let current = self.get_validator(validator);
-            if current.is_signing_in(current.view) {
-                self.list_certificate_steps(config, validator, &mut steps);
-                self.list_accept_steps(config, validator, &mut steps);
-            }
-            let later_views = current.view + 1..config.round_counts.len() as u8;
-            steps.extend(later_views.map(|view| Step::EnterView { validator, view }));
-        }
-        let can_expire = match self.deadlines.first() {
-            None => false,
-            // The blame certificate must be delivered, by `EnterView`, before its deadline.
-            Some(&Deadline::Status { view, .. }) => {
-                self.validators.iter().all(|peer| peer.view >= view)
-            }
-            Some(_) => true,
-        };
-        if can_expire {
-            steps.push(Step::ExpireOldestDeadline);
-        }
-        steps
-    }
-
-    fn list_certificate_steps(&self, config: &ModelConfig, validator: u8, steps: &mut Vec<Step>) {
-        for index in self.list_proposed_blocks() {
-            let block = self.get_block(index);
-            if block.view == self.get_validator(validator).view
-                && self.has_quorum_certificate(config, index)
-                && !contains_validator(block.certificate_held_by, validator)
-            {
-                steps.push(Step::ReceiveQuorumCertificate {
-                    validator,
-                    block: index,
-                });
-            }
-        }
-    }
-
-    fn list_accept_steps(&self, config: &ModelConfig, validator: u8, steps: &mut Vec<Step>) {
-        let current = self.get_validator(validator);
-        let round_count = config.round_counts[usize::from(current.view)] as u8;
-        for round in 0..round_count {
-            let seen_block = current.seen_blocks[usize::from(round)];
-            let mut is_round_proposed = false;
-            for index in self.list_proposed_blocks() {
-                let block = self.get_block(index);
-                if (block.view, block.round) != (current.view, round) {
-                    continue;
-                }
-                is_round_proposed = true;
-                if seen_block.is_none_or(|seen| seen == index)
-                    && !contains_validator(block.echoed_by, validator)
-                    && self.is_acceptable_parent(config, validator, round, block.parent)
-                {
-                    steps.push(Step::AcceptBlock {
-                        validator,
-                        block: index,
-                    });
-                }
-            }
-            if seen_block.is_some() || (is_round_proposed && config.liar_count == 0) {
-                continue;
-            }
-            let has_choice = match config.commit_rule {
-                ModelCommitRule::ParentSelected => round + 1 < round_count,
-                ModelCommitRule::SelfSelected => true,
-                _ => false,
-            };
-            for parent in GENESIS..self.blocks.len() as BlockIndex {
-                if !self.is_acceptable_parent(config, validator, round, parent) {
-                    continue;
-                }
-                for &selects_narrow in &[false, true][..=usize::from(has_choice)] {
-                    steps.push(Step::AcceptNewBlock {
-                        validator,
-                        round,
-                        parent,
-                        selects_narrow,
-                    });
-                }
-            }
-        }
-    }
-
-    /// C1: the condition on a proposal's parent.
-    fn is_acceptable_parent(
-        &self,
-        config: &ModelConfig,
-        validator: u8,
-        round: u8,
-        parent: BlockIndex,
-    ) -> bool {
-        let current = self.get_validator(validator);
-        let parent_rank = self.get_rank(parent);
-        let is_certified = self.has_quorum_certificate(config, parent);
-        if round > 0 {
-            return parent_rank == Some((current.view, round - 1))
-                && (is_certified
-                    || contains_validator(self.get_block(parent).echoed_by, validator));
-        }
-        is_certified
-            && parent_rank < Some((current.view, 0))
-            && (parent_rank >= self.get_rank(current.lock)
-                || config.has_mutation(ModelMutation::NoLockRule))
-    }
-
-    pub fn apply_step(&mut self, config: &ModelConfig, step: Step) {
+    /// Returns `false` if the step gains the adversary nothing, so that its result can be skipped.
+    pub fn apply_step(&mut self, config: &ModelConfig, step: Step) -> bool {
         match step {
             Step::AcceptNewBlock {
                 validator,
@@ -134,173 +24,230 @@ impl State {
                 self.accept_block(config, validator, self.blocks.len() as BlockIndex - 1);
             }
             Step::AcceptBlock { validator, block } => self.accept_block(config, validator, block),
-            Step::ReceiveQuorumCertificate { validator, block } => {
-                self.raise_lock(validator, block);
-                self.blocks[usize::from(block)].certificate_held_by |= 1 << validator;
-                if config.commit_rule == ModelCommitRule::Baseline {
-                    self.continue_commit_wait(validator, block, config.get_commit_wait(false));
+            Step::FinishEcho { validator, block } => self.finish_echo(config, validator, block),
+            Step::WriteLock { validator, lock } => {
+                self.write_lock(config, lock);
+                self.raise_lock(config, validator, lock);
+            }
+            Step::Confirm { validator, lock } => {
+                if config.has_lock_first() {
+                    self.write_lock(config, lock);
                 }
+                self.cast_commit_votes(config, validator, lock);
+            }
+            Step::ConfirmAndStall { validator, lock } => {
+                if config.has_mutation(ModelMutation::NoResynchronization) {
+                    self.expire_deadlines(config, self.deadlines.len());
+                }
+                self.cast_commit_votes(config, validator, lock);
+                let stalled = self.get_validator_mut(validator);
+                (stalled.view, stalled.is_active) = (config.round_counts.len() as u8, false);
             }
             Step::EnterView { validator, view } => self.enter_view(config, validator, view),
-            Step::ExpireOldestDeadline => {
-                let deadline = self.deadlines.remove(0);
-                self.handle_deadline(deadline);
-            }
+            Step::ExpireOldestTimer => self.expire_deadlines(config, self.get_next_deadlines().len()),
         }
         while self.cast_votes(config) {}
-        let mut deadlines = std::mem::take(&mut self.deadlines);
-        deadlines.retain(|&deadline| self.can_have_effect(config, deadline));
-        self.deadlines = deadlines;
+        let mut index = 0;
+        while let Some(&deadline) = self.deadlines.get(index) {
+            if self.can_have_effect(config, deadline) && !self.deadlines[..index].contains(&deadline) {
+                index += 1;
+            } else {
+                self.deadlines.remove(index);
+            }
+        }
+        self.is_useful_step(config, step)
     }
 
-    /// C1: echoes the block and starts the wait of C2.
+    /// An echo that leads to no signature only prevents steps. A validator that can no longer vote
+    /// need not accept a block before the moment of its fast vote.
+    fn is_useful_step(&self, config: &ModelConfig, step: Step) -> bool {
+        let (validator, block) = match step {
+            Step::AcceptNewBlock { validator, .. } => (validator, self.blocks.len() as u8 - 1),
+            Step::AcceptBlock { validator, block } => (validator, block),
+            _ => return true,
+        };
+        (self.may_vote(config, validator)
+            && self.is_above_lock(config, block, self.get_validator(validator).lock))
+            || contains_validator(self.get_block(block).fast_voted_by, validator)
+            || config.has_mutation(ModelMutation::PreviousRules)
+    }
+
+    fn expire_deadlines(&mut self, config: &ModelConfig, count: usize) {
+        for _ in 0..count {
+            let deadline = self.deadlines.remove(0);
+            self.handle_deadline(config, deadline);
+        }
+    }
+
+    /// Returns whether a barrier that begins now leaves `validator` signing in its view: its sockets
+    /// hold no blame certificate of that view, and no rival of a block that it knows.
+    pub fn passes_barrier(&self, validator: u8) -> bool {
+        let view = self.get_validator(validator).view;
+        let mut is_round_known = [false; MAX_ROUND_COUNT];
+        let mut known_blocks = self.blocks[1..].iter().filter(|block| {
+            block.view == view
+                && (block.has_echo_arrived || contains_validator(block.echoed_by, validator))
+        });
+        self.arrived_view <= view
+            && !known_blocks
+                .any(|block| std::mem::replace(&mut is_round_known[usize::from(block.round)], true))
+    }
+
+    /// Returns whether `validator` may still cast an ordinary vote in its view. A barrier that fails
+    /// once fails ever after.
+    pub fn may_vote(&self, config: &ModelConfig, validator: u8) -> bool {
+        self.passes_barrier(validator) || config.has_mutation(ModelMutation::NoVoteBarrier)
+    }
+
+    /// C1: begins to write the echo.
     fn accept_block(&mut self, config: &ModelConfig, validator: u8, index: BlockIndex) {
         let block = *self.get_block(index);
-        self.blocks[usize::from(index)].echoed_by |= 1 << validator;
-        self.validators[usize::from(validator)].seen_blocks[usize::from(block.round)] = Some(index);
-        if block.round == 0 {
-            self.raise_lock(validator, block.parent);
+        self.get_block_mut(index).echoed_by |= 1 << validator;
+        if block.round == 0 && let Some(lock) = self.find_parent_lock(config, validator, block.parent) {
+            self.raise_lock(config, validator, lock);
         }
-        self.deadlines.push(Deadline::Echo { block: index });
-        if config.commit_rule != ModelCommitRule::Baseline {
-            let wait = config.get_commit_wait(self.is_narrow(config, index));
-            self.continue_commit_wait(validator, index, wait);
+        // Without a fast vote, a partly written echo enables nothing, so it may as well begin later.
+        let needs_partial_write = !self.is_narrow(config, index)
+            || matches!(
+                config.mutation,
+                Some(ModelMutation::FastVoteForNarrowBlock | ModelMutation::VoteWaitBeforeWrite | ModelMutation::PreviousRules)
+            );
+        if !config.has_stalls || !needs_partial_write {
+            self.finish_echo(config, validator, index);
+        }
+        if config.has_mutation(ModelMutation::FastVoteBarrierBeforeWrite) {
+            self.run_echo_barrier(config, validator, index);
+        }
+        if config.has_mutation(ModelMutation::VoteWaitBeforeWrite) {
+            self.start_vote_wait(config, validator, index);
         }
     }
 
-    /// C5: broadcasts the blame certificate and a status, and starts the view-change wait.
+    fn finish_echo(&mut self, config: &ModelConfig, validator: u8, block: BlockIndex) {
+        self.get_block_mut(block).echo_written_by |= 1 << validator;
+        self.deadlines.push(Deadline::Echo { block });
+        self.run_echo_barrier(config, validator, block);
+        if !config.has_mutation(ModelMutation::VoteWaitBeforeWrite) {
+            self.start_vote_wait(config, validator, block);
+        }
+    }
+
+    fn run_echo_barrier(&mut self, config: &ModelConfig, validator: u8, block: BlockIndex) {
+        // The barrier matters only to the fast vote for a child, or to an early vote.
+        let has_effect = config.has_mutation(ModelMutation::PreviousRules)
+            || self.can_be_parent(config, block);
+        if has_effect && self.passes_barrier(validator) {
+            self.get_block_mut(block).echo_barrier_passed_by |= 1 << validator;
+        }
+    }
+
+    fn start_vote_wait(&mut self, config: &ModelConfig, validator: u8, block: BlockIndex) {
+        let wait = config.get_vote_wait(self.is_narrow(config, block));
+        self.continue_vote_wait(config, validator, block, wait);
+    }
+
+    fn continue_vote_wait(
+        &mut self,
+        config: &ModelConfig,
+        validator: u8,
+        block: BlockIndex,
+        remaining: u8,
+    ) {
+        if remaining > 0 {
+            self.deadlines.push(Deadline::VoteWait {
+                validator,
+                block,
+                remaining,
+            });
+        } else if (self.passes_barrier(validator)
+            && self.is_above_lock(config, block, self.get_validator(validator).unread_lock))
+            || config.has_mutation(ModelMutation::NoVoteBarrier)
+        {
+            self.get_block_mut(block).wait_barrier_passed_by |= 1 << validator;
+        }
+    }
+
+    /// C3: commit-votes for `lock` and for its ancestors of the same view.
+    fn cast_commit_votes(&mut self, config: &ModelConfig, validator: u8, lock: Lock) {
+        self.raise_lock(config, validator, lock);
+        let (mut index, view) = (lock.block, self.get_block(lock.block).view);
+        while index != GENESIS && self.get_block(index).view == view {
+            self.get_block_mut(index).commit_voted_by |= 1 << validator;
+            index = self.get_block(index).parent;
+        }
+    }
+
+    /// C5: broadcasts the blame certificate, and starts the view-change wait.
     fn enter_view(&mut self, config: &ModelConfig, validator: u8, view: u8) {
-        let current = &mut self.validators[usize::from(validator)];
-        let lock = current.lock;
-        current.view = view;
-        current.is_active = false;
-        current.has_evidence = false;
-        current.seen_blocks = [None; MAX_ROUND_COUNT];
-        self.deadlines.push(Deadline::Status { view, lock });
-        self.continue_view_change_wait(validator, view, config.get_view_change_wait());
+        let current = self.get_validator_mut(validator);
+        (current.view, current.is_active) = (view, false);
+        if !config.has_mutation(ModelMutation::ViewChangeWaitBeforeWrite) {
+            self.write_view_change(config, validator);
+        }
+        self.continue_view_change_wait(config, validator, config.get_view_change_wait());
     }
 
-    fn handle_deadline(&mut self, deadline: Deadline) {
+    fn write_view_change(&mut self, config: &ModelConfig, validator: u8) {
+        let current = *self.get_validator(validator);
+        self.deadlines.push(Deadline::Blames { view: current.view });
+        if !config.has_lock_first() {
+            self.write_lock(config, current.lock);
+        }
+    }
+
+    fn write_lock(&mut self, config: &ModelConfig, lock: Lock) {
+        let receivers = self.select_validators(|_| true) & !self.select_skipped_peers(config, lock);
+        self.deadlines.push(Deadline::Lock { lock, receivers });
+    }
+
+    fn continue_view_change_wait(&mut self, config: &ModelConfig, validator: u8, remaining: u8) {
+        let current = *self.get_validator(validator);
+        if remaining > 0 {
+            return self.deadlines.push(Deadline::ViewChangeWait {
+                validator,
+                view: current.view,
+                remaining,
+            });
+        }
+        if config.has_mutation(ModelMutation::ViewChangeWaitBeforeWrite) {
+            self.write_view_change(config, validator);
+        }
+        if !config.has_mutation(ModelMutation::NoActivationBarrier) {
+            self.raise_lock(config, validator, current.unread_lock);
+        }
+        let current = self.get_validator_mut(validator);
+        (current.is_active, current.unread_lock) = (true, Lock::GENESIS);
+    }
+
+    fn handle_deadline(&mut self, config: &ModelConfig, deadline: Deadline) {
         match deadline {
-            Deadline::Echo { block } => self.deliver_echo(block),
-            Deadline::Evidence { view } => {
-                for receiver in &mut self.validators {
-                    receiver.has_evidence |= receiver.view == view;
-                }
-            }
-            Deadline::Status { lock, .. } => {
+            Deadline::Echo { block } => self.get_block_mut(block).has_echo_arrived = true,
+            Deadline::Blames { view } => self.arrived_view = view,
+            Deadline::Lock { lock, receivers } => {
                 for receiver in self.list_validators() {
-                    if !self.get_validator(receiver).is_active {
-                        self.raise_lock(receiver, lock);
+                    if contains_validator(receivers, receiver)
+                        && self.is_new_lock(config, receiver, lock)
+                    {
+                        self.deliver_lock(receiver, lock);
                     }
                 }
             }
-            Deadline::CommitWait {
+            Deadline::VoteWait {
                 validator,
                 block,
                 remaining,
-            } => self.continue_commit_wait(validator, block, remaining - 1),
+            } => self.continue_vote_wait(config, validator, block, remaining - 1),
             Deadline::ViewChangeWait {
                 validator,
-                view,
                 remaining,
-            } => self.continue_view_change_wait(validator, view, remaining - 1),
+                ..
+            } => self.continue_view_change_wait(config, validator, remaining - 1),
         }
     }
 
-    /// C0: records the leader's signature; a second one for a round is evidence.
-    fn deliver_echo(&mut self, index: BlockIndex) {
-        let Block { view, round, .. } = *self.get_block(index);
-        let mut is_detected = false;
-        for receiver in &mut self.validators {
-            if receiver.view == view
-                && !receiver.has_evidence
-                && *receiver.seen_blocks[usize::from(round)].get_or_insert(index) != index
-            {
-                receiver.has_evidence = true;
-                is_detected = true;
-            }
-        }
-        if is_detected {
-            self.deadlines.push(Deadline::Evidence { view });
-        }
-    }
-
-    fn continue_commit_wait(&mut self, validator: u8, block: BlockIndex, remaining: u8) {
-        if remaining == 0 {
-            self.blocks[usize::from(block)].wait_expired_for |= 1 << validator;
-        } else {
-            self.deadlines.push(Deadline::CommitWait {
-                validator,
-                block,
-                remaining,
-            });
-        }
-    }
-
-    fn continue_view_change_wait(&mut self, validator: u8, view: u8, remaining: u8) {
-        if remaining == 0 {
-            self.validators[usize::from(validator)].is_active = true;
-        } else {
-            self.deadlines.push(Deadline::ViewChangeWait {
-                validator,
-                view,
-                remaining,
-            });
-        }
-    }
-
-    fn raise_lock(&mut self, validator: u8, block: BlockIndex) {
-        if self.get_rank(block) > self.get_rank(self.get_validator(validator).lock) {
-            self.validators[usize::from(validator)].lock = block;
-        }
-    }
-
-    fn is_narrow(&self, config: &ModelConfig, index: BlockIndex) -> bool {
+    fn can_be_parent(&self, config: &ModelConfig, index: BlockIndex) -> bool {
         let block = self.get_block(index);
-        match config.commit_rule {
-            ModelCommitRule::Baseline | ModelCommitRule::Wide => false,
-            ModelCommitRule::Narrow => true,
-            ModelCommitRule::ParentSelected => {
-                block.round > 0 && self.get_block(block.parent).selects_narrow
-            }
-            ModelCommitRule::SelfSelected => block.selects_narrow,
-        }
-    }
-
-    /// C2 and C3: casts every permitted vote and commit vote, and returns whether there was one.
-    /// They go to the leader only and disable nothing, so a later one is never more dangerous.
-    fn cast_votes(&mut self, config: &ModelConfig) -> bool {
-        let mut has_changed = false;
-        for index in self.list_proposed_blocks() {
-            let block = *self.get_block(index);
-            let signers = self.select_validators(|validator| validator.is_signing_in(block.view));
-            let mut voters = block.echoed_by & signers;
-            let mut commit_voters = block.certificate_held_by & signers;
-            if !self.has_quorum_certificate(config, block.parent) {
-                voters &= self.get_block(block.parent).voted_by;
-            }
-            if config.commit_rule == ModelCommitRule::Baseline {
-                if count_validators(block.voted_by) < config.get_honest_count() {
-                    commit_voters &= block.wait_expired_for;
-                }
-            } else if count_validators(block.echoed_by)
-                < config.get_honest_echo_threshold(self.is_narrow(config, index))
-            {
-                voters &= block.wait_expired_for;
-            }
-            has_changed |=
-                (voters & !block.voted_by) | (commit_voters & !block.commit_voted_by) != 0;
-            self.blocks[usize::from(index)].voted_by |= voters;
-            self.blocks[usize::from(index)].commit_voted_by |= commit_voters;
-        }
-        has_changed
-    }
-
-    pub fn select_validators(&self, predicate: impl Fn(&Validator) -> bool) -> ValidatorSet {
-        self.list_validators()
-            .filter(|&index| predicate(self.get_validator(index)))
-            .fold(0, |set, index| set | 1 << index)
+        usize::from(block.round) + 1 < config.round_counts[usize::from(block.view)]
     }
 
     /// Returns `false` if the expiry of `deadline` can no longer change or constrain anything.
@@ -309,30 +256,25 @@ impl State {
             return false;
         }
         match deadline {
-            Deadline::Echo { block: index } => {
-                let block = self.get_block(index);
-                self.validators.iter().any(|receiver| {
-                    receiver.may_sign_in(block.view)
-                        && receiver.seen_blocks[usize::from(block.round)] != Some(index)
-                })
+            Deadline::Echo { block } => {
+                let block = self.get_block(block);
+                let receivers = self.select_validators(|peer| peer.may_sign_in(block.view));
+                !block.has_echo_arrived && receivers & !block.echoed_by != 0
             }
-            Deadline::Evidence { view } => {
-                self.validators.iter().any(|peer| peer.may_sign_in(view))
+            Deadline::Blames { view } => {
+                self.arrived_view < view && self.validators.iter().any(|peer| peer.view < view)
             }
-            Deadline::Status { view, lock } => self.validators.iter().any(|receiver| {
-                receiver.view < view || self.get_rank(receiver.lock) < self.get_rank(lock)
-            }),
-            Deadline::CommitWait {
+            Deadline::Lock { lock, .. } => {
+                (self.list_validators()).any(|receiver| self.is_new_lock(config, receiver, lock))
+            }
+            Deadline::VoteWait {
                 validator, block, ..
             } => {
-                let block = self.get_block(block);
-                let finished = if config.commit_rule == ModelCommitRule::Baseline {
-                    block.commit_voted_by
-                } else {
-                    block.voted_by
-                };
-                self.get_validator(validator).is_signing_in(block.view)
-                    && !contains_validator(finished, validator)
+                self.get_validator(validator).view == self.get_block(block).view
+                    && self.is_above_lock(config, block, self.get_validator(validator).lock)
+                    && self.is_above_lock(config, block, self.get_validator(validator).unread_lock)
+                    && self.may_vote(config, validator)
+                    && !contains_validator(self.get_block(block).voted_by, validator)
             }
             Deadline::ViewChangeWait {
                 validator, view, ..

@@ -65,8 +65,8 @@ impl Search<'_> {
             successor.blocks.clone_from(&state.blocks);
             successor.validators.clone_from(&state.validators);
             successor.deadlines.clone_from(&state.deadlines);
-            successor.apply_step(self.config, step);
-            if let Some(mut trace) = self.visit_state(&successor) {
+            successor.arrived_view = state.arrived_view;
+            if successor.apply_step(self.config, step) && let Some(mut trace) = self.visit_state(&successor) {
                 trace.push(state.describe_step(step).to_string());
                 return Some(trace);
             }

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use super::{MAX_ROUND_COUNT, ModelConfig};
+use super::ModelConfig;
+use super::lock::Lock;
 
 /// Index into [`State::blocks`].
 pub(super) type BlockIndex = u8;
@@ -19,12 +20,19 @@ pub(super) struct Block {
     pub parent: BlockIndex,
     /// The header's choice of the narrow setting.
     pub selects_narrow: bool,
+    /// Validators that have begun to write their echo.
     pub echoed_by: ValidatorSet,
+    /// Validators that have written their echo to all peers.
+    pub echo_written_by: ValidatorSet,
+    /// Whether an echo, and with it the leader's signature, is in every validator's socket.
+    pub has_echo_arrived: bool,
+    /// Validators whose barrier behind the echo found no reason to refuse the block.
+    pub echo_barrier_passed_by: ValidatorSet,
+    /// Validators whose barrier at the end of the wait found none.
+    pub wait_barrier_passed_by: ValidatorSet,
+    pub fast_voted_by: ValidatorSet,
     pub voted_by: ValidatorSet,
-    /// Validators that received the quorum certificate while its view was active.
-    pub certificate_held_by: ValidatorSet,
-    /// Validators whose commit wait for this block has expired.
-    pub wait_expired_for: ValidatorSet,
+    /// Validators that have confirmed this block or a descendant of its view.
     pub commit_voted_by: ValidatorSet,
 }
 
@@ -32,26 +40,24 @@ pub(super) struct Block {
 #[derive(Clone, Copy)]
 pub(super) struct Validator {
     pub view: u8,
-    /// C5: the view-change wait of `view` has expired.
+    /// The view-change wait of `view` and its barrier have ended.
     pub is_active: bool,
-    /// C0: the validator knows that the leader of `view` equivocated.
-    pub has_evidence: bool,
-    pub lock: BlockIndex,
-    /// C0: the first block of each round of `view` whose leader signature the validator has seen.
-    pub seen_blocks: [Option<BlockIndex>; MAX_ROUND_COUNT],
+    pub lock: Lock,
+    /// The highest lock of a peer that is in the socket, if it ranks above `lock`.
+    pub unread_lock: Lock,
 }
 
 /// An event that is due Δ after it was appended to [`State::deadlines`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Deadline {
-    /// An echo of `block` has reached every validator.
+    /// An echo of `block` is in every validator's socket.
     Echo { block: BlockIndex },
-    /// Equivocation evidence has reached every validator.
-    Evidence { view: u8 },
-    /// The blame certificate that starts `view`, and a status, have reached every validator.
-    Status { view: u8, lock: BlockIndex },
-    /// One of the `remaining` Δ of a commit wait has passed.
-    CommitWait {
+    /// The blame certificate that starts `view` is in every validator's socket.
+    Blames { view: u8 },
+    /// `lock` is in the sockets of `receivers`.
+    Lock { lock: Lock, receivers: ValidatorSet },
+    /// One of the `remaining` Δ of the wait before a vote has passed.
+    VoteWait {
         validator: u8,
         block: BlockIndex,
         remaining: u8,
@@ -71,12 +77,14 @@ pub(super) struct State {
     pub validators: Vec<Validator>,
     /// Oldest first.
     pub deadlines: Vec<Deadline>,
+    /// The highest view whose [`Deadline::Blames`] has expired.
+    pub arrived_view: u8,
 }
 
 /// A choice of the adversary.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Step {
-    /// The leader signs a new block, and `validator` accepts it.
+    /// The leader signs a new block, and `validator` accepts it and begins to write its echo.
     AcceptNewBlock {
         validator: u8,
         round: u8,
@@ -87,16 +95,28 @@ pub(super) enum Step {
         validator: u8,
         block: BlockIndex,
     },
-    ReceiveQuorumCertificate {
+    /// `validator` writes its echo to the last peer, and runs a barrier.
+    FinishEcho {
         validator: u8,
         block: BlockIndex,
     },
-    /// `validator` receives the blame certificate of `view - 1`.
+    /// `validator` receives the certificate, writes it to all peers, runs a barrier, and commit-votes
+    /// for the block and its ancestors of the same view.
+    Confirm { validator: u8, lock: Lock },
+    /// Under a mutation: `validator` commit-votes, reaches Byzantine validators only, and stalls for
+    /// the rest of the execution.
+    ConfirmAndStall { validator: u8, lock: Lock },
+    /// Under a mutation: `validator` locks and writes a certificate that it does not confirm.
+    /// Otherwise that could only prevent steps.
+    WriteLock { validator: u8, lock: Lock },
+    /// `validator` reads the blame certificate of `view - 1`, and writes it to all.
     EnterView {
         validator: u8,
         view: u8,
     },
-    ExpireOldestDeadline,
+    /// Time passes until the oldest timer expires. Every other deadline only prevents steps, so
+    /// the adversary gains nothing by letting it expire sooner.
+    ExpireOldestTimer,
 }
 
 pub(super) fn contains_validator(set: ValidatorSet, validator: u8) -> bool {
@@ -107,15 +127,21 @@ pub(super) fn count_validators(set: ValidatorSet) -> usize {
     set.count_ones() as usize
 }
 
+impl Deadline {
+    pub fn is_timer(&self) -> bool {
+        matches!(self, Self::VoteWait { .. } | Self::ViewChangeWait { .. })
+    }
+}
+
 impl Validator {
     /// Returns whether the validator accepts, votes and commit-votes in `view`.
     pub fn is_signing_in(&self, view: u8) -> bool {
-        self.view == view && self.is_active && !self.has_evidence
+        self.view == view && self.is_active
     }
 
     /// Returns whether the validator signs in `view` now or could do so later.
     pub fn may_sign_in(&self, view: u8) -> bool {
-        self.view < view || (self.view == view && !self.has_evidence)
+        self.view <= view
     }
 }
 
@@ -125,19 +151,27 @@ impl State {
         let validator = Validator {
             view: 0,
             is_active: true,
-            has_evidence: false,
-            lock: GENESIS,
-            seen_blocks: [None; MAX_ROUND_COUNT],
+            lock: Lock::GENESIS,
+            unread_lock: Lock::GENESIS,
         };
         Self {
             blocks: vec![Block::default()],
             validators: vec![validator; config.get_honest_count()],
             deadlines: Vec::new(),
+            arrived_view: 0,
         }
     }
 
     pub fn get_block(&self, index: BlockIndex) -> &Block {
         &self.blocks[usize::from(index)]
+    }
+
+    pub fn get_block_mut(&mut self, index: BlockIndex) -> &mut Block {
+        &mut self.blocks[usize::from(index)]
+    }
+
+    pub fn get_validator_mut(&mut self, index: u8) -> &mut Validator {
+        &mut self.validators[usize::from(index)]
     }
 
     pub fn get_validator(&self, index: u8) -> &Validator {
@@ -159,16 +193,25 @@ impl State {
         (index != GENESIS).then_some((block.view, block.round))
     }
 
-    pub fn has_quorum_certificate(&self, config: &ModelConfig, index: BlockIndex) -> bool {
-        index == GENESIS
-            || count_validators(self.get_block(index).voted_by) >= config.get_honest_quorum()
+    /// Returns the deadlines up to the oldest timer, or none if there is no timer.
+    pub fn get_next_deadlines(&self) -> &[Deadline] {
+        let timer_index = self.deadlines.iter().position(Deadline::is_timer);
+        &self.deadlines[..timer_index.map_or(0, |index| index + 1)]
+    }
+
+    pub fn select_validators(&self, predicate: impl Fn(&Validator) -> bool) -> ValidatorSet {
+        self.list_validators()
+            .filter(|&index| predicate(self.get_validator(index)))
+            .fold(0, |set, index| set | 1 << index)
+    }
+
+    pub fn is_committed(&self, config: &ModelConfig, index: BlockIndex) -> bool {
+        count_validators(self.get_block(index).commit_voted_by) >= config.get_honest_quorum()
     }
 
     /// Returns the blocks for which the adversary can assemble a commit certificate.
     pub fn list_committed_blocks(&self, config: &ModelConfig) -> impl Iterator<Item = BlockIndex> {
-        self.list_proposed_blocks().filter(|&index| {
-            count_validators(self.get_block(index).commit_voted_by) >= config.get_honest_quorum()
-        })
+        (self.list_proposed_blocks()).filter(|&index| self.is_committed(config, index))
     }
 
     /// Returns two blocks with commit certificates, neither of which extends the other.
@@ -194,7 +237,7 @@ impl State {
             Step::AcceptNewBlock { .. } => {
                 write!(formatter, "{step:?} creates block {}", self.blocks.len())
             }
-            Step::ExpireOldestDeadline => write!(formatter, "Expire {:?}", self.deadlines[0]),
+            Step::ExpireOldestTimer => write!(formatter, "Expire {:?}", self.get_next_deadlines()),
             _ => write!(formatter, "{step:?}"),
         })
     }
