@@ -152,6 +152,10 @@ impl SecretKey {
 
     /// Signs `domain`, prefixed with its length in one byte, and then `message`.
     pub fn sign_message(&self, domain: &str, message: &[u8]) -> Signature {
+        #[cfg(feature = "simulation")]
+        if crate::simulation::record_work(|work| work.signing_count += 1) {
+            return crate::simulation::compute_signature(&self.public_key, domain, message);
+        }
         let signature = self.signing_key.sign(domain.as_bytes(), message);
         Signature(
             signature
@@ -201,6 +205,10 @@ impl PublicKey {
     /// Verifies a signature made by [`SecretKey::sign_message`].
     #[must_use]
     pub fn verify_message(&self, domain: &str, message: &[u8], signature: &Signature) -> bool {
+        #[cfg(feature = "simulation")]
+        if crate::simulation::record_work(|work| work.single_check_count += 1) {
+            return *signature == crate::simulation::compute_signature(self, domain, message);
+        }
         let key: signing::VerifyingKey = convert_bytes(&self.0);
         key.verify(domain.as_bytes(), message, &convert_bytes(&signature.0))
     }

@@ -23,6 +23,8 @@ mod sequence_pages;
 mod sequences;
 mod short_hash;
 mod signature_batch;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 pub mod testing;
 mod transaction;
 mod validator_set;

@@ -107,6 +107,19 @@ fn decompress_key(key: &PublicKey) -> Option<ed25519::PublicKey> {
 /// Returns whether every signature is valid.
 #[must_use]
 pub fn verify_signatures(checks: &[SignatureCheck<'_>]) -> bool {
+    #[cfg(feature = "simulation")]
+    if crate::simulation::record_work(|work| match checks.len() {
+        count @ ..MIN_BATCH_SIGNATURES => work.single_check_count += count as u32,
+        count => {
+            work.batch_count += 1;
+            work.batched_check_count += count as u32;
+        }
+    }) {
+        use crate::simulation::compute_signature;
+        return (checks.iter()).all(|check| {
+            *check.signature == compute_signature(check.key, check.domain, check.message)
+        });
+    }
     BatchBackend::select_for_cpu().verify_signatures(checks)
 }
 
