@@ -1,23 +1,14 @@
 //! Exhaustive searches that finish in seconds. `docs/testing.md` lists the larger ones.
 
-use vatrena_simulator::model::ModelCommitRule::{
-    Baseline, Narrow, ParentSelected, SelfSelected, Wide,
-};
-use vatrena_simulator::model::{ModelCommitRule, ModelConfig, ModelMutation, check_model};
+use vatrena_simulator::model::{ModelConfig, ModelMutation, check_model};
 
-const ALL_COMMIT_RULES: [ModelCommitRule; 4] = [Baseline, Wide, Narrow, ParentSelected];
-
-fn build_config(
-    validator_count: usize,
-    liar_count: usize,
-    round_counts: &[usize],
-    commit_rule: ModelCommitRule,
-) -> ModelConfig {
+fn build_config(validator_count: usize, round_counts: &[usize]) -> ModelConfig {
     ModelConfig {
         validator_count,
-        liar_count,
+        byzantine_count: (validator_count - 1) / 2,
         round_counts: round_counts.to_vec(),
-        commit_rule,
+        has_wide_start: true,
+        has_stalls: true,
         has_unbounded_delays: false,
         mutation: None,
     }
@@ -38,96 +29,141 @@ fn assert_fork(config: &ModelConfig) {
     assert!(report.fork_trace.is_some(), "{config}: no fork found");
 }
 
-#[test]
-fn three_validators_with_one_liar_never_fork() {
-    assert_no_fork(&build_config(3, 1, &[1, 1], Baseline));
-    for commit_rule in [Wide, Narrow, ParentSelected] {
-        assert_no_fork(&build_config(3, 1, &[2, 2], commit_rule));
-        assert_no_fork(&build_config(3, 1, &[1, 1, 1], commit_rule));
+fn assert_mutations_fork(config: &ModelConfig, mutations: &[ModelMutation]) {
+    for &mutation in mutations {
+        assert_fork(&ModelConfig {
+            mutation: Some(mutation),
+            ..config.clone()
+        });
     }
 }
 
 #[test]
-fn four_validators_with_one_liar_never_fork() {
-    assert_no_fork(&build_config(4, 1, &[1], Baseline));
-    for commit_rule in [Wide, Narrow, ParentSelected] {
-        assert_no_fork(&build_config(4, 1, &[1, 1], commit_rule));
-        assert_no_fork(&build_config(4, 1, &[2], commit_rule));
-    }
-}
-
-/// Five is the smallest committee in which the wide and narrow echo thresholds differ.
-#[test]
-fn five_validators_with_two_liars_never_fork() {
-    for commit_rule in [Wide, Narrow, ParentSelected] {
-        assert_no_fork(&build_config(5, 2, &[1, 1], commit_rule));
-        assert_no_fork(&build_config(5, 2, &[2], commit_rule));
-    }
+fn three_validators_with_one_byzantine_never_fork() {
+    assert_no_fork(&build_config(3, &[2, 1]));
+    assert_no_fork(&build_config(3, &[1, 2]));
+    assert_no_fork(&build_config(3, &[1, 1, 1]));
 }
 
 #[test]
-fn unbounded_delays_cause_no_fork_without_a_liar() {
-    for commit_rule in ALL_COMMIT_RULES {
-        for (validator_count, round_counts) in [(3, [2, 1]), (4, [1, 1])] {
-            assert_no_fork(&ModelConfig {
-                has_unbounded_delays: true,
-                ..build_config(validator_count, 0, &round_counts, commit_rule)
-            });
-        }
+fn four_validators_with_one_byzantine_never_fork() {
+    assert_no_fork(&build_config(4, &[1, 1]));
+}
+
+/// Five is the smallest committee in which a fast and an ordinary certificate can conflict.
+#[test]
+fn five_validators_with_two_byzantine_never_fork() {
+    assert_no_fork(&build_config(5, &[1, 1]));
+    assert_no_fork(&ModelConfig {
+        has_wide_start: false,
+        ..build_config(5, &[2])
+    });
+}
+
+#[test]
+fn seven_validators_with_three_byzantine_never_fork() {
+    assert_no_fork(&build_config(7, &[1, 1]));
+}
+
+#[test]
+fn unbounded_delays_cause_no_fork_without_a_byzantine_validator() {
+    for (validator_count, round_counts) in [(3, [2, 1]), (4, [1, 1])] {
+        assert_no_fork(&ModelConfig {
+            byzantine_count: 0,
+            has_unbounded_delays: true,
+            ..build_config(validator_count, &round_counts)
+        });
     }
 }
 
 #[test]
-fn unbounded_delays_tolerate_one_liar_only_in_an_even_committee() {
+fn unbounded_delays_tolerate_one_byzantine_validator_only_in_an_even_committee() {
     let build_unbounded_config = |validator_count| ModelConfig {
         has_unbounded_delays: true,
-        ..build_config(validator_count, 1, &[1, 1], ParentSelected)
+        ..build_config(validator_count, &[1, 1])
     };
     assert_no_fork(&build_unbounded_config(4));
     assert_fork(&build_unbounded_config(3));
 }
 
 #[test]
-fn removing_a_wait_or_the_lock_rule_forks() {
-    for commit_rule in ALL_COMMIT_RULES {
-        for mutation in [
-            ModelMutation::NoCommitWait,
-            ModelMutation::NoViewChangeWait,
-            ModelMutation::NoLockRule,
-        ] {
-            assert_fork(&ModelConfig {
-                mutation: Some(mutation),
-                ..build_config(3, 1, &[1, 1], commit_rule)
-            });
-        }
+fn previous_rules_fork_only_with_a_stall() {
+    for validator_count in [3, 5] {
+        let config = ModelConfig {
+            mutation: Some(ModelMutation::PreviousRules),
+            ..build_config(validator_count, &[1, 1])
+        };
+        assert_fork(&config);
+        assert_no_fork(&ModelConfig {
+            has_stalls: false,
+            ..config
+        });
     }
 }
 
 #[test]
-fn shortening_a_wait_or_lowering_the_echo_threshold_forks() {
-    for commit_rule in [Wide, Narrow, ParentSelected] {
-        for mutation in [
-            ModelMutation::ShortCommitWait,
-            ModelMutation::ShortViewChangeWait,
-            ModelMutation::LowEchoThreshold,
-        ] {
-            assert_fork(&ModelConfig {
-                mutation: Some(mutation),
-                ..build_config(5, 2, &[1, 1], commit_rule)
-            });
-        }
-    }
+fn weakening_a_wait_a_threshold_or_a_lock_rule_forks() {
+    use ModelMutation::*;
+    let mutations = [
+        NoNarrowWait,
+        ShortWideWait,
+        LowFastQuorum,
+        ShortViewChangeWait,
+        NoLockRule,
+        SelfSelectedSetting,
+        FastVoteForNarrowBlock,
+        NoTieBreak,
+        NoRivalCheck,
+    ];
+    assert_mutations_fork(&build_config(5, &[1, 1]), &mutations);
 }
 
 #[test]
-fn block_that_selects_its_own_setting_forks() {
-    assert_fork(&build_config(5, 2, &[1], SelfSelected));
+fn removing_a_barrier_or_moving_it_before_the_write_forks() {
+    use ModelMutation::*;
+    let mutations = [
+        NoVoteBarrier,
+        NoConfirmationBarrier,
+        NoActivationBarrier,
+        NoLockFirst,
+        VoteWaitBeforeWrite,
+        ConfirmationBeforeWrite,
+        ViewChangeWaitBeforeWrite,
+        NoResynchronization,
+    ];
+    assert_mutations_fork(&build_config(5, &[1, 1]), &mutations);
+}
+
+#[test]
+fn votes_out_of_round_order_fork() {
+    use ModelMutation::*;
+    let mutations = [VoteOutOfOrder, VoteAfterParentFastVote];
+    assert_mutations_fork(&build_config(3, &[2, 1]), &mutations);
+}
+
+#[test]
+fn fast_votes_out_of_round_order_fork() {
+    assert_mutations_fork(&build_config(5, &[2]), &[ModelMutation::FastVoteOutOfOrder]);
+}
+
+#[test]
+fn fast_vote_without_a_barrier_after_the_parent_forks() {
+    assert_mutations_fork(&build_config(5, &[2]), &[ModelMutation::NoFastVoteBarrier]);
+}
+
+#[test]
+fn vote_on_an_unconfirmed_parent_forks() {
+    assert_mutations_fork(&build_config(5, &[2]), &[ModelMutation::UnconfirmedParent]);
 }
 
 #[test]
 fn configuration_outside_the_bounds_is_refused() {
-    let error = check_model(&build_config(64, 31, &[1], Wide)).unwrap_err();
-    assert!(error.to_string().contains("64 validators with 31 liars"));
-    let error = check_model(&build_config(3, 1, &[9], Wide)).unwrap_err();
+    let error = check_model(&build_config(64, &[1])).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("64 validators with 31 Byzantine")
+    );
+    let error = check_model(&build_config(3, &[9])).unwrap_err();
     assert!(error.to_string().contains("rounds [9]"));
 }

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use vatrena_consensus::RemovedRule;
 use vatrena_simulator::simulation::{
-    Coverage, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Lie, Mark, Report,
+    Behavior, Coverage, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Mark, Report,
     Scenario, run_scenario,
 };
 use vatrena_types::{CommitRule, Parameters};
@@ -12,12 +12,12 @@ use vatrena_types::{CommitRule, Parameters};
 /// Seed 499 would have 64 validators.
 const SMALL_COMMITTEE_SEEDS: Range<u64> = 0..499;
 
-/// Returns a scenario without faults or lies. The seed still selects delays and parameters.
-fn build_scenario(seed: u64, validator_count: usize, liar_count: usize) -> Scenario {
+/// Returns a scenario without faults or behaviors. The seed still selects delays and parameters.
+fn build_scenario(seed: u64, validator_count: usize, byzantine_count: usize) -> Scenario {
     let scenario = Scenario::generate(seed);
     Scenario {
         validator_count,
-        liar_count,
+        byzantine_count,
         link_bytes_per_second: 1e8,
         transactions_per_batch: 1,
         fault_model: FaultModel::Hybrid,
@@ -27,20 +27,20 @@ fn build_scenario(seed: u64, validator_count: usize, liar_count: usize) -> Scena
         reactive_fault_percent: 3,
         slow_link_delay: Duration::ZERO,
         quorum_outage: None,
-        lies: Vec::new(),
+        behaviors: Vec::new(),
         leader_strategies: vec![LeaderStrategy::Genuine],
         ..scenario
     }
 }
 
-/// Returns a scenario in which f liars lead most views, and time their certificates.
+/// Returns a scenario in which f Byzantine validators lead most views, and time their certificates.
 fn build_forking_scenario(seed: u64, validator_count: usize) -> Scenario {
     let scenario = build_scenario(seed, validator_count, (validator_count - 1) / 2);
     Scenario {
         fault_kinds: vec![FaultKind::ForcedViewChange],
         fault_interval: 8 * scenario.get_delta(),
-        lies: vec![Lie::TimeCertificates],
-        leader_strategies: vec![LeaderStrategy::Forking],
+        behaviors: vec![Behavior::TimeCertificates],
+        leader_strategies: vec![LeaderStrategy::Equivocate],
         ..scenario
     }
 }
@@ -83,7 +83,7 @@ fn generated_scenarios_pass_and_take_the_rare_paths() {
         Mark::ForgedBlockCommitted,
         Mark::EquivocationDetected,
         Mark::CensorshipBlamed,
-        Mark::LiarMuted,
+        Mark::ByzantineMuted,
         Mark::WalRewritten,
         Mark::HeaderRecoveredFromWal,
         Mark::LaneForked,
@@ -145,29 +145,33 @@ fn certificates_at_timer_edges_cause_no_fork() {
 }
 
 #[test]
-fn thirty_one_liars_of_64_cause_no_fork() {
-    assert_seeds_pass(0..1, &[Mark::LiarLed(LeaderStrategy::Forking)], |seed| {
-        let scenario = build_forking_scenario(seed, 64);
-        Scenario {
-            fault_period: 40 * scenario.get_delta(),
-            has_final_load: false,
-            lies: vec![
-                Lie::TimeCertificates,
-                Lie::FalseAcknowledgements,
-                Lie::WithholdBodies,
-            ],
-            ..scenario
-        }
-    });
+fn thirty_one_byzantine_of_64_cause_no_fork() {
+    assert_seeds_pass(
+        0..1,
+        &[Mark::ByzantineLed(LeaderStrategy::Equivocate)],
+        |seed| {
+            let scenario = build_forking_scenario(seed, 64);
+            Scenario {
+                fault_period: 40 * scenario.get_delta(),
+                has_final_load: false,
+                behaviors: vec![
+                    Behavior::TimeCertificates,
+                    Behavior::FalseAck,
+                    Behavior::WithholdBody,
+                ],
+                ..scenario
+            }
+        },
+    );
 }
 
-/// P7. One liar in an odd committee is outside the promise, and shows that the delays suffice.
+/// P7. One Byzantine validator in an odd committee is outside the promise, and shows that the delays suffice.
 #[test]
-fn unbounded_delays_fork_only_with_too_many_liars() {
-    let build = |seed, validator_count, liar_count| {
+fn unbounded_delays_fork_only_with_too_many_byzantine_validators() {
+    let build = |seed, validator_count, byzantine_count| {
         let scenario = build_forking_scenario(seed, validator_count);
         Scenario {
-            liar_count,
+            byzantine_count,
             fault_model: FaultModel::Asynchronous,
             fault_kinds: vec![
                 FaultKind::SlowControl,
@@ -179,8 +183,10 @@ fn unbounded_delays_fork_only_with_too_many_liars() {
             ..scenario
         }
     };
-    for (validator_count, liar_count) in [(3, 0), (5, 0), (4, 1)] {
-        assert_seeds_pass(0..40, &[], |seed| build(seed, validator_count, liar_count));
+    for (validator_count, byzantine_count) in [(3, 0), (5, 0), (4, 1)] {
+        assert_seeds_pass(0..40, &[], |seed| {
+            build(seed, validator_count, byzantine_count)
+        });
     }
     assert!(finds_fork(|seed| build(seed, 3, 1)));
 }
@@ -229,7 +235,7 @@ fn power_loss_of_all_loses_no_committed_block() {
     let marks = [Mark::FaultInjected(FaultKind::TotalPowerLoss)];
     assert_seeds_pass(0..40, &marks, |seed| Scenario {
         fault_kinds: vec![FaultKind::TotalPowerLoss, FaultKind::PowerLoss],
-        lies: vec![Lie::UnderstateHistory, Lie::WithholdBodies],
+        behaviors: vec![Behavior::UnderstateHistory, Behavior::WithholdBody],
         ..build_scenario(seed, 5, seed as usize % 3)
     });
 }
@@ -243,24 +249,24 @@ fn a_validator_on_an_old_or_empty_disk_never_contradicts_itself() {
             FaultKind::EmptyDisk,
             FaultKind::ForcedViewChange,
         ],
-        lies: vec![Lie::UnderstateHistory, Lie::Twins],
-        leader_strategies: vec![LeaderStrategy::Forking],
+        behaviors: vec![Behavior::UnderstateHistory, Behavior::Twins],
+        leader_strategies: vec![LeaderStrategy::Equivocate],
         ..build_scenario(seed, 7, 2)
     });
 }
 
-/// Every ordered batch of a liar has exactly one honest holder at first.
+/// Every ordered batch of a Byzantine validator has exactly one honest holder at first.
 #[test]
 fn everyone_obtains_withheld_and_varied_bodies() {
     let marks = [Mark::BatchFetched, Mark::BatchRejected, Mark::LaneForked];
     assert_seeds_pass(0..30, &marks, |seed| Scenario {
-        lies: vec![
-            Lie::WithholdBodies,
-            Lie::VaryBodies,
-            Lie::FalseAcknowledgements,
-            Lie::Twins,
+        behaviors: vec![
+            Behavior::WithholdBody,
+            Behavior::VaryBody,
+            Behavior::FalseAck,
+            Behavior::Twins,
         ],
-        leader_strategies: vec![LeaderStrategy::Genuine, LeaderStrategy::Forking],
+        leader_strategies: vec![LeaderStrategy::Genuine, LeaderStrategy::Equivocate],
         ..build_scenario(seed, 5, 2)
     });
 }
@@ -268,8 +274,8 @@ fn everyone_obtains_withheld_and_varied_bodies() {
 #[test]
 fn censoring_and_slow_leaders_are_blamed_and_every_lane_advances() {
     for (strategy, mark) in [
-        (LeaderStrategy::Censoring, Mark::CensorshipBlamed),
-        (LeaderStrategy::Slow, Mark::SlownessBlamed),
+        (LeaderStrategy::Censor, Mark::CensorshipBlamed),
+        (LeaderStrategy::SlowLeader, Mark::SlownessBlamed),
     ] {
         assert_seeds_pass(0..30, &[mark], |seed| Scenario {
             leader_strategies: vec![strategy],
@@ -287,7 +293,7 @@ fn timestamps_stay_monotonic_and_bounded_when_clocks_jump() {
             FaultKind::Pause,
             FaultKind::ForcedViewChange,
         ],
-        leader_strategies: vec![LeaderStrategy::Forking],
+        leader_strategies: vec![LeaderStrategy::Equivocate],
         ..build_scenario(seed, 5, 1)
     });
 }
@@ -304,7 +310,7 @@ fn clocks_that_jump_one_after_another_cause_no_fork_or_loss() {
             FaultKind::PowerLoss,
             FaultKind::ForcedViewChange,
         ],
-        leader_strategies: vec![LeaderStrategy::Forking],
+        leader_strategies: vec![LeaderStrategy::Equivocate],
         ..build_scenario(seed, 3 + seed as usize % 2 * 2, seed as usize % 2)
     });
 }

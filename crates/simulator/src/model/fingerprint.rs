@@ -98,8 +98,15 @@ impl Fingerprinter {
 fn compute_invariant(state: &State, validator: u8) -> u128 {
     let current = state.get_validator(validator);
     let mut sum = mix_bytes(3, [current.view, u8::from(current.is_active)]);
-    for block in state.blocks[1..].iter().filter(|block| block.view == current.view) {
-        let sets = [block.echoed_by, block.echo_written_by, block.commit_voted_by];
+    for block in state.blocks[1..]
+        .iter()
+        .filter(|block| block.view == current.view)
+    {
+        let sets = [
+            block.echoed_by,
+            block.echo_written_by,
+            block.commit_voted_by,
+        ];
         let [is_echoed, is_written, is_confirmed] = sets.map(|set| set >> validator & 1);
         let echo_count = count_validators(block.echoed_by) as u8;
         let fields = [block.round, echo_count, is_echoed, is_written, is_confirmed];
@@ -148,7 +155,9 @@ fn hash_state(
             _ => 0,
         };
         // The wait has no effect on a validator that has locked this round.
-        let voters = signers & state.select_validators(|validator| state.is_above_lock(config, index, validator.lock));
+        let voters = signers
+            & state
+                .select_validators(|validator| state.is_above_lock(config, index, validator.lock));
         let fields = [
             get_name(index),
             get_name(block.parent),

@@ -61,7 +61,8 @@ impl State {
         parent: BlockIndex,
     ) -> Option<Lock> {
         let own_lock = self.get_validator(validator).lock;
-        (self.list_certificates(config, parent)).find(|&lock| !self.outranks(config, own_lock, lock))
+        (self.list_certificates(config, parent))
+            .find(|&lock| !self.outranks(config, own_lock, lock))
     }
 
     /// Returns the peers to which `lock` is not written although it outranks theirs. Skipping any
@@ -76,7 +77,8 @@ impl State {
 
     pub fn is_new_lock(&self, config: &ModelConfig, validator: u8, lock: Lock) -> bool {
         let current = self.get_validator(validator);
-        self.outranks(config, lock, current.lock) && self.outranks(config, lock, current.unread_lock)
+        self.outranks(config, lock, current.lock)
+            && self.outranks(config, lock, current.unread_lock)
     }
 
     /// Puts `lock` into the socket. A validator drops a lock of an earlier view once its own view is

@@ -103,7 +103,9 @@ pub enum ModelConfigError {
 impl ModelConfig {
     fn validate_fields(&self) -> Result<(), ModelConfigError> {
         let honest_count = self.validator_count.saturating_sub(self.byzantine_count);
-        if !(1..=MAX_HONEST_COUNT).contains(&honest_count) || self.byzantine_count >= self.get_quorum() {
+        if !(1..=MAX_HONEST_COUNT).contains(&honest_count)
+            || self.byzantine_count >= self.get_quorum()
+        {
             return Err(ModelConfigError::Committee {
                 validator_count: self.validator_count,
                 byzantine_count: self.byzantine_count,

@@ -30,7 +30,7 @@ pub enum ModelMutation {
     VoteInCertifiedRound,
     /// A fast certificate ranks as high as an ordinary one of its round.
     NoTieBreak,
-    /// A lock is confirmed although the validator knows of a different block of its round.
+    /// A fast lock is confirmed although the validator knows of a different block of its round.
     NoRivalCheck,
     /// A lock is not written to a peer that has sent one of the same round, even a lower one.
     SkipPeerOfSameRound,

@@ -44,12 +44,16 @@ impl State {
                 (stalled.view, stalled.is_active) = (config.round_counts.len() as u8, false);
             }
             Step::EnterView { validator, view } => self.enter_view(config, validator, view),
-            Step::ExpireOldestTimer => self.expire_deadlines(config, self.get_next_deadlines().len()),
+            Step::ExpireOldestTimer => {
+                self.expire_deadlines(config, self.get_next_deadlines().len())
+            }
         }
         while self.cast_votes(config) {}
         let mut index = 0;
         while let Some(&deadline) = self.deadlines.get(index) {
-            if self.can_have_effect(config, deadline) && !self.deadlines[..index].contains(&deadline) {
+            if self.can_have_effect(config, deadline)
+                && !self.deadlines[..index].contains(&deadline)
+            {
                 index += 1;
             } else {
                 self.deadlines.remove(index);
@@ -103,14 +107,20 @@ impl State {
     fn accept_block(&mut self, config: &ModelConfig, validator: u8, index: BlockIndex) {
         let block = *self.get_block(index);
         self.get_block_mut(index).echoed_by |= 1 << validator;
-        if block.round == 0 && let Some(lock) = self.find_parent_lock(config, validator, block.parent) {
+        if block.round == 0
+            && let Some(lock) = self.find_parent_lock(config, validator, block.parent)
+        {
             self.raise_lock(config, validator, lock);
         }
         // Without a fast vote, a partly written echo enables nothing, so it may as well begin later.
         let needs_partial_write = !self.is_narrow(config, index)
             || matches!(
                 config.mutation,
-                Some(ModelMutation::FastVoteForNarrowBlock | ModelMutation::VoteWaitBeforeWrite | ModelMutation::PreviousRules)
+                Some(
+                    ModelMutation::FastVoteForNarrowBlock
+                        | ModelMutation::VoteWaitBeforeWrite
+                        | ModelMutation::PreviousRules
+                )
             );
         if !config.has_stalls || !needs_partial_write {
             self.finish_echo(config, validator, index);
@@ -134,8 +144,8 @@ impl State {
 
     fn run_echo_barrier(&mut self, config: &ModelConfig, validator: u8, block: BlockIndex) {
         // The barrier matters only to the fast vote for a child, or to an early vote.
-        let has_effect = config.has_mutation(ModelMutation::PreviousRules)
-            || self.can_be_parent(config, block);
+        let has_effect =
+            config.has_mutation(ModelMutation::PreviousRules) || self.can_be_parent(config, block);
         if has_effect && self.passes_barrier(validator) {
             self.get_block_mut(block).echo_barrier_passed_by |= 1 << validator;
         }

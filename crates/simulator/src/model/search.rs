@@ -66,7 +66,9 @@ impl Search<'_> {
             successor.validators.clone_from(&state.validators);
             successor.deadlines.clone_from(&state.deadlines);
             successor.arrived_view = state.arrived_view;
-            if successor.apply_step(self.config, step) && let Some(mut trace) = self.visit_state(&successor) {
+            if successor.apply_step(self.config, step)
+                && let Some(mut trace) = self.visit_state(&successor)
+            {
                 trace.push(state.describe_step(step).to_string());
                 return Some(trace);
             }

@@ -102,13 +102,22 @@ pub(super) enum Step {
     },
     /// `validator` receives the certificate, writes it to all peers, runs a barrier, and commit-votes
     /// for the block and its ancestors of the same view.
-    Confirm { validator: u8, lock: Lock },
+    Confirm {
+        validator: u8,
+        lock: Lock,
+    },
     /// Under a mutation: `validator` commit-votes, reaches Byzantine validators only, and stalls for
     /// the rest of the execution.
-    ConfirmAndStall { validator: u8, lock: Lock },
+    ConfirmAndStall {
+        validator: u8,
+        lock: Lock,
+    },
     /// Under a mutation: `validator` locks and writes a certificate that it does not confirm.
     /// Otherwise that could only prevent steps.
-    WriteLock { validator: u8, lock: Lock },
+    WriteLock {
+        validator: u8,
+        lock: Lock,
+    },
     /// `validator` reads the blame certificate of `view - 1`, and writes it to all.
     EnterView {
         validator: u8,

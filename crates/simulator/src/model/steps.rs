@@ -67,7 +67,9 @@ impl State {
                     steps.push(Step::ConfirmAndStall { validator, lock });
                 }
                 // A stall that closes connections outlasts every pending timer.
-                Some(ModelMutation::NoResynchronization) if self.get_next_deadlines().is_empty() => {
+                Some(ModelMutation::NoResynchronization)
+                    if self.get_next_deadlines().is_empty() =>
+                {
                     steps.push(Step::ConfirmAndStall { validator, lock });
                 }
                 Some(ModelMutation::SkipPeerOfSameRound) if is_higher && !can_confirm => {
@@ -81,8 +83,7 @@ impl State {
     /// Returns whether `validator` confirms `lock` after a barrier that begins now.
     fn can_confirm(&self, config: &ModelConfig, validator: u8, lock: Lock) -> bool {
         let has_barrier = !config.has_mutation(ModelMutation::NoConfirmationBarrier);
-        let has_rival_check = !config.has_mutation(ModelMutation::NoRivalCheck)
-            && !config.has_mutation(ModelMutation::PreviousRules);
+        let has_rival_check = lock.is_fast && !config.has_mutation(ModelMutation::NoRivalCheck);
         // A peer is skipped after its lock was read, and so were the echoes before that.
         let readers = 1 << validator | self.select_skipped_peers(config, lock);
         let knows_rival = self.list_proposed_blocks().any(|index| {

@@ -7,7 +7,7 @@ use vatrena_lanes::{Action, Input, Message, OWN_LANE_QUOTA_BYTES, Priority, get_
 use vatrena_types::{Batch, BatchId, Transaction, ValidatorIndex, testing::TestNetwork};
 
 use super::{
-    Lie, Mark, World,
+    Behavior, Mark, World,
     disk::{Location, StoredBatch},
     event::{LinkEvent, ProcessEvent},
     host::HostIndex,
@@ -59,7 +59,8 @@ impl World {
     /// Appends a batch to the lane of `host`, unless the lane is not ready or is full.
     pub fn seal_batch(&mut self, host: HostIndex) -> Option<BatchId> {
         let parent = self.get_process(host).own_tip?;
-        let varies_bodies = self.hosts[host].is_liar && self.scenario.has_lie(Lie::VaryBodies);
+        let varies_bodies =
+            self.hosts[host].is_byzantine && self.scenario.has_behavior(Behavior::VaryBody);
         let index = if varies_bodies && self.random.draw_percent(10) {
             0
         } else {
@@ -142,7 +143,7 @@ impl World {
             }
             Action::Assembled(header, batches) => {
                 let locations: Vec<_> = batches.iter().map(|&(_, location)| location).collect();
-                if !self.hosts[host].is_liar {
+                if !self.hosts[host].is_byzantine {
                     self.check_assembled_block(host, &header, &locations);
                 }
                 for (signed, location) in batches {
@@ -189,7 +190,7 @@ impl World {
         if peer == 0 && matches!(message, Message::Batch { .. } | Message::Fetched { .. }) {
             self.coverage.add_mark(Mark::BatchSentToFirstValidator);
         }
-        let message = if self.hosts[host].is_liar {
+        let message = if self.hosts[host].is_byzantine {
             self.filter_bulk_message(peer, message)
         } else {
             Some(message)
@@ -207,7 +208,7 @@ impl World {
         bytes: Bytes,
         checks_transactions: bool,
     ) {
-        let checks_transactions = checks_transactions && !self.hosts[host].is_liar;
+        let checks_transactions = checks_transactions && !self.hosts[host].is_byzantine;
         match Batch::decode(bytes) {
             Ok(batch)
                 if batch.get_signed_header().verify_signature(&self.committee)

@@ -1,7 +1,7 @@
 //! The safety checks, which run throughout a simulation.
 //!
-//! A block counts as committed as soon as the honest commit votes and the liars' keys suffice for
-//! a certificate, whether or not anyone assembles it: liars could hand it to a client at any time.
+//! A block counts as committed as soon as the honest commit votes and the Byzantine validators' keys suffice for
+//! a certificate, whether or not anyone assembles it: Byzantine validators could hand it to a client at any time.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -281,11 +281,11 @@ impl World {
         }
     }
 
-    /// Evidence must verify and must name a liar.
+    /// Evidence must verify and must name a Byzantine validator.
     pub fn check_evidence(&mut self, evidence: &Equivocation) {
         self.coverage.add_mark(Mark::EquivocationDetected);
         if !(evidence.verify_evidence(&self.committee))
-            .is_ok_and(|leader| self.liars.contains(leader) || self.is_amnesic(leader.into()))
+            .is_ok_and(|leader| self.byzantine.contains(leader) || self.is_amnesic(leader.into()))
         {
             self.report_failure(Failure::FalseEvidence(evidence.first.block));
         }
@@ -309,7 +309,7 @@ impl World {
                     violation,
                 });
             }
-            Event::PeerMuted { .. } => self.coverage.add_mark(Mark::LiarMuted),
+            Event::PeerMuted { .. } => self.coverage.add_mark(Mark::ByzantineMuted),
             _ => {}
         }
     }

@@ -20,7 +20,7 @@ impl World {
         peer: ValidatorIndex,
         message: Message,
     ) {
-        if !(self.hosts[host].is_liar && self.is_censored(host, &message)) {
+        if !(self.hosts[host].is_byzantine && self.is_censored(host, &message)) {
             self.apply_consensus_input(host, Input::Message { peer, message });
         }
     }
@@ -36,7 +36,7 @@ impl World {
             }
             self.perform_consensus_action(host, action);
         }
-        if !self.hosts[host].is_liar {
+        if !self.hosts[host].is_byzantine {
             self.check_finalized_blocks(host, &finalized_blocks);
         }
         let process = self.get_process(host);
@@ -82,7 +82,7 @@ impl World {
     }
 
     fn perform_consensus_action(&mut self, host: HostIndex, action: Action) {
-        let (now, is_honest) = (self.now, !self.hosts[host].is_liar);
+        let (now, is_honest) = (self.now, !self.hosts[host].is_byzantine);
         match action {
             Action::Send {
                 recipients,
@@ -137,8 +137,8 @@ impl World {
         if let Message::Proposal { header, .. } = &message {
             self.transcript.record_header(header);
         }
-        if self.hosts[host].is_liar {
-            return self.send_as_liar(host, recipients, &message);
+        if self.hosts[host].is_byzantine {
+            return self.send_as_byzantine(host, recipients, &message);
         }
         self.check_message(host, &message);
         self.react_to_message(host, recipients, &message);

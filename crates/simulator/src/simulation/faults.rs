@@ -49,7 +49,7 @@ pub(super) struct Health {
     has_clock_jumped: bool,
     /// 0 is the majority's side.
     pub partition_side: u8,
-    pub reaches_liars: bool,
+    pub reaches_byzantine: bool,
     pub slow_control: Option<SlowControl>,
     pub slow_bulk_until: Duration,
     pub slow_disk_until: Duration,
@@ -88,7 +88,8 @@ impl World {
     /// A faulty validator that connects to an honest one has a state exchange ahead of it.
     pub fn record_reconnection(&mut self, first: HostIndex, second: HostIndex) {
         for (host, peer_host) in [(first, second), (second, first)] {
-            if self.hosts[host].health.timely_since.is_none() && !self.hosts[peer_host].is_liar {
+            if self.hosts[host].health.timely_since.is_none() && !self.hosts[peer_host].is_byzantine
+            {
                 let health = &mut self.hosts[host].health;
                 health.disturbed_until = health.disturbed_until.max(self.now);
             }
@@ -97,7 +98,7 @@ impl World {
 
     /// Returns the number of faulty validators, after releasing those that have recovered.
     pub fn count_faulty_validators(&mut self) -> usize {
-        let mut faulty_count = self.liars.len();
+        let mut faulty_count = self.byzantine.len();
         for host in self.honest.iter().map(usize::from) {
             if self.hosts[host].health.timely_since.is_some() {
                 continue;
@@ -169,7 +170,7 @@ impl World {
                     .filter(|&index| has_jumped(index.into()))
                     .count();
                 (self.scenario.has_rolling_clock_jumps
-                    || wrong_count + self.liars.len() <= self.committee.get_fault_limit())
+                    || wrong_count + self.byzantine.len() <= self.committee.get_fault_limit())
                     && self.hosts[host].clock.wall_jump_ms == 0
                     && self.is_within_fault_limit(host)
             }
@@ -185,7 +186,7 @@ impl World {
     pub fn is_amnesic(&self, host: HostIndex) -> bool {
         self.scenario.fault_model == FaultModel::Asynchronous
             && self.scenario.validator_count.is_multiple_of(2)
-            && self.liars.is_empty()
+            && self.byzantine.is_empty()
             && host == 0
     }
 
@@ -283,7 +284,7 @@ impl World {
             FaultKind::Partition => {
                 let health = &mut self.hosts[host].health;
                 health.partition_side = self.random.choose_item(&[1, 1, 2]);
-                health.reaches_liars = self.random.draw_percent(75);
+                health.reaches_byzantine = self.random.draw_percent(75);
                 self.queue.push_event(until, Event::EndPartition(host));
                 self.mark_faulty(host, until);
                 self.reconcile_links(host);
@@ -329,11 +330,11 @@ impl World {
         }
     }
 
-    /// Ends the highest view, often together with all later ones up to a liar's.
+    /// Ends the highest view, often together with all later ones up to a Byzantine validator's.
     fn force_view_change(&mut self, host: HostIndex) {
         let mut view = self.checker.highest_view;
-        if !self.liars.is_empty() && self.random.draw_percent(70) {
-            while !self.liars.contains(self.committee.get_leader(view + 1)) {
+        if !self.byzantine.is_empty() && self.random.draw_percent(70) {
+            while !self.byzantine.contains(self.committee.get_leader(view + 1)) {
                 view += 1;
             }
         }

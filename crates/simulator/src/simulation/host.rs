@@ -16,7 +16,7 @@ use super::{
     scenario::Scenario,
 };
 
-/// An index into [`World::hosts`]. It equals the validator index, except for a liar's second twin.
+/// An index into [`World::hosts`]. It equals the validator index, except for a Byzantine validator's second twin.
 pub(super) type HostIndex = usize;
 
 /// Unix time at the start of a run.
@@ -55,7 +55,7 @@ impl HostClock {
 
 pub(super) struct Host {
     pub signer: Signer,
-    pub is_liar: bool,
+    pub is_byzantine: bool,
     pub is_twin: bool,
     /// One of two. A twin is connected only to the hosts of its own group.
     pub group: bool,
@@ -97,14 +97,19 @@ pub(super) struct Process {
 }
 
 impl Host {
-    pub fn new(scenario: &Scenario, signer: Signer, is_liar: bool, random: &mut Random) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        signer: Signer,
+        is_byzantine: bool,
+        random: &mut Random,
+    ) -> Self {
         let max_skew_ms = scenario.parameters.max_clock_skew_ms;
         let drifts_ppm = [0, 2 * MAX_DRIFT_PPM, random.draw_below(2 * MAX_DRIFT_PPM)];
         Self {
             signer,
-            is_liar,
+            is_byzantine,
             is_twin: false,
-            group: !is_liar && random.draw_percent(50),
+            group: !is_byzantine && random.draw_percent(50),
             clock: HostClock {
                 rate_ppm: MILLION - MAX_DRIFT_PPM + random.choose_item(&drifts_ppm),
                 wall_offset_ms: random.draw_below(max_skew_ms) as i64 - max_skew_ms as i64 / 2,

@@ -1,7 +1,7 @@
 //! Deterministic simulation of the real consensus and lanes state machines.
 //!
 //! [`run_scenario`] runs a committee in one thread, on simulated clocks, links and disks. It
-//! injects faults within the fault model while liars collude, checks safety after every step, and
+//! injects faults within the fault model while Byzantine validators collude, checks safety after every step, and
 //! ends when the committee has shown progress after the last fault. A run is a pure function of
 //! its [`Scenario`], which is a pure function of a seed.
 
@@ -39,7 +39,7 @@ use self::{
 pub use self::{
     checker::RoundStatement,
     report::{Coverage, Failure, Mark, Report},
-    scenario::{DelayProfile, FaultKind, FaultModel, LeaderStrategy, Lie, Scenario},
+    scenario::{Behavior, DelayProfile, FaultKind, FaultModel, LeaderStrategy, Scenario},
 };
 
 /// Ends a run in which messages multiply without bound or time stands still.
@@ -61,7 +61,7 @@ struct World {
     delta: Duration,
     committee: Arc<Committee>,
     honest: ValidatorSet,
-    liars: ValidatorSet,
+    byzantine: ValidatorSet,
     is_traced: bool,
 
     /// The true time since the start of the run.
@@ -79,8 +79,12 @@ struct World {
     failure: Option<Failure>,
 }
 
-/// Chooses liars at random, or so that they lead the first views in succession.
-fn choose_liars(committee: &Committee, count: usize, random: &mut Random) -> ValidatorSet {
+/// Chooses Byzantine validators at random, or so that they lead the first views in succession.
+fn choose_byzantine_validators(
+    committee: &Committee,
+    count: usize,
+    random: &mut Random,
+) -> ValidatorSet {
     if random.draw_percent(60) {
         // View 0 always ends at once, because its leader has just started (C7).
         let views = 1..=count as u64;
@@ -101,18 +105,22 @@ impl World {
             keys.iter().map(|key| key.get_public_key()).collect(),
         );
         let committee = Arc::new(committee.with_simulated_signatures());
-        let liars = choose_liars(&committee, scenario.liar_count, &mut random);
+        let byzantine =
+            choose_byzantine_validators(&committee, scenario.byzantine_count, &mut random);
         let mut hosts: Vec<_> = (keys.into_iter())
             .filter_map(|key| Signer::new(committee.clone(), key))
             .map(|signer| {
-                let is_liar = liars.contains(signer.get_index());
-                Host::new(&scenario, signer, is_liar, &mut random)
+                let is_byzantine = byzantine.contains(signer.get_index());
+                Host::new(&scenario, signer, is_byzantine, &mut random)
             })
             .collect();
-        let liar_signers: Vec<_> = (liars.iter())
-            .map(|liar| hosts[usize::from(liar)].signer.clone())
+        let byzantine_signers: Vec<_> = (byzantine.iter())
+            .map(|attacker| hosts[usize::from(attacker)].signer.clone())
             .collect();
-        for signer in liar_signers.iter().filter(|_| scenario.has_lie(Lie::Twins)) {
+        for signer in byzantine_signers
+            .iter()
+            .filter(|_| scenario.has_behavior(Behavior::Twins))
+        {
             hosts[usize::from(signer.get_index())].is_twin = true;
             hosts.push(Host {
                 is_twin: true,
@@ -121,13 +129,13 @@ impl World {
             });
         }
         let honest = (committee.iter_validators())
-            .filter(|&validator| !liars.contains(validator))
+            .filter(|&validator| !byzantine.contains(validator))
             .collect();
-        let transcript = Transcript::new(&committee, liar_signers);
+        let transcript = Transcript::new(&committee, byzantine_signers);
         Self {
             delta: scenario.get_delta(),
             honest,
-            liars,
+            byzantine,
             is_traced,
             now: Duration::ZERO,
             queue: EventQueue::default(),
@@ -147,7 +155,7 @@ impl World {
 
     fn run_to_end(mut self) -> Report {
         if self.is_traced {
-            println!("{:?}\nliars: {:?}", self.scenario, self.liars);
+            println!("{:?}\nliars: {:?}", self.scenario, self.byzantine);
         }
         self.start_all_hosts();
         self.start_adversary();

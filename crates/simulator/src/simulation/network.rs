@@ -109,8 +109,8 @@ impl World {
     fn can_connect(&self, hosts: [HostIndex; 2]) -> bool {
         let [first, second] = hosts.map(|host| &self.hosts[host]);
         let is_same_side = first.health.partition_side == second.health.partition_side;
-        let is_bridged = (first.is_liar && second.health.reaches_liars)
-            || (second.is_liar && first.health.reaches_liars);
+        let is_bridged = (first.is_byzantine && second.health.reaches_byzantine)
+            || (second.is_byzantine && first.health.reaches_byzantine);
         first.process.is_some()
             && second.process.is_some()
             && first.get_validator() != second.get_validator()

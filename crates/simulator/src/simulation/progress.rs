@@ -1,5 +1,5 @@
 //! The liveness checks: honest leaders stay in office, and every honest lane advances once the
-//! faults have ended, although the liars continue.
+//! faults have ended, although the Byzantine validators continue.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -112,7 +112,7 @@ impl World {
         }
         let elapsed = self.now - self.progress.fault_end;
         let timeout = BASE_RECOVERY_TIMEOUT
-            + self.get_max_term() * self.liars.len() as u32
+            + self.get_max_term() * self.byzantine.len() as u32
             + self.get_transfer_time();
         match self
             .find_missing_probe()
@@ -162,7 +162,7 @@ impl World {
                 .any(|block| block.view == view)
     }
 
-    /// P4 and C6: neither liars nor slow bulk data make a timely validator blame a timely leader.
+    /// P4 and C6: neither Byzantine validators nor slow bulk data make a timely validator blame a timely leader.
     pub fn check_blame(&mut self, host: HostIndex, view: u64, reason: BlameReason) {
         self.coverage.add_blame(reason);
         let leader = self.committee.get_leader(view);
@@ -185,8 +185,8 @@ impl World {
                 view,
                 reason,
             });
-        } else if self.liars.contains(leader) {
-            self.coverage.add_mark(Mark::LiarBlamed);
+        } else if self.byzantine.contains(leader) {
+            self.coverage.add_mark(Mark::ByzantineBlamed);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What one run consists of. A seed enables a random subset of the faults and lies, because a run
+//! What one run consists of. A seed enables a random subset of the faults and Byzantine behaviors, because a run
 //! with few kinds reaches deeper states than one with all of them.
 
 use std::time::Duration;
@@ -11,16 +11,16 @@ use super::random::Random;
 
 /// One seed in this many has 64 validators.
 const LARGE_COMMITTEE_PERIOD: u64 = 500;
-/// One seed without liars in this many loses its quorum for [`QUORUM_OUTAGE`].
+/// One seed without Byzantine validators in this many loses its quorum for [`QUORUM_OUTAGE`].
 const QUORUM_OUTAGE_PERIOD: u64 = 100;
 const QUORUM_OUTAGE: Duration = Duration::from_secs(600);
 
 /// The assumption under which the promises must hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FaultModel {
-    /// At most f validators are faulty at a time, liars included. All may lose power at once.
+    /// At most f validators are faulty at a time, Byzantine validators included. All may lose power at once.
     Hybrid,
-    /// P7: any number of validators is down, paused, slow or cut off. There is no liar and no lost
+    /// P7: any number of validators is down, paused, slow or cut off. There is no Byzantine validator and no lost
     /// disk, except for one of either in an even committee.
     Asynchronous,
 }
@@ -68,17 +68,17 @@ pub enum FaultKind {
     /// A sync takes up to 20Δ.
     SlowDisk,
     /// One validator receives a blame certificate without cause. Safety must not depend on why a
-    /// view ends, and otherwise the first honest leader would keep the liars out of office.
+    /// view ends, and otherwise the first honest leader would keep the Byzantine validators out of office.
     ForcedViewChange,
 }
 
-/// A behavior of all liars, which collude.
+/// A behavior of all Byzantine validators, which collude.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lie {
+pub enum Behavior {
     /// Two machines run with one key. Each honest validator is connected to one of them at a time.
     Twins,
     /// Only heartbeats are sent, except by a leader.
-    Silence,
+    Silent,
     /// Control messages are dropped at random.
     DropMessages,
     /// Every view is blamed.
@@ -86,28 +86,28 @@ pub enum Lie {
     /// Certificates are shown to chosen validators around their timer edges.
     TimeCertificates,
     /// Every batch is acknowledged at once, and every candidate attested.
-    FalseAcknowledgements,
+    FalseAck,
     /// Batches go to as few honest validators as a quorum needs, and none is served.
-    WithholdBodies,
+    WithholdBody,
     /// Bodies differ from their headers, or hold a transaction with an invalid signature.
-    VaryBodies,
+    VaryBody,
     /// A starting validator is told that nothing has happened.
     UnderstateHistory,
     /// Earlier messages of any validator are sent again, some with altered bytes.
     ReplayMessages,
 }
 
-/// What the liars do in a view that one of them leads.
+/// What the Byzantine validators do in a view that one of them leads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LeaderStrategy {
     /// Runs the real state machine.
     Genuine,
     /// Signs rival chains for different audiences, and shows their certificates selectively.
-    Forking,
+    Equivocate,
     /// Ignores the announcements and complaints of some lanes.
-    Censoring,
+    Censor,
     /// Delays every message but heartbeats by up to 5Δ.
-    Slow,
+    SlowLeader,
     /// Sends only heartbeats.
     Silent,
 }
@@ -117,7 +117,7 @@ pub enum LeaderStrategy {
 pub struct Scenario {
     pub seed: u64,
     pub validator_count: usize,
-    pub liar_count: usize,
+    pub byzantine_count: usize,
     pub parameters: Parameters,
     pub checkpoint_record_count: usize,
     pub vote_routing: VoteRouting,
@@ -144,12 +144,12 @@ pub struct Scenario {
     pub reactive_fault_percent: u64,
     /// Whether more than f clocks may jump, one after another. That can commit a future timestamp.
     pub has_rolling_clock_jumps: bool,
-    /// Faults start before this time. Liars never stop.
+    /// Faults start before this time. Byzantine validators never stop.
     pub fault_period: Duration,
     /// After `fault_period`, more than f validators are down for this long.
     pub quorum_outage: Option<Duration>,
-    pub lies: Vec<Lie>,
-    /// One is drawn for each view that a liar leads.
+    pub behaviors: Vec<Behavior>,
+    /// One is drawn for each view that a Byzantine validator leads.
     pub leader_strategies: Vec<LeaderStrategy>,
 }
 
@@ -172,16 +172,16 @@ impl FaultKind {
     ];
 }
 
-impl Lie {
+impl Behavior {
     pub const ALL: [Self; 10] = [
         Self::Twins,
-        Self::Silence,
+        Self::Silent,
         Self::DropMessages,
         Self::Blame,
         Self::TimeCertificates,
-        Self::FalseAcknowledgements,
-        Self::WithholdBodies,
-        Self::VaryBodies,
+        Self::FalseAck,
+        Self::WithholdBody,
+        Self::VaryBody,
         Self::UnderstateHistory,
         Self::ReplayMessages,
     ];
@@ -192,7 +192,10 @@ impl Scenario {
     pub fn generate(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
         let scenario = Self::generate_mixture(seed, random);
-        if scenario.liar_count > 0 && scenario.quorum_outage.is_none() && random.draw_percent(50) {
+        if scenario.byzantine_count > 0
+            && scenario.quorum_outage.is_none()
+            && random.draw_percent(50)
+        {
             scenario.focus_on_forks(random)
         } else {
             scenario
@@ -217,9 +220,9 @@ impl Scenario {
         );
         let count = self.fault_kinds.len().max(1);
         self.fault_kinds.extend(vec![ForcedViewChange; count]);
-        self.lies
-            .retain(|lie| !matches!(lie, Lie::Twins | Lie::ReplayMessages));
-        self.leader_strategies = vec![LeaderStrategy::Forking];
+        self.behaviors
+            .retain(|behavior| !matches!(behavior, Behavior::Twins | Behavior::ReplayMessages));
+        self.leader_strategies = vec![LeaderStrategy::Equivocate];
         self.fault_interval = self.get_delta() * random.choose_item(&[3, 6]);
         self.delay_profile = random.choose_item(&[
             DelayProfile::Extreme,
@@ -237,7 +240,7 @@ impl Scenario {
             random.choose_item(&[3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 8, 9])
         };
         let fault_limit = (validator_count - 1) / 2;
-        let (fault_model, liar_count) = match random.draw_below(10) {
+        let (fault_model, byzantine_count) = match random.draw_below(10) {
             0..2 => (
                 FaultModel::Asynchronous,
                 random.draw_index(2 - validator_count % 2),
@@ -251,21 +254,21 @@ impl Scenario {
         let has_outage = fault_model == FaultModel::Asynchronous
             && validator_count < 64
             && random.draw_below(QUORUM_OUTAGE_PERIOD) == 0;
-        let (fault_percent, lie_percent) = (
+        let (fault_percent, behavior_percent) = (
             random.choose_item(&[15, 40, 100]),
             random.choose_item(&[15, 40, 70]),
         );
         let mut leader_strategies = random.choose_items(
             &[
                 LeaderStrategy::Genuine,
-                LeaderStrategy::Censoring,
-                LeaderStrategy::Slow,
+                LeaderStrategy::Censor,
+                LeaderStrategy::SlowLeader,
                 LeaderStrategy::Silent,
             ],
             30,
         );
         if leader_strategies.is_empty() || random.draw_percent(50) {
-            leader_strategies.extend([LeaderStrategy::Forking; 2]);
+            leader_strategies.extend([LeaderStrategy::Equivocate; 2]);
         }
         let mut fault_kinds = random.choose_items(&FaultKind::ALL, fault_percent);
         if random.draw_percent(50) {
@@ -278,7 +281,7 @@ impl Scenario {
         Self {
             seed,
             validator_count,
-            liar_count,
+            byzantine_count,
             parameters,
             checkpoint_record_count: random.choose_item(&[4, 32, 2_048]),
             vote_routing: random.choose_item(&[
@@ -309,7 +312,7 @@ impl Scenario {
             reactive_fault_percent: random.choose_item(&[0, 0, 3, 20]),
             fault_period: 10 * delta + random.draw_duration(max_fault_period),
             quorum_outage: has_outage.then_some(QUORUM_OUTAGE),
-            lies: random.choose_items(&Lie::ALL, lie_percent),
+            behaviors: random.choose_items(&Behavior::ALL, behavior_percent),
             leader_strategies,
         }
     }
@@ -319,8 +322,8 @@ impl Scenario {
         Duration::from_millis(self.parameters.delta_ms)
     }
 
-    pub(super) fn has_lie(&self, lie: Lie) -> bool {
-        self.lies.contains(&lie)
+    pub(super) fn has_behavior(&self, behavior: Behavior) -> bool {
+        self.behaviors.contains(&behavior)
     }
 }
 

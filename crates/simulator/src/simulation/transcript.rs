@@ -12,7 +12,7 @@ use super::bulk::has_invalid_transaction;
 
 /// The honest signatures on statements of one type.
 pub(super) struct SignatureLog<K> {
-    /// How many complete a certificate together with all liars.
+    /// How many complete a certificate together with all Byzantine validators.
     honest_quorum: usize,
     signatures: BTreeMap<K, Vec<(ValidatorIndex, Signature)>>,
 }
@@ -48,12 +48,14 @@ impl<K: Ord + Copy> SignatureLog<K> {
         &self,
         key: K,
         statement: T,
-        liars: &[Signer],
+        byzantine: &[Signer],
     ) -> Option<Certificate<T>> {
         let honest_signatures = self.signatures.get(&key)?;
         let mut signatures = honest_signatures.get(..self.honest_quorum)?.to_vec();
-        signatures
-            .extend((liars.iter()).map(|liar| (liar.get_index(), liar.sign_statement(&statement))));
+        signatures.extend(
+            (byzantine.iter())
+                .map(|attacker| (attacker.get_index(), attacker.sign_statement(&statement))),
+        );
         signatures.sort_unstable();
         Some(Certificate {
             statement,
@@ -68,7 +70,7 @@ pub(super) struct BatchRecord {
 }
 
 pub(super) struct Transcript {
-    pub liar_signers: Vec<Signer>,
+    pub byzantine_signers: Vec<Signer>,
     pub genesis: BlockHeader,
     pub headers: BTreeMap<Digest, BlockHeader>,
     pub batches: BTreeMap<BatchId, BatchRecord>,
@@ -79,11 +81,11 @@ pub(super) struct Transcript {
 }
 
 impl Transcript {
-    pub fn new(committee: &Committee, liar_signers: Vec<Signer>) -> Self {
-        let honest_quorum = committee.get_quorum() - liar_signers.len();
+    pub fn new(committee: &Committee, byzantine_signers: Vec<Signer>) -> Self {
+        let honest_quorum = committee.get_quorum() - byzantine_signers.len();
         let genesis = BlockHeader::create_genesis(committee);
         Self {
-            liar_signers,
+            byzantine_signers,
             headers: BTreeMap::from([(genesis.get_hash(), genesis.clone())]),
             genesis,
             batches: BTreeMap::new(),
@@ -133,14 +135,14 @@ impl Transcript {
     }
 
     pub fn build_quorum_certificate(&self, block: BlockRef) -> Option<Certificate<Vote>> {
-        (self.votes).build_certificate(block, Vote(block), &self.liar_signers)
+        (self.votes).build_certificate(block, Vote(block), &self.byzantine_signers)
     }
 
     pub fn build_commit_certificate(&self, block: BlockRef) -> Option<Certificate<CommitVote>> {
-        (self.commit_votes).build_certificate(block, CommitVote(block), &self.liar_signers)
+        (self.commit_votes).build_certificate(block, CommitVote(block), &self.byzantine_signers)
     }
 
     pub fn build_blame_certificate(&self, view: u64) -> Option<Certificate<Blame>> {
-        (self.blames).build_certificate(view, Blame { view }, &self.liar_signers)
+        (self.blames).build_certificate(view, Blame { view }, &self.byzantine_signers)
     }
 }

@@ -5,16 +5,16 @@ use std::{sync::Arc, time::Duration};
 use vatrena_consensus::{Event, Message, VoteRouting};
 use vatrena_types::{BlockRef, ValidatorSet};
 
-use crate::simulation::{Lie, Mark, World, host::HostIndex};
+use crate::simulation::{Behavior, Mark, World, host::HostIndex};
 
 /// Certificates are chosen among this many of the highest.
 const RECENT_CERTIFICATE_COUNT: usize = 4;
 
 impl World {
-    /// Returns whether the liars time the certificates at the end of `view`.
+    /// Returns whether the Byzantine validators time the certificates at the end of `view`.
     fn times_certificates(&mut self, view: u64) -> bool {
-        !self.liars.is_empty()
-            && (self.scenario.has_lie(Lie::TimeCertificates)
+        !self.byzantine.is_empty()
+            && (self.scenario.has_behavior(Behavior::TimeCertificates)
                 || self.get_forging_plan(view).is_some()
                 || self.get_forging_plan(view + 1).is_some())
     }
@@ -22,8 +22,8 @@ impl World {
     /// Sends `message` to each of `targets` with a probability of `percent`, at a timer edge.
     fn reveal_message(&mut self, targets: ValidatorSet, percent: u64, message: &Message) {
         for target in self.random.choose_subset(targets, percent).iter() {
-            let (liar, delay) = (self.choose_member(self.liars), self.draw_edge_delay());
-            self.inject_message(liar, ValidatorSet::from_iter([target]), delay, message);
+            let (attacker, delay) = (self.choose_member(self.byzantine), self.draw_edge_delay());
+            self.inject_message(attacker, ValidatorSet::from_iter([target]), delay, message);
         }
     }
 
@@ -95,7 +95,7 @@ impl World {
         let (Event::ViewEntered { view, .. } | Event::StartupFinished { view, .. }) = event else {
             return;
         };
-        if self.scenario.has_lie(Lie::Blame) && self.get_plan(view).is_none() {
+        if self.scenario.has_behavior(Behavior::Blame) && self.get_plan(view).is_none() {
             self.inject_blames(view, validator, Duration::ZERO);
         }
         self.start_forgery(view);
@@ -108,7 +108,7 @@ impl World {
         // The validator should activate the view as early as it can, knowing as little as it can,
         // while those still in the previous view commit-vote.
         let status = Message::Status { view, lock: None };
-        self.inject_from_all_liars(validator, Duration::ZERO, &status);
+        self.inject_from_all_byzantine(validator, Duration::ZERO, &status);
         if let Some(block) = self.choose_certified_block(view) {
             self.reveal_quorum_certificate(block, self.list_validators_in_view(block.view), 80);
             self.reveal_quorum_certificate(block, validator, 15);

@@ -1,14 +1,14 @@
-//! Drops, rewrites and delays what the liars' state machines send and receive.
+//! Drops, rewrites and delays what the Byzantine validators' state machines send and receive.
 
 use bytes::Bytes;
 use vatrena_consensus::{Message, Phase};
 use vatrena_types::{SignedBatchHeader, ValidatorIndex, ValidatorSet};
 
 use crate::simulation::{
-    LeaderStrategy, Lie, World, event::LinkEvent, host::HostIndex, network::Plane,
+    Behavior, LeaderStrategy, World, event::LinkEvent, host::HostIndex, network::Plane,
 };
 
-/// Returns what a liar that only keeps its connection alive sends in place of `message`.
+/// Returns what a Byzantine validator that only keeps its connection alive sends in place of `message`.
 fn reduce_to_heartbeat(message: &Message) -> Option<Message> {
     match *message {
         Message::Heartbeat { .. } | Message::StateRequest { .. } | Message::StateEnd { .. } => {
@@ -26,7 +26,7 @@ fn reduce_to_heartbeat(message: &Message) -> Option<Message> {
     }
 }
 
-/// Returns what a liar that denies all history sends in place of `message`.
+/// Returns what a Byzantine validator that denies all history sends in place of `message`.
 fn deny_history(message: &Message) -> Message {
     let phase = Phase::Voting;
     match *message {
@@ -45,7 +45,7 @@ fn deny_history(message: &Message) -> Message {
 }
 
 impl World {
-    /// Returns whether a liar that leads ignores `message`.
+    /// Returns whether a Byzantine validator that leads ignores `message`.
     pub(in crate::simulation) fn is_censored(
         &mut self,
         host: HostIndex,
@@ -58,24 +58,24 @@ impl World {
         };
         lane.is_some_and(|lane| self.adversary.victims.contains(lane)) && {
             let view = self.get_process(host).consensus.get_status().view;
-            (self.get_plan(view)).is_some_and(|plan| plan.strategy == LeaderStrategy::Censoring)
+            (self.get_plan(view)).is_some_and(|plan| plan.strategy == LeaderStrategy::Censor)
         }
     }
 
-    pub(in crate::simulation) fn send_as_liar(
+    pub(in crate::simulation) fn send_as_byzantine(
         &mut self,
         host: HostIndex,
         recipients: ValidatorSet,
         message: &Message,
     ) {
-        let liar = self.hosts[host].get_validator();
+        let attacker = self.hosts[host].get_validator();
         let status = self.get_process(host).consensus.get_status();
         let plan = self.get_plan(status.view);
         let is_silent = match plan.map(|plan| plan.strategy) {
-            // The forger speaks for all liars.
-            Some(LeaderStrategy::Forking | LeaderStrategy::Silent) => true,
+            // The forger speaks for all Byzantine validators.
+            Some(LeaderStrategy::Equivocate | LeaderStrategy::Silent) => true,
             Some(_) => false,
-            None => self.scenario.has_lie(Lie::Silence),
+            None => self.scenario.has_behavior(Behavior::Silent),
         };
         let message = if is_silent {
             reduce_to_heartbeat(message)
@@ -84,7 +84,7 @@ impl World {
         };
         let Some(message) = message else { return };
         let leader_delay = plan
-            .filter(|plan| plan.strategy == LeaderStrategy::Slow && status.leader == liar)
+            .filter(|plan| plan.strategy == LeaderStrategy::SlowLeader && status.leader == attacker)
             .filter(|_| reduce_to_heartbeat(&message).is_none())
             .map(|plan| plan.delay);
         for peer in recipients.iter() {
@@ -93,7 +93,7 @@ impl World {
             };
             match leader_delay {
                 Some(delay) => {
-                    self.inject_message(liar, ValidatorSet::from_iter([peer]), delay, &message);
+                    self.inject_message(attacker, ValidatorSet::from_iter([peer]), delay, &message);
                 }
                 None => {
                     self.send_link_event(
@@ -114,7 +114,7 @@ impl World {
             attestation,
             signature,
         } = &mut message
-            && self.scenario.has_lie(Lie::FalseAcknowledgements)
+            && self.scenario.has_behavior(Behavior::FalseAck)
         {
             attestation.held.0.fill(u8::MAX);
             *signature = self.hosts[host].signer.sign_statement(attestation);
@@ -127,12 +127,12 @@ impl World {
         peer: ValidatorIndex,
         message: &Message,
     ) -> Option<Message> {
-        if self.liars.contains(peer) {
+        if self.byzantine.contains(peer) {
             return Some(message.clone());
         }
         let is_starting = (self.hosts[usize::from(peer)].process.as_ref())
             .is_some_and(|process| process.consensus.get_status().phase == Phase::Starting);
-        if is_starting && self.scenario.has_lie(Lie::UnderstateHistory) {
+        if is_starting && self.scenario.has_behavior(Behavior::UnderstateHistory) {
             return Some(deny_history(message));
         }
         let drop_percent = if self.adversary.victims.contains(peer) {
@@ -140,8 +140,8 @@ impl World {
         } else {
             3
         };
-        let is_dropped =
-            self.scenario.has_lie(Lie::DropMessages) && self.random.draw_percent(drop_percent);
+        let is_dropped = self.scenario.has_behavior(Behavior::DropMessages)
+            && self.random.draw_percent(drop_percent);
         (!is_dropped).then(|| message.clone())
     }
 
@@ -151,10 +151,10 @@ impl World {
         mut message: vatrena_lanes::Message,
     ) -> Option<vatrena_lanes::Message> {
         use vatrena_lanes::Message::{Batch, Fetched, Missing, Tip};
-        if self.liars.contains(peer) {
+        if self.byzantine.contains(peer) {
             return Some(message);
         }
-        if self.scenario.has_lie(Lie::WithholdBodies) {
+        if self.scenario.has_behavior(Behavior::WithholdBody) {
             match &mut message {
                 Batch { relay_targets, .. } if self.adversary.body_holders.contains(peer) => {
                     relay_targets.clear();
@@ -169,7 +169,7 @@ impl World {
             }
         }
         if let Batch { bytes, .. } | Fetched { bytes } = &mut message
-            && self.scenario.has_lie(Lie::VaryBodies)
+            && self.scenario.has_behavior(Behavior::VaryBody)
             && self.random.draw_percent(15)
         {
             let mut altered = bytes.to_vec();

@@ -202,7 +202,7 @@ impl World {
                 self.inject_message(leader, target, delay, message);
             }
             if self.random.draw_percent(80) {
-                self.inject_from_all_liars(target, delay, &echo);
+                self.inject_from_all_byzantine(target, delay, &echo);
             }
         }
         branch.history.append(&mut messages);
@@ -305,16 +305,13 @@ impl World {
         };
         let statement = Attestation::attest_all(&known.poll);
         let mut attestations = known.attestations.clone();
-        attestations.extend(
-            self.transcript
-                .liar_signers
-                .iter()
-                .map(|liar| SignedAttestation {
-                    signer: liar.get_index(),
-                    held: statement.held.clone(),
-                    signature: liar.sign_statement(&statement),
-                }),
-        );
+        attestations.extend(self.transcript.byzantine_signers.iter().map(|attacker| {
+            SignedAttestation {
+                signer: attacker.get_index(),
+                held: statement.held.clone(),
+                signature: attacker.sign_statement(&statement),
+            }
+        }));
         let missing_bit_count = usize::from(self.random.draw_percent(10));
         for (index, tip) in known.poll.candidates.iter().enumerate() {
             let bit_count = (attestations.iter())

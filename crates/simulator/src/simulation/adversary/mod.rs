@@ -1,4 +1,4 @@
-//! The liars. Each runs the real state machines, whose output passes through a filter. In addition,
+//! The Byzantine validators. Each runs the real state machines, whose output passes through a filter. In addition,
 //! one coordinator holds all their keys, sees the state of every honest validator, and sends any
 //! message that those keys and the honest signatures so far make possible.
 //!
@@ -15,13 +15,13 @@ use vatrena_types::{BatchId, Committee, ValidatorIndex, ValidatorSet};
 
 use self::forger::{Forgery, KnownPoll};
 use super::{
-    LeaderStrategy, Lie, Mark, World,
+    Behavior, LeaderStrategy, Mark, World,
     event::{Event, ProcessEvent},
     host::HostIndex,
     random::Random,
 };
 
-/// The messages kept for [`Lie::ReplayMessages`].
+/// The messages kept for [`Behavior::ReplayMessages`].
 const MAX_RECORDED_MESSAGES: usize = 256;
 
 #[derive(Debug)]
@@ -32,7 +32,7 @@ pub(super) enum AdversaryEvent {
     Disturb,
 }
 
-/// The liars' choices for a view that one of them leads.
+/// The Byzantine validators' choices for a view that one of them leads.
 #[derive(Clone, Copy)]
 struct ViewPlan {
     strategy: LeaderStrategy,
@@ -73,7 +73,7 @@ impl Adversary {
 
 impl World {
     pub fn start_adversary(&mut self) {
-        if !self.liars.is_empty() {
+        if !self.byzantine.is_empty() {
             self.handle_adversary_event(AdversaryEvent::Disturb);
         }
     }
@@ -84,10 +84,10 @@ impl World {
             AdversaryEvent::Disturb => {
                 let time = self.now + self.random.draw_duration(2 * self.delta);
                 self.queue.push_event(time, Event::Adversary(event));
-                if self.scenario.has_lie(Lie::ReplayMessages) {
+                if self.scenario.has_behavior(Behavior::ReplayMessages) {
                     self.replay_message();
                 }
-                if self.scenario.has_lie(Lie::Twins) && self.random.draw_percent(10) {
+                if self.scenario.has_behavior(Behavior::Twins) && self.random.draw_percent(10) {
                     let host = self.choose_member(self.honest).into();
                     self.switch_group(host);
                 }
@@ -102,12 +102,12 @@ impl World {
 
     /// Returns `None` if the leader of `view` is honest.
     fn get_plan(&mut self, view: u64) -> Option<ViewPlan> {
-        if !self.liars.contains(self.committee.get_leader(view)) {
+        if !self.byzantine.contains(self.committee.get_leader(view)) {
             return None;
         }
         Some(*self.adversary.plans.entry(view).or_insert_with(|| {
             let strategy = self.random.choose_item(&self.scenario.leader_strategies);
-            self.coverage.add_mark(Mark::LiarLed(strategy));
+            self.coverage.add_mark(Mark::ByzantineLed(strategy));
             ViewPlan {
                 strategy,
                 delay: self.random.draw_duration(5 * self.delta),
@@ -118,7 +118,7 @@ impl World {
 
     fn get_forging_plan(&mut self, view: u64) -> Option<ViewPlan> {
         self.get_plan(view)
-            .filter(|plan| plan.strategy == LeaderStrategy::Forking)
+            .filter(|plan| plan.strategy == LeaderStrategy::Equivocate)
     }
 
     fn choose_member(&mut self, set: ValidatorSet) -> ValidatorIndex {
@@ -149,10 +149,10 @@ impl World {
         }
     }
 
-    /// Delivers `message` from `liar` to the running `targets` after `delay`.
+    /// Delivers `message` from `Byzantine validator` to the running `targets` after `delay`.
     fn inject_message(
         &mut self,
-        liar: ValidatorIndex,
+        attacker: ValidatorIndex,
         targets: ValidatorSet,
         delay: Duration,
         message: &Message,
@@ -160,7 +160,7 @@ impl World {
         for host in targets.iter().map(usize::from) {
             if self.hosts[host].process.is_some() {
                 let event = ProcessEvent::Injection {
-                    sender: liar,
+                    sender: attacker,
                     message: message.clone(),
                 };
                 self.schedule_process_event(host, self.now + delay, event);
@@ -168,16 +168,27 @@ impl World {
         }
     }
 
-    fn inject_from_all_liars(&mut self, targets: ValidatorSet, delay: Duration, message: &Message) {
-        for liar in self.liars.iter() {
-            self.inject_message(liar, targets, delay, message);
+    fn inject_from_all_byzantine(
+        &mut self,
+        targets: ValidatorSet,
+        delay: Duration,
+        message: &Message,
+    ) {
+        for attacker in self.byzantine.iter() {
+            self.inject_message(attacker, targets, delay, message);
         }
     }
 
     fn inject_blames(&mut self, view: u64, targets: ValidatorSet, delay: Duration) {
-        for liar in self.liars.iter() {
-            let signature = (self.hosts[usize::from(liar)].signer).sign_statement(&Blame { view });
-            self.inject_message(liar, targets, delay, &Message::Blame { view, signature });
+        for attacker in self.byzantine.iter() {
+            let signature =
+                (self.hosts[usize::from(attacker)].signer).sign_statement(&Blame { view });
+            self.inject_message(
+                attacker,
+                targets,
+                delay,
+                &Message::Blame { view, signature },
+            );
         }
     }
 
@@ -189,7 +200,11 @@ impl World {
         message: &Message,
     ) {
         let sender = self.hosts[host].get_validator();
-        let Some(liar) = self.liars.iter().find(|&liar| recipients.contains(liar)) else {
+        let Some(attacker) = self
+            .byzantine
+            .iter()
+            .find(|&attacker| recipients.contains(attacker))
+        else {
             return;
         };
         match message {
@@ -201,12 +216,12 @@ impl World {
             Message::HeaderRequest(hash) if self.random.draw_percent(70) => {
                 if let Some(header) = self.transcript.headers.get(hash).cloned() {
                     let target = ValidatorSet::from_iter([sender]);
-                    self.inject_message(liar, target, Duration::ZERO, &Message::Header(header));
+                    self.inject_message(attacker, target, Duration::ZERO, &Message::Header(header));
                 }
             }
             _ => {}
         }
-        if self.scenario.has_lie(Lie::ReplayMessages) {
+        if self.scenario.has_behavior(Behavior::ReplayMessages) {
             let recorded = &mut self.adversary.recorded_messages;
             if recorded.len() == MAX_RECORDED_MESSAGES {
                 recorded.swap_remove(self.random.draw_index(MAX_RECORDED_MESSAGES));
@@ -217,9 +232,9 @@ impl World {
 
     /// Reacts to a new batch of any lane.
     pub fn react_to_batch(&mut self, batch: BatchId) {
-        if self.scenario.has_lie(Lie::FalseAcknowledgements) && self.honest.contains(batch.lane) {
+        if self.scenario.has_behavior(Behavior::FalseAck) && self.honest.contains(batch.lane) {
             let owner = ValidatorSet::from_iter([batch.lane]);
-            self.inject_from_all_liars(owner, Duration::ZERO, &Message::Acknowledge(batch));
+            self.inject_from_all_byzantine(owner, Duration::ZERO, &Message::Acknowledge(batch));
         }
     }
 
@@ -238,12 +253,12 @@ impl World {
             bytes[start..end].fill(self.random.choose_item(&[0, 1, 0xff, 0xff]));
             message = Message::decode_bounded(&bytes, validator_count).unwrap_or(message);
         }
-        let (liar, target) = (
-            self.choose_member(self.liars),
+        let (attacker, target) = (
+            self.choose_member(self.byzantine),
             self.choose_member(self.honest),
         );
         self.inject_message(
-            liar,
+            attacker,
             ValidatorSet::from_iter([target]),
             Duration::ZERO,
             &message,
