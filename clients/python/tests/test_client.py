@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import sys
+import uuid
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -23,6 +24,7 @@ from vatrena import (
     Outcome,
     OutcomeUnknownError,
     Pay,
+    PaymentDetails,
     SecretKey,
     Settlement,
     UnavailableError,
@@ -55,6 +57,38 @@ def pay_bob(client: Client, devnet: Path, amount: str, sequence: int) -> Settlem
 
 def kill_validator(devnet: Path, index: int) -> None:
     os.kill(int((devnet / f"validator-{index}/node.pid").read_text()), signal.SIGKILL)
+
+
+def test_payment_id_takes_effect_once(client: Client, devnet: Path) -> None:
+    def pay_with_details(payer: str, amount: str, details: PaymentDetails) -> Settlement:
+        key = load_key(devnet, payer)
+        return client.send_payment(
+            key, payer=payer, payee="bob", amount=amount, currency="EUR", details=details
+        )
+
+    uetr = uuid.UUID("8a562c67-ca16-48ba-b074-65581be6f011")
+    details = PaymentDetails(0, uetr, "TX-1", "BANKAAAAXXX", "BANKBBBBXXX", debtor_name="Alice")
+    first = pay_with_details("alice", "12.50", details)
+    repeated = pay_with_details("alice", "12.50", details)
+    assert (first.is_settled, repeated.is_settled, repeated.is_repeated) == (True, True, True)
+    for payer, amount, reused in [
+        ("alice", "12.51", details),
+        ("member-0.EUR", "12.50", details),
+        ("alice", "12.50", dataclasses.replace(details, uetr=None)),
+    ]:
+        conflict = pay_with_details(payer, amount, reused)
+        assert conflict.outcome is Outcome.ID_USED
+        assert conflict.receipt.transaction == first.receipt.transaction
+    misrouted = PaymentDetails(0, reference="TX-2", creditor_agent="BANKCCCC")
+    assert pay_with_details("alice", "1", misrouted).outcome is Outcome.WRONG_CREDITOR_AGENT
+    assert client.get_balance("bob") == Decimal("1000012.50")
+
+    assert client.find_payment("member-0", uetr) == client.find_payment("member-0", "TX-1")
+    receipt = client.find_payment("member-0", uetr)
+    assert receipt
+    assert receipt.transaction.details == details
+    assert client.find_payment("member-1", uetr) is None
+    assert client.get_directory() == client.genesis.initial_directory
 
 
 def test_payment_takes_effect_once(client: Client, devnet: Path) -> None:
@@ -160,7 +194,7 @@ def test_stale_and_substituted_answers_are_refused(
         client.get_balance("bob")
     with pytest.raises(UnavailableError, match="proof of account bob"):
         client.get_balance("alice")
-    with pytest.raises(UnavailableError, match="not for payer and sequence"):
+    with pytest.raises(UnavailableError, match="not for sequence 2 of alice"):
         client.find_receipt("alice", 2)
 
 

@@ -5,12 +5,13 @@ from decimal import Decimal
 from typing import Any
 
 import pytest
-from conftest import VECTORS
+from conftest import VECTORS, VECTORS_2
 
 from vatrena import (
     AccountProof,
     FormatError,
     Genesis,
+    MemberRecord,
     SecretKey,
     Transaction,
     VerificationError,
@@ -22,6 +23,7 @@ from vatrena._zip215 import check_cofactored_equation, is_valid_signature
 from vatrena.merkle import compute_root, hash_leaf
 
 GENESIS = Genesis.parse_toml(VECTORS["genesis"]["toml"])
+GENESIS_2 = Genesis.parse_toml(VECTORS_2["genesis"]["toml"])
 
 
 def verify_receipt(content: bytes) -> None:
@@ -36,6 +38,41 @@ def verify_account_proof(content: bytes) -> None:
 
 def test_chain_id() -> None:
     assert GENESIS.chain_id.hex() == VECTORS["genesis"]["chain_id"]
+    assert GENESIS_2.chain_id.hex() == VECTORS_2["genesis"]["chain_id"]
+
+
+@pytest.mark.parametrize("vector", VECTORS_2["transactions"], ids=lambda vector: vector["name"])
+def test_version_2_transactions(vector: dict[str, Any]) -> None:
+    transaction = Transaction.decode_bytes(bytes.fromhex(vector["bytes"]))
+    transaction.verify_signature(GENESIS_2.chain_id)
+    assert transaction.id.hex() == vector["id"]
+    assert [str(claim) for claim in transaction.list_claims()] == [
+        claim.replace('"', "'") for claim in vector["claims"]
+    ]
+    key = SecretKey(bytes.fromhex(vector["secret_key"]))
+    signed = Transaction.sign_body(
+        transaction.body, transaction.remittance, key, transaction.details
+    )
+    assert signed.encode_bytes().hex() == vector["bytes"]
+
+
+@pytest.mark.parametrize(
+    "vector", VECTORS_2["malformed_transactions"], ids=lambda vector: vector["name"]
+)
+def test_malformed_transactions(vector: dict[str, Any]) -> None:
+    with pytest.raises(FormatError):
+        Transaction.decode_bytes(bytes.fromhex(vector["bytes"]))
+
+
+def test_version_2_proofs() -> None:
+    receipt = verify_receipt_file(bytes.fromhex(VECTORS_2["receipt"]), GENESIS_2)
+    details = receipt.transaction.details
+    assert details is not None
+    assert (details.creditor_agent, details.debtor_name) == ("BANKBBBB123", "Müller GmbH")
+    proof = decode_value(AccountProof, bytes.fromhex(VECTORS_2["account_proof"]))
+    proof.verify_proof(GENESIS_2)
+    assert isinstance(proof.account.status, MemberRecord)
+    assert proof.account.status.directory == GENESIS_2.initial_directory
 
 
 @pytest.mark.parametrize("vector", VECTORS["transactions"], ids=lambda vector: vector["operation"])

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::{
     AccountId, BatchId, BlockFields, BlockHeader, Certificate, Committee, Currency, CurrencyCode,
-    Digest, GENESIS_VERSION, Genesis, Operation, Parameters, SecretKey, Signer, Statement,
-    Transaction, TransactionBody, Validator, VoteSetting,
+    Digest, GENESIS_VERSION, Genesis, Operation, Parameters, PaymentDetails, SecretKey, Signer,
+    Statement, Transaction, TransactionBody, Validator, VoteSetting,
 };
 
 /// Derives a key from a label. An account's key is derived from its name.
@@ -92,6 +92,19 @@ impl TestNetwork {
             operation,
         };
         Transaction::sign_body(body, &[], &key).expect("the transaction is small")
+    }
+
+    /// Signs a payment with `details`, and with sequence 0.
+    pub fn sign_detailed_payment(
+        &self,
+        payer: &str,
+        payee: &str,
+        amount: u64,
+        details: &PaymentDetails,
+    ) -> Transaction {
+        let body = *self.sign_payment(payer, 0, payee, amount).get_body();
+        Transaction::sign_with_details(body, Some(details), &[], &derive_key(payer))
+            .expect("the details are small")
     }
 
     pub fn sign_payment(

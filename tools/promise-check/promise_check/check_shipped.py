@@ -88,7 +88,7 @@ class ShippedChecker:
         remittances = {remittance.encode() for remittance in call.remittances}
         rows = [
             execution
-            for execution in self._history.ledger.consumers[call.payer].values()
+            for execution in self._history.ledger.list_consumers(call.payer)
             if execution.transaction.remittance in remittances
         ]
         distinct_count = len({row.transaction.remittance for row in rows})

@@ -54,6 +54,12 @@ class Reader:
     def read_prefixed_bytes(self) -> bytes:
         return self.read_bytes(self.read_integer(4))
 
+    def read_string(self) -> str:
+        return self.read_prefixed_bytes().decode(errors="surrogateescape")
+
+    def read_option(self, read_value: Callable[[Self], T]) -> T | None:
+        return read_value(self) if self.read_bool() else None
+
     def read_list(self, read_element: Callable[[Self], T]) -> list[T]:
         return [read_element(self) for _ in range(self.read_integer(4))]
 
@@ -74,6 +80,12 @@ def encode_integer(value: int, length: int = 8) -> bytes:
 
 def encode_name(name: str) -> bytes:
     return bytes([len(name)]) + name.encode()
+
+
+def encode_strings(texts: Sequence[str]) -> bytes:
+    """Encode a list of ASCII strings."""
+    encoded = (encode_integer(len(text), 4) + text.encode() for text in texts)
+    return encode_integer(len(texts), 4) + b"".join(encoded)
 
 
 def hash_message(domain: str, message: bytes) -> bytes:

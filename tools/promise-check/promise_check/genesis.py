@@ -4,9 +4,10 @@ import tomllib
 from dataclasses import dataclass
 from typing import Any, Self
 
-from .encoding import encode_integer, encode_name, hash_message
+from .encoding import encode_integer, encode_name, encode_strings, hash_message
 
 _COMMIT_RULES = ["adaptive", "wide", "narrow", "alter_bft"]
+_DEFAULT_MAX_ACCOUNTS = 100_000
 _INTEGER_PARAMETERS = [
     "delta_ms",
     "block_interval_ms",
@@ -23,6 +24,7 @@ class Validator:
     key: bytes
     admin_key: bytes
     api_address: str
+    routing_ids: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -50,14 +52,21 @@ class Genesis:
             Currency(row["code"], row["decimals"], row["issuer"], bytes.fromhex(row["issuer_key"]))
             for row in table["currency"]
         )
-        validators = tuple(_parse_validator(row) for row in table["validator"])
+        profiles = {row["name"]: row for row in table.get("member", [])}
+        validators = tuple(
+            _parse_validator(row, profiles.get(row["name"], {})) for row in table["validator"]
+        )
         name, parameters = table["name"].encode(), table["parameters"]
         fields = [
             encode_integer(table["version"], 4),
             encode_integer(len(name), 4) + name,
             bytes([bool(accounts_sha256)]) + accounts_sha256,
             *(encode_integer(parameters[key]) for key in _INTEGER_PARAMETERS),
-            bytes([_COMMIT_RULES.index(parameters["commit_rule"])]),
+            bytes(
+                [_COMMIT_RULES.index(parameters["commit_rule"])]
+                if "commit_rule" in parameters
+                else []
+            ),
             encode_integer(len(currencies), 4),
             *(
                 row.code.encode() + bytes([row.decimals]) + encode_name(row.issuer) + row.issuer_key
@@ -66,11 +75,20 @@ class Genesis:
             encode_integer(len(validators), 4),
             *(encode_name(row.name) + row.key + row.admin_key for row in validators),
         ]
+        if table["version"] > 1:
+            fields += [encode_integer(len(profiles), 4), *map(_encode_profile, profiles.values())]
         chain_id = hash_message("vatrena/1/genesis", b"".join(fields))
         skew_ms = parameters["max_clock_skew_ms"]
         return cls(chain_id, accounts_sha256, skew_ms, currencies, validators)
 
 
-def _parse_validator(row: dict[str, Any]) -> Validator:
+def _parse_validator(row: dict[str, Any], profile: dict[str, Any]) -> Validator:
     keys = bytes.fromhex(row["key"]), bytes.fromhex(row["admin_key"])
-    return Validator(row["name"], *keys, row["api_address"])
+    return Validator(row["name"], *keys, row["api_address"], tuple(profile.get("routing_ids", [])))
+
+
+def _encode_profile(row: dict[str, Any]) -> bytes:
+    """Require the canonical spelling of routing ids and prefixes, which `vatrena` writes."""
+    lists = (encode_strings(row.get(key, [])) for key in ("routing_ids", "account_prefixes"))
+    max_accounts = encode_integer(row.get("max_accounts", _DEFAULT_MAX_ACCOUNTS), 4)
+    return encode_name(row["name"]) + b"".join(lists) + max_accounts

@@ -103,7 +103,7 @@ class History:
         self.findings.counts["settlement receipts"] += 1
         if not self.check_block_hash(header.height, header.block_hash, event):
             return
-        consumer = self.ledger.find_consumer(transaction.payer, transaction.sequence)
+        consumer = self.ledger.find_first_execution(transaction)
         expected = consumer and (consumer.transaction.id.hex(), consumer.height, consumer.outcome)
         actual = (transaction.id.hex(), header.height, settlement.outcome)
         self.findings.check_condition(

@@ -1,6 +1,7 @@
 """A reference ledger that remembers every past state.
 
-It omits two rules that no recorded client reaches: retired sequences and keys of small order.
+It omits the rules that no recorded client reaches: retired sequences, keys of small order, the
+members' limits and account prefixes, and changes of the directory.
 """
 
 import bisect
@@ -13,7 +14,7 @@ from decimal import Decimal
 
 from .encoding import require_condition
 from .genesis import Genesis
-from .transaction import Kind, Operation, Outcome, Transaction
+from .transaction import FIRST_NON_CONSUMING_OUTCOME, Details, Kind, Operation, Outcome, Transaction
 
 _MAX_AMOUNT = 2**63 - 1
 
@@ -51,10 +52,13 @@ class Ledger:
     def __init__(self, genesis: Genesis, accounts_file: bytes) -> None:
         self.consumers: dict[str, dict[int, Execution]] = collections.defaultdict(dict)
         """By payer and sequence, the transaction that consumed the sequence."""
+        self.id_consumers: dict[tuple[int, bytes | str], Execution] = {}
+        """By member and UETR or reference, the transaction that consumed the id."""
         self.executions: dict[bytes, list[Execution]] = collections.defaultdict(list)
         """By transaction id, every occurrence in the log."""
         self._versions: dict[str, list[tuple[int, Account]]] = {}
         self._height = 0
+        self._routing_ids = [validator.routing_ids for validator in genesis.validators]
         self._currencies = {currency.code: currency for currency in genesis.currencies}
         for index, validator in enumerate(genesis.validators):
             self._put_account(validator.name, Account(Role.MEMBER, index, "", validator.admin_key))
@@ -76,6 +80,21 @@ class Ledger:
     def find_consumer(self, payer: str, sequence: int) -> Execution | None:
         return self.consumers[payer].get(sequence)
 
+    def find_first_execution(self, transaction: Transaction) -> Execution | None:
+        """Return the execution that consumed the sequence, or one of the ids, of `transaction`."""
+        if ids := transaction.list_ids():
+            return next(filter(None, map(self.id_consumers.get, ids)), None)
+        return self.find_consumer(transaction.payer, transaction.sequence)
+
+    def list_consumers(self, payer: str) -> list[Execution]:
+        """Return every execution in which `payer` consumed a sequence or an id."""
+        by_id = {
+            item.transaction.id: item
+            for item in self.id_consumers.values()
+            if item.transaction.payer == payer
+        }
+        return [*self.consumers[payer].values(), *by_id.values()]
+
     def list_used_ranges(self, payer: str, height: int) -> list[tuple[int, int]]:
         ranges: list[tuple[int, int]] = []
         used = (key for key, item in self.consumers[payer].items() if item.height <= height)
@@ -89,31 +108,42 @@ class Ledger:
     ) -> Outcome:
         self._height = height
         payer = self._find_account(transaction.payer)
-        consumes_sequence = False
+        details, ids = transaction.details, transaction.list_ids()
         if payer is None:
             outcome = Outcome.UNKNOWN_PAYER
-        elif transaction.sequence in self.consumers[transaction.payer]:
-            outcome = Outcome.SEQUENCE_USED
+        elif details and (payer.role, payer.member) != (Role.CUSTOMER, details.member):
+            outcome = Outcome.WRONG_MEMBER
+        elif self.find_first_execution(transaction):
+            outcome = Outcome.ID_USED if ids else Outcome.SEQUENCE_USED
         elif transaction.key != payer.key:
             outcome = Outcome.WRONG_KEY
         elif timestamp_ms > transaction.expires_at_ms:
             outcome = Outcome.EXPIRED
         else:
-            consumes_sequence = True
-            outcome = self._apply_operation(transaction.payer, payer, transaction.operation)
+            outcome = self._apply_operation(
+                transaction.payer, payer, transaction.operation, details
+            )
         execution = Execution(transaction, height, lane, outcome)
         self.executions[transaction.id].append(execution)
-        if consumes_sequence:
+        if outcome < FIRST_NON_CONSUMING_OUTCOME and ids:
+            self.id_consumers |= dict.fromkeys(ids, execution)
+        elif outcome < FIRST_NON_CONSUMING_OUTCOME:
             self.consumers[transaction.payer][transaction.sequence] = execution
         return outcome
 
-    def _apply_operation(self, signer_name: str, signer: Account, operation: Operation) -> Outcome:
+    def _apply_operation(
+        self, signer_name: str, signer: Account, operation: Operation, details: Details | None
+    ) -> Outcome:
         name, value = operation.account, operation.value
         target = self._find_account(name)
         if signer.is_frozen:
             return Outcome.PAYER_FROZEN
         if operation.kind is Kind.OPEN_ACCOUNT:
             return self._open_account(signer, operation)
+        if operation.kind is Kind.RESERVE_ID:
+            return Outcome.SETTLED
+        if operation.kind is Kind.REVOKE_CREDENTIAL:
+            return Outcome.SETTLED if signer.role is Role.MEMBER else Outcome.NOT_PERMITTED
         if target is None:
             return Outcome.UNKNOWN_ACCOUNT
         is_customer = target.role is Role.CUSTOMER
@@ -128,6 +158,10 @@ class Ledger:
                         return Outcome.NOT_PERMITTED
                     if party.currency != operation.currency:
                         return Outcome.CURRENCY_MISMATCH
+                if details and not self._is_agent(signer, details.debtor_agent):
+                    return Outcome.WRONG_DEBTOR_AGENT
+                if details and not self._is_agent(target, details.creditor_agent):
+                    return Outcome.WRONG_CREDITOR_AGENT
                 return self._transfer_funds(signer_name, name, value, -signer.credit_limit)
             case Kind.ISSUE if is_issuer:
                 return self._transfer_funds(signer_name, name, value, None)
@@ -144,6 +178,12 @@ class Ledger:
             case _:
                 return Outcome.NOT_PERMITTED
         return Outcome.SETTLED
+
+    def _is_agent(self, customer: Account, agent: str | None) -> bool:
+        if agent is None or customer.member is None:
+            return True
+        head_office = agent[:8] if len(agent) == 11 and agent[4:6].isalpha() else agent
+        return not {agent, head_office}.isdisjoint(self._routing_ids[customer.member])
 
     def _open_account(self, signer: Account, operation: Operation) -> Outcome:
         if signer.role is not Role.MEMBER:

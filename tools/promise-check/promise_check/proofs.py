@@ -148,8 +148,26 @@ def _read_account(reader: Reader) -> Account:
         key=reader.read_digest(),
         balance=reader.read_integer(signed=True),
         credit_limit=reader.read_integer(),
-        is_frozen=reader.read_bool(),
+        is_frozen=_read_status(reader),
     )
+
+
+def _read_status(reader: Reader) -> bool:
+    """Return whether the account is frozen. A member's record is skipped."""
+
+    def read_profile(reader: Reader) -> None:
+        reader.read_name()
+        for _ in ("routing_ids", "account_prefixes"):
+            reader.read_list(Reader.read_string)
+        reader.read_integer(4)
+
+    tag = reader.read_integer(1)
+    require_condition(tag <= 2, f"unknown status tag {tag}")
+    if tag == 2:
+        reader.read_option(lambda r: r.read_list(read_profile))
+        reader.read_option(Reader.read_digest)
+        reader.read_list(Reader.read_integer)
+    return tag == 1
 
 
 def _read_sequences(reader: Reader, expected_digest: bytes) -> list[tuple[int, int]]:

@@ -19,6 +19,7 @@ from .encoding import (
 
 _DOMAIN = "vatrena/1/transaction"
 _VERSION = b"\x01"
+_DETAILED_VERSION = b"\x02"
 FIRST_NON_CONSUMING_OUTCOME = 128
 
 
@@ -33,10 +34,14 @@ class Outcome(enum.IntEnum):
     NOT_PERMITTED = 7
     ACCOUNT_EXISTS = 8
     UNKNOWN_CURRENCY = 10
+    WRONG_DEBTOR_AGENT = 11
+    WRONG_CREDITOR_AGENT = 12
     SEQUENCE_USED = 128
     UNKNOWN_PAYER = 129
     WRONG_KEY = 130
     EXPIRED = 131
+    ID_USED = 133
+    WRONG_MEMBER = 134
 
 
 class Kind(enum.IntEnum):
@@ -47,6 +52,8 @@ class Kind(enum.IntEnum):
     SET_CREDIT_LIMIT = 4
     ISSUE = 5
     REDEEM = 6
+    RESERVE_ID = 8
+    REVOKE_CREDENTIAL = 9
 
 
 _KINDS_WITH_CURRENCY = (Kind.PAY, Kind.OPEN_ACCOUNT)
@@ -58,15 +65,18 @@ class Operation:
     kind: Kind
     account: str
     value: int = 0
-    """The amount, the credit limit or the frozen flag."""
+    """The amount, the credit limit, the frozen flag or the serial number."""
     currency: str = ""
     key: bytes = b""
 
     @classmethod
     def read_from(cls, reader: Reader) -> Self:
         tag = reader.read_integer(1)
-        require_condition(tag < len(Kind), f"unknown operation tag {tag}")
-        kind, account = Kind(tag), reader.read_name()
+        require_condition(tag in list(Kind), f"unknown operation tag {tag}")
+        kind = Kind(tag)
+        if kind in (Kind.RESERVE_ID, Kind.REVOKE_CREDENTIAL):
+            return cls(kind, "", 0 if kind is Kind.RESERVE_ID else reader.read_integer())
+        account = reader.read_name()
         currency = reader.read_code() if kind in _KINDS_WITH_CURRENCY else ""
         if kind in _KINDS_WITH_KEY:
             return cls(kind, account, 0, currency, reader.read_digest())
@@ -81,6 +91,29 @@ class Operation:
 
 
 @dataclass(frozen=True, slots=True)
+class Details:
+    """The payment details that the ledger enforces."""
+
+    member: int
+    ids: tuple[bytes | str, ...]
+    """The UETR and the reference, as far as they are present."""
+    debtor_agent: str | None
+    creditor_agent: str | None
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> Self:
+        member, uetr = reader.read_integer(2), reader.read_option(lambda r: r.read_bytes(16))
+        reference, debtor_agent, creditor_agent = (
+            reader.read_option(Reader.read_string) for _ in range(3)
+        )
+        for _ in ("end_to_end_id", "debtor_name", "creditor_name"):
+            reader.read_string()
+        reader.read_list(lambda r: (r.read_string(), r.read_string()))
+        ids = tuple(item for item in (uetr, reference) if item is not None)
+        return cls(member, ids, debtor_agent, creditor_agent)
+
+
+@dataclass(frozen=True, slots=True)
 class Transaction:
     id: bytes
     chain_id: bytes
@@ -89,13 +122,15 @@ class Transaction:
     sequence: int
     expires_at_ms: int
     operation: Operation
+    details: Details | None
     remittance: bytes
     signature: bytes
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
         reader = Reader(data[:-SIGNATURE_BYTES])
-        require_condition(reader.read_bytes(1) == _VERSION, "unknown transaction version")
+        version = reader.read_bytes(1)
+        require_condition(version in (_VERSION, _DETAILED_VERSION), "unknown transaction version")
         return cls(
             id=hash_message(_DOMAIN, reader.data),
             chain_id=reader.read_digest(),
@@ -104,12 +139,17 @@ class Transaction:
             sequence=reader.read_integer(),
             expires_at_ms=reader.read_integer(),
             operation=Operation.read_from(reader),
+            details=Details.read_from(reader) if version == _DETAILED_VERSION else None,
             remittance=reader.data[reader.offset :],
             signature=data[-SIGNATURE_BYTES:],
         )
 
     def has_valid_signature(self) -> bool:
         return _verify_signature(self.key, self.id, self.signature)
+
+    def list_ids(self) -> list[tuple[int, bytes | str]]:
+        """Return each payment id with its member. A transaction that has one uses no sequence."""
+        return [(self.details.member, item) for item in self.details.ids] if self.details else []
 
     def get_idempotency_key(self) -> tuple[str, int]:
         return self.payer, self.sequence

@@ -3,6 +3,7 @@
 from .account import Account, AccountProof, Customer, Issuer, Member
 from .client import Client, Settlement
 from .crypto import SecretKey
+from .directory import Directory, MemberProfile, MemberRecord
 from .errors import (
     AccessDeniedError,
     FormatError,
@@ -14,6 +15,7 @@ from .errors import (
 )
 from .genesis import Currency, Genesis
 from .log import Block
+from .payment import Attribute, PaymentDetails
 from .receipt import (
     CommitReceipt,
     Outcome,
@@ -23,11 +25,14 @@ from .receipt import (
     verify_receipt_file,
 )
 from .transaction import (
+    ApproveDirectory,
     Issue,
     OpenAccount,
     Operation,
     Pay,
     Redeem,
+    ReserveId,
+    RevokeCredential,
     RotateKey,
     SetCreditLimit,
     SetFrozen,
@@ -39,23 +44,31 @@ __all__ = [
     "AccessDeniedError",
     "Account",
     "AccountProof",
+    "ApproveDirectory",
+    "Attribute",
     "Block",
     "Client",
     "CommitReceipt",
     "Currency",
     "Customer",
+    "Directory",
     "FormatError",
     "Genesis",
     "Issue",
     "Issuer",
     "Member",
+    "MemberProfile",
+    "MemberRecord",
     "OpenAccount",
     "Operation",
     "Outcome",
     "OutcomeUnknownError",
     "Pay",
+    "PaymentDetails",
     "Receipt",
     "Redeem",
+    "ReserveId",
+    "RevokeCredential",
     "RotateKey",
     "SecretKey",
     "SetCreditLimit",

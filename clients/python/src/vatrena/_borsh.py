@@ -10,6 +10,7 @@ import functools
 import re
 import types
 import typing
+import uuid
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple, TypeVar
 
@@ -89,12 +90,16 @@ def _create_prefixed_codec(length_codec: Codec) -> Codec:
     )
 
 
-def _create_text_codec(bytes_codec: Codec, description: str, pattern: str) -> Codec:
+def _create_text_codec(
+    bytes_codec: Codec, description: str, pattern: str, max_bytes: int | None = None
+) -> Codec:
     expression = re.compile(pattern, re.DOTALL)
 
     def check_text(text: str) -> str:
         if not expression.fullmatch(text):
             raise FormatError(f"invalid {description} {text!r}: expected {pattern}")
+        if max_bytes is not None and len(text.encode()) > max_bytes:
+            raise FormatError(f"invalid {description} {text!r}: expected at most {max_bytes} bytes")
         return text
 
     return Codec(
@@ -120,6 +125,24 @@ Bytes64 = Annotated[bytes, _create_array_codec(64)]
 String = Annotated[str, _create_text_codec(BYTES_CODEC, "string", ".*")]
 AccountName = Annotated[str, _ACCOUNT_NAME_CODEC]
 CurrencyCode = Annotated[str, _create_text_codec(_create_array_codec(3), "currency", "[A-Z]{3}")]
+Reference = Annotated[
+    str, _create_text_codec(BYTES_CODEC, "reference", r"[^\x00-\x1f\x7f-\x9f]+", max_bytes=140)
+]
+RoutingId = Annotated[str, _create_text_codec(BYTES_CODEC, "routing id", "[A-Z0-9]{1,35}")]
+AccountPrefix = Annotated[
+    str, _create_text_codec(BYTES_CODEC, "account prefix", "[A-Z0-9?][A-Z0-9?._-]{0,33}")
+]
+
+
+def _write_uetr(value: object) -> bytes:
+    if not isinstance(value, uuid.UUID):
+        raise FormatError(f"invalid UETR {value!r}: expected a uuid.UUID")
+    return value.bytes
+
+
+Uetr = Annotated[
+    uuid.UUID, Codec(lambda reader: uuid.UUID(bytes=reader.read_bytes(16)), _write_uetr)
+]
 
 
 def _create_tag_codec(values: dict[int, Any]) -> Codec:

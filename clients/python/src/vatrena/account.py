@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from ._borsh import I64, U16, U32, U64, AccountName, Bytes32, CurrencyCode, encode_value
 from .certificate import StateCertificate, verify_certificate
 from .crypto import hash_message
+from .directory import MemberRecord
 from .errors import VerificationError
 from .genesis import Genesis
 from .merkle import MerklePath, hash_leaf
@@ -33,6 +34,16 @@ class Issuer:
 
 
 @dataclass(frozen=True)
+class Active:
+    """The status of an account that is not frozen and has no member record."""
+
+
+@dataclass(frozen=True)
+class Frozen:
+    """The status of a customer's account that can neither pay nor be paid."""
+
+
+@dataclass(frozen=True)
 class Account:
     """The state of an account. Amounts are in minor units."""
 
@@ -41,8 +52,12 @@ class Account:
     key: Bytes32
     balance: I64
     credit_limit: U64
-    is_frozen: bool
+    status: Active | Frozen | MemberRecord
     sequences_digest: Bytes32
+
+    @property
+    def is_frozen(self) -> bool:
+        return isinstance(self.status, Frozen)
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import contextlib
 import os
 import random
 import time
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
@@ -13,11 +14,12 @@ from typing import Self, TypeVar
 
 import grpc
 
-from ._borsh import AccountName, decode_value, encode_value
+from ._borsh import AccountName, Reference, decode_value, encode_value
 from ._connection import Connection, load_credential
 from .account import Account, AccountProof, Member
 from .certificate import ResultCertificate, ResultHeader
 from .crypto import SecretKey
+from .directory import Directory, MemberRecord
 from .errors import (
     AccessDeniedError,
     FormatError,
@@ -28,6 +30,7 @@ from .errors import (
 )
 from .genesis import Genesis
 from .log import Block, verify_blocks
+from .payment import Claim, PaymentClaim, PaymentDetails, SequenceClaim
 from .receipt import Outcome, SettlementProof, SettlementReceipt
 from .transaction import Operation, Pay, Transaction, TransactionBody
 from .v1 import ledger_pb2
@@ -55,7 +58,7 @@ class Settlement:
     """The final outcome of a submitted transaction."""
 
     outcome: Outcome
-    """`SEQUENCE_USED` if a different instruction consumed the sequence."""
+    """`SEQUENCE_USED` or `ID_USED` if a different instruction consumed the sequence or an id."""
     is_repeated: bool
     """Whether this is the outcome of an earlier, separately signed copy of the instruction."""
     receipt: SettlementReceipt
@@ -126,16 +129,22 @@ class Client:
         payee: str,
         amount: Decimal | str,
         currency: str,
-        sequence: int,
+        sequence: int | None = None,
+        details: PaymentDetails | None = None,
         remittance: str = "",
     ) -> Settlement:
         """Pay, and return the verified outcome.
 
-        `sequence` is the idempotency key: repeating a payment with its sequence returns the first
-        outcome and moves no more money. Do so after an `OutcomeUnknownError`.
+        The idempotency key is either `sequence`, or the UETR and the reference in `details`.
+        Repeating a payment with its key returns the first outcome and moves no more money. Do so
+        after an `OutcomeUnknownError`.
         """
+        if (sequence is None) != bool(details and details.list_claims()):
+            raise FormatError("expected either a sequence, or details with a UETR or a reference")
         operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
-        transaction = self.sign_operation(key, payer, sequence, operation, remittance.encode())
+        transaction = self.sign_operation(
+            key, payer, sequence or 0, operation, remittance.encode(), details=details
+        )
         return self.submit_transactions([transaction])[0]
 
     def sign_operation(
@@ -147,6 +156,7 @@ class Client:
         remittance: bytes = b"",
         *,
         validity_s: float | None = None,
+        details: PaymentDetails | None = None,
     ) -> Transaction:
         """Sign a transaction that expires after `validity_s`; by default, the timeout plus 60 s."""
         if validity_s is None:
@@ -154,7 +164,7 @@ class Client:
         expires_at_ms = int((time.time() + validity_s) * 1000)
         chain_id = self.genesis.chain_id
         body = TransactionBody(chain_id, key.public_key, payer, sequence, expires_at_ms, operation)
-        return Transaction.sign_body(body, remittance, key)
+        return Transaction.sign_body(body, remittance, key, details)
 
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Settlement]:
         """Submit `transactions` and return their outcomes. They execute in no particular order.
@@ -174,7 +184,29 @@ class Client:
         request = ledger_pb2.GetSettlementRequest(
             payer=payer, sequence=sequence, minimum_height=self.high_water_mark
         )
+        return self._find_claim(request, SequenceClaim(payer, sequence))
 
+    def find_payment(self, member: str, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
+        """Return the receipt for a UETR or a reference of the payer's `member`, or `None`."""
+        claim = PaymentClaim(self.genesis.get_validator_index(member), payment_id)
+        request = ledger_pb2.GetSettlementRequest(
+            member=claim.member, minimum_height=self.high_water_mark
+        )
+        if isinstance(payment_id, str):
+            encode_value(payment_id, Reference)
+            request.reference = payment_id
+        else:
+            request.uetr = str(payment_id)
+        return self._find_claim(request, claim)
+
+    def get_directory(self) -> Directory | None:
+        """Return the verified directory of members, or `None` if the network has adopted none."""
+        status = self.get_account(self.genesis.validators[0].name).status
+        return status.directory if isinstance(status, MemberRecord) else None
+
+    def _find_claim(
+        self, request: ledger_pb2.GetSettlementRequest, claim: Claim
+    ) -> SettlementReceipt | None:
         def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
             response_type = ledger_pb2.GetSettlementResponse
             response = connection.call_method("GetSettlement", request, response_type, timeout_s)
@@ -182,7 +214,7 @@ class Client:
                 self._check_height(response.absence.height)
                 return None
             transaction = Transaction.decode_bytes(response.settlement.transaction)
-            return self._verify_settlement(response.settlement, transaction, (payer, sequence), {})
+            return self._verify_settlement(response.settlement, transaction, [claim], {})
 
         return self._read_value(ask_validator)
 
@@ -257,9 +289,9 @@ class Client:
                         continue
                     no_effect_reporters[tag].add(index)
                     if len(no_effect_reporters[tag]) > self._fault_limit:
-                        body = transactions[tag].body
+                        claim = transactions[tag].list_claims()[0]
                         raise OutcomeUnknownError(
-                            f"sequence {body.sequence} of {body.payer} had no effect "
+                            f"{claim} had no effect "
                             f"({result.name.lower()}); that is final only once it has expired"
                         )
             if len(settlements) == len(transactions):
@@ -304,22 +336,22 @@ class Client:
         certificates: dict[ResultHeader, ResultCertificate],
     ) -> Settlement:
         consumer = Transaction.decode_bytes(event.transaction) if event.transaction else submitted
-        expected = (submitted.body.payer, submitted.body.sequence)
-        receipt = self._verify_settlement(event, consumer, expected, certificates)
+        receipt = self._verify_settlement(event, consumer, submitted.list_claims(), certificates)
         if not submitted.has_same_instruction(consumer):
-            return Settlement(Outcome.SEQUENCE_USED, False, receipt)
+            outcome = Outcome.ID_USED if submitted.has_payment_id() else Outcome.SEQUENCE_USED
+            return Settlement(outcome, False, receipt)
         return Settlement(receipt.proof.outcome, consumer.id != submitted.id, receipt)
 
     def _verify_settlement(
         self,
         event: ledger_pb2.Settlement,
         transaction: Transaction,
-        expected: tuple[str, int],
+        expected: list[Claim],
         certificates: dict[ResultHeader, ResultCertificate],
     ) -> SettlementReceipt:
         """Verify a settlement. `certificates` holds those that its stream does not repeat."""
-        if (transaction.body.payer, transaction.body.sequence) != expected:
-            raise VerificationError(f"the settlement is not for payer and sequence {expected}")
+        if set(expected).isdisjoint(transaction.list_claims()):
+            raise VerificationError(f"the settlement is not for {expected[0]}")
         proof = decode_value(SettlementProof, event.proof)
         certificate = certificates.get(proof.header) or decode_value(
             ResultCertificate, event.certificate

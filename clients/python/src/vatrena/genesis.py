@@ -1,6 +1,5 @@
 """The genesis file: the only thing that a client trusts."""
 
-import enum
 import functools
 import os
 import re
@@ -12,17 +11,13 @@ from typing import Any, Self
 
 from ._borsh import U8, U32, U64, AccountName, Bytes32, CurrencyCode, String, encode_value
 from .crypto import hash_message
+from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize_routing_id
 from .errors import FormatError
 
-_VERSION = 1
+_VERSIONS = (1, 2)
 _MAX_AMOUNT = 2**63 - 1
-
-
-class CommitRule(enum.IntEnum):
-    ADAPTIVE = 0
-    WIDE = 1
-    NARROW = 2
-    ALTER_BFT = 3
+# The values of `commit_rule`, in the order of their tags. Only the chain id depends on it.
+_COMMIT_RULES = ("adaptive", "wide", "narrow", "alter_bft")
 
 
 @dataclass(frozen=True)
@@ -33,7 +28,6 @@ class Parameters:
     startup_timeout_ms: U64
     availability_ttl_ms: U64
     max_clock_skew_ms: U64
-    commit_rule: CommitRule
 
 
 @dataclass(frozen=True)
@@ -70,19 +64,22 @@ class Validator:
 
 
 @dataclass(frozen=True)
-class _HashedFields:
-    """The preimage of the chain id, which excludes the addresses."""
+class _LeadingFields:
+    """The start of the preimage of the chain id."""
 
     version: U32
     name: String
     accounts_sha256: Bytes32 | None
     parameters: Parameters
-    currencies: tuple[Currency, ...]
-    validators: tuple[Validator, ...]
 
 
 @dataclass(frozen=True)
-class Genesis(_HashedFields):
+class Genesis(_LeadingFields):
+    commit_rule: str | None
+    currencies: tuple[Currency, ...]
+    validators: tuple[Validator, ...]
+    initial_directory: Directory | None
+    """`None` in version 1. The members may have replaced it; see `Client.get_directory`."""
     api_addresses: tuple[str, ...]
 
     @classmethod
@@ -93,22 +90,34 @@ class Genesis(_HashedFields):
     def parse_toml(cls, text: str) -> Self:
         try:
             genesis = cls._convert_table(tomllib.loads(text))
-            encode_value(genesis, _HashedFields)
+            genesis._encode_fields()
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise FormatError(f"malformed genesis file: {error!r}") from error
         return genesis
 
     @classmethod
     def _convert_table(cls, table: dict[str, Any]) -> Self:
-        if table["version"] != _VERSION:
-            raise ValueError(f"version {table['version']} is not supported, expected {_VERSION}")
-        commit_rule = CommitRule[table["parameters"]["commit_rule"].upper()]
+        if table["version"] not in _VERSIONS:
+            raise ValueError(f"version {table['version']} is not one of {_VERSIONS}")
+        parameters = dict(table["parameters"])
+        commit_rule = parameters.pop("commit_rule", None)
+        profiles = tuple(
+            MemberProfile(
+                entry["name"],
+                tuple(map(normalize_routing_id, entry.get("routing_ids", ()))),
+                tuple(map(str.upper, entry.get("account_prefixes", ()))),
+                entry.get("max_accounts", DEFAULT_MAX_ACCOUNTS),
+            )
+            for entry in table.get("member", ())
+        )
         accounts_sha256 = table.get("accounts_sha256")
         return cls(
             version=table["version"],
             name=table["name"],
             accounts_sha256=accounts_sha256 and bytes.fromhex(accounts_sha256),
-            parameters=Parameters(**table["parameters"] | {"commit_rule": commit_rule}),
+            parameters=Parameters(**parameters),
+            commit_rule=commit_rule,
+            initial_directory=Directory(profiles) if table["version"] > 1 else None,
             currencies=tuple(
                 Currency(**entry | {"issuer_key": bytes.fromhex(entry["issuer_key"])})
                 for entry in table["currency"]
@@ -124,7 +133,17 @@ class Genesis(_HashedFields):
 
     @functools.cached_property
     def chain_id(self) -> bytes:
-        return hash_message("vatrena/1/genesis", encode_value(self, _HashedFields))
+        return hash_message("vatrena/1/genesis", self._encode_fields())
+
+    def _encode_fields(self) -> bytes:
+        """Return the preimage of the chain id, which excludes the addresses."""
+        return (
+            encode_value(self, _LeadingFields)
+            + (bytes([_COMMIT_RULES.index(self.commit_rule)]) if self.commit_rule else b"")
+            + encode_value(self.currencies, tuple[Currency, ...])
+            + encode_value(self.validators, tuple[Validator, ...])
+            + (encode_value(self.initial_directory) if self.initial_directory else b"")
+        )
 
     def get_quorum(self) -> int:
         return len(self.validators) // 2 + 1

@@ -30,11 +30,19 @@ class Outcome(enum.IntEnum):
     ACCOUNT_EXISTS = 8
     INVALID_KEY = 9
     UNKNOWN_CURRENCY = 10
+    WRONG_DEBTOR_AGENT = 11
+    WRONG_CREDITOR_AGENT = 12
+    FOREIGN_ACCOUNT = 13
+    MEMBER_LIMIT = 14
+    INVALID_DIRECTORY = 15
     SEQUENCE_USED = 128
     UNKNOWN_PAYER = 129
     WRONG_KEY = 130
     EXPIRED = 131
     SEQUENCE_RETIRED = 132
+    ID_USED = 133
+    WRONG_MEMBER = 134
+    SEQUENCE_LIMIT = 135
 
     def consumes_sequence(self) -> bool:
         return self < _FIRST_NON_CONSUMING_CODE
@@ -87,7 +95,7 @@ class SettlementProof:
 
 @dataclass(frozen=True)
 class SettlementReceipt:
-    """Proves the outcome of the one transaction that consumed a payer's sequence."""
+    """Proves the outcome of the one transaction that consumed a sequence or a payment id."""
 
     transaction: EmbeddedTransaction
     proof: SettlementProof

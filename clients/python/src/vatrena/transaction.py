@@ -17,10 +17,12 @@ from ._borsh import (
 from .crypto import SecretKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
+from .payment import Claim, PaymentDetails, SequenceClaim
 
 MAX_TRANSACTION_BYTES = 65_536
 
-_VERSION = b"\x01"
+_PLAIN_VERSION = b"\x01"
+_DETAILED_VERSION = b"\x02"
 _DOMAIN = "vatrena/1/transaction"
 _SIGNATURE_BYTES = 64
 
@@ -83,8 +85,36 @@ class Redeem:
     amount: U64
 
 
+@dataclass(frozen=True)
+class ApproveDirectory:
+    """Signed by a member bank. The remittance is an encoded `Directory`."""
+
+
+@dataclass(frozen=True)
+class ReserveId:
+    """Signed by a customer. It consumes the ids of its details and moves nothing."""
+
+
+@dataclass(frozen=True)
+class RevokeCredential:
+    """Signed by the member bank that issued the API credential."""
+
+    serial: U64
+
+
 # The order of the members defines the encoded tags.
-Operation = Pay | OpenAccount | SetFrozen | RotateKey | SetCreditLimit | Issue | Redeem
+Operation = (
+    Pay
+    | OpenAccount
+    | SetFrozen
+    | RotateKey
+    | SetCreditLimit
+    | Issue
+    | Redeem
+    | ApproveDirectory
+    | ReserveId
+    | RevokeCredential
+)
 
 
 @dataclass(frozen=True)
@@ -102,37 +132,63 @@ class Transaction:
     body: TransactionBody
     remittance: bytes
     signature: bytes
+    details: PaymentDetails | None = None
 
     @classmethod
-    def sign_body(cls, body: TransactionBody, remittance: bytes, key: SecretKey) -> Self:
+    def sign_body(
+        cls,
+        body: TransactionBody,
+        remittance: bytes,
+        key: SecretKey,
+        details: PaymentDetails | None = None,
+    ) -> Self:
         """Sign a transaction with `key`, whose public key must be `body.key`."""
         if body.key != key.public_key:
             raise FormatError(f"body.key is {body.key.hex()}, but the signing key is {key!r}")
-        signed_bytes = _encode_signed_bytes(body, remittance)
+        _check_details(body, details)
+        signed_bytes = _encode_signed_bytes(body, details, remittance)
         _check_length(len(signed_bytes) + _SIGNATURE_BYTES)
-        return cls(body, remittance, key.sign_message(_DOMAIN, hash_message(_DOMAIN, signed_bytes)))
+        return cls(
+            body,
+            remittance,
+            key.sign_message(_DOMAIN, hash_message(_DOMAIN, signed_bytes)),
+            details,
+        )
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
         """Parse `data` without verifying the signature."""
         _check_length(len(data))
         reader = Reader(data[:-_SIGNATURE_BYTES])
-        if (version := reader.read_bytes(1)) != _VERSION:
-            raise FormatError(f"transaction version {version[0]} is not supported, expected 1")
+        if (version := reader.read_bytes(1)) not in (_PLAIN_VERSION, _DETAILED_VERSION):
+            raise FormatError(f"transaction version {version[0]} is not supported, expected 1 or 2")
         body = reader.read_value(TransactionBody)
+        details = reader.read_value(PaymentDetails) if version == _DETAILED_VERSION else None
+        _check_details(body, details)
         remittance = reader.read_bytes(reader.get_remaining_length())
-        return cls(body, remittance, data[-_SIGNATURE_BYTES:])
+        transaction = cls(body, remittance, data[-_SIGNATURE_BYTES:], details)
+        if details and transaction.encode_bytes() != data:
+            raise FormatError("the payment details are not in canonical form")
+        return transaction
 
     def encode_bytes(self) -> bytes:
-        return _encode_signed_bytes(self.body, self.remittance) + self.signature
+        return _encode_signed_bytes(self.body, self.details, self.remittance) + self.signature
 
     @functools.cached_property
     def id(self) -> bytes:
         """The hash of every field but the signature."""
-        return hash_message(_DOMAIN, _encode_signed_bytes(self.body, self.remittance))
+        return hash_message(_DOMAIN, _encode_signed_bytes(self.body, self.details, self.remittance))
 
     def hash_leaf(self) -> bytes:
         return hash_leaf(self.id + self.signature)
+
+    def has_payment_id(self) -> bool:
+        return bool(self.details and self.details.list_claims())
+
+    def list_claims(self) -> list[Claim]:
+        """Return what the transaction consumes: its UETR and reference, or else its sequence."""
+        id_claims = self.details.list_claims() if self.details else []
+        return id_claims or [SequenceClaim(self.body.payer, self.body.sequence)]
 
     def has_same_instruction(self, other: "Transaction") -> bool:
         """Return whether `other` is a repetition: equal but for the expiry time and the key."""
@@ -146,8 +202,14 @@ class Transaction:
         if not is_signed_by(self.body.key, _DOMAIN, self.id, self.signature):
             raise VerificationError("transaction signature is not valid")
 
-    def _get_instruction(self) -> tuple[str, int, Operation, bytes]:
-        return self.body.payer, self.body.sequence, self.body.operation, self.remittance
+    def _get_instruction(self) -> tuple[str, int, Operation, PaymentDetails | None, bytes]:
+        return (
+            self.body.payer,
+            self.body.sequence,
+            self.body.operation,
+            self.details,
+            self.remittance,
+        )
 
 
 # A transaction inside a batch or a receipt is prefixed with its length.
@@ -160,8 +222,22 @@ EmbeddedTransaction = Annotated[
 ]
 
 
-def _encode_signed_bytes(body: TransactionBody, remittance: bytes) -> bytes:
-    return _VERSION + encode_value(body) + remittance
+def _encode_signed_bytes(
+    body: TransactionBody, details: PaymentDetails | None, remittance: bytes
+) -> bytes:
+    if details is None:
+        return _PLAIN_VERSION + encode_value(body) + remittance
+    return _DETAILED_VERSION + encode_value(body) + encode_value(details) + remittance
+
+
+def _check_details(body: TransactionBody, details: PaymentDetails | None) -> None:
+    has_ids = bool(details and details.list_claims())
+    if has_ids and body.sequence != 0:
+        raise FormatError(f"sequence is {body.sequence}, expected 0 with a UETR or a reference")
+    if isinstance(body.operation, ReserveId) and not has_ids:
+        raise FormatError("ReserveId requires a UETR or a reference")
+    if details and not isinstance(body.operation, Pay | ReserveId):
+        raise FormatError("only Pay and ReserveId have payment details")
 
 
 def _check_length(length: int) -> None:

@@ -1,7 +1,9 @@
-//! Generates `test-vectors/v1.json`, which clients in other languages check, and fails if the
+//! Generates the files in `test-vectors`, which clients in other languages check, and fails if a
 //! committed file differs. Such a difference is a change of format.
 //!
 //! After adding a vector, run this test with `UPDATE_VECTORS=1`.
+
+mod version_2;
 
 use std::sync::Arc;
 
@@ -16,11 +18,11 @@ use vatrena_types::{
     hash_result,
 };
 
-const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test-vectors/v1.json");
+const VECTORS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test-vectors");
 
 #[test]
 fn committed_vectors_are_current() {
-    let network = create_network("test");
+    let network = create_network("test", 1);
     let vectors = json!({
         "genesis": { "toml": network.genesis.format_toml(), "chain_id": network.committee.get_chain_id() },
         "transactions": create_transaction_vectors(&network),
@@ -29,22 +31,30 @@ fn committed_vectors_are_current() {
         "receipts": create_receipt_vectors(&network),
         "account_proofs": create_account_vectors(&network),
     });
+    check_vectors("v1.json", &vectors);
+}
+
+fn check_vectors(file_name: &str, vectors: &Value) {
+    let path = format!("{VECTORS_DIRECTORY}/{file_name}");
     if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(VECTORS_PATH, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
-    let committed: Value = serde_json::from_slice(&std::fs::read(VECTORS_PATH).unwrap()).unwrap();
+    let committed: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     for (section, generated) in vectors.as_object().unwrap() {
         assert!(
             committed[section] == *generated,
-            "section {section} differs from {VECTORS_PATH}"
+            "section {section} differs from {path}"
         );
     }
 }
 
 /// States every parameter, so that a change of the recommended ones leaves the vectors as they are.
-fn create_network(name: &str) -> TestNetwork {
+fn create_network(name: &str, version: u32) -> TestNetwork {
     let mut genesis = TestNetwork::new(4).genesis;
-    genesis.version = 1;
+    genesis.version = version;
+    genesis.members = genesis
+        .get_directory()
+        .map_or(Vec::new(), |_| version_2::create_directory().members);
     genesis.name = name.to_owned();
     genesis.parameters = Parameters {
         delta_ms: 50,
@@ -270,7 +280,18 @@ fn create_commit_receipt(network: &TestNetwork, ordered_batch_count: u32) -> Com
 }
 
 fn create_settlement_receipt(network: &TestNetwork, outcome: Outcome) -> SettlementReceipt {
-    let transaction = network.sign_payment("alice", 1, "bob", 1250);
+    prove_outcome(
+        network,
+        network.sign_payment("alice", 1, "bob", 1250),
+        outcome,
+    )
+}
+
+fn prove_outcome(
+    network: &TestNetwork,
+    transaction: Transaction,
+    outcome: Outcome,
+) -> SettlementReceipt {
     let results = MerkleTree::new(
         [Digest::ZERO, transaction.get_id(), Digest([1; 32])].map(|id| hash_result(&id, outcome)),
     );
@@ -308,7 +329,7 @@ fn create_receipt_vectors(network: &TestNetwork) -> Vec<Value> {
         .certify_statement(Vote(certificate.statement.0))
         .signatures;
     // It has the same keys, but another chain id.
-    let other_network = create_network("other");
+    let other_network = create_network("other", 1);
     let cases = [
         (
             "commit",
@@ -402,20 +423,10 @@ fn create_account_vectors(network: &TestNetwork) -> Vec<Value> {
         status: AccountStatus::Active,
         sequences_digest: sequences.compute_digest(),
     };
-    let tree = MerkleTree::new([Digest::ZERO, Digest([1; 32]), account.hash_leaf()]);
-    let certificate = Arc::new(network.certify_statement(StateHeader {
-        height: 7,
-        block_hash: Digest([7; 32]),
-        timestamp_ms: 1_700_000_000_000,
-        accounts_root: tree.get_root(),
-    }));
     let create_vector = |(name, sequences, is_valid): (&str, _, bool)| {
-        let (account, certificate) = (account.clone(), certificate.clone());
         let proof = AccountProof {
-            account,
             sequences,
-            path: tree.get_path(2),
-            certificate,
+            ..prove_account(network, account.clone())
         };
         assert_eq!(
             proof.verify_proof(&network.committee).is_ok(),
@@ -434,4 +445,20 @@ fn create_account_vectors(network: &TestNetwork) -> Vec<Value> {
         ),
     ];
     cases.map(create_vector).into()
+}
+
+fn prove_account(network: &TestNetwork, account: Account) -> AccountProof {
+    let tree = MerkleTree::new([Digest::ZERO, Digest([1; 32]), account.hash_leaf()]);
+    let certificate = Arc::new(network.certify_statement(StateHeader {
+        height: 7,
+        block_hash: Digest([7; 32]),
+        timestamp_ms: 1_700_000_000_000,
+        accounts_root: tree.get_root(),
+    }));
+    AccountProof {
+        account,
+        sequences: None,
+        path: tree.get_path(2),
+        certificate,
+    }
 }
