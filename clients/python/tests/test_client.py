@@ -7,8 +7,10 @@ import re
 import signal
 import subprocess
 import sys
+import time
 import uuid
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -18,8 +20,10 @@ from conftest import REPOSITORY
 
 from vatrena import (
     Client,
+    ExpiredError,
     Genesis,
     Issue,
+    NotSentError,
     OpenAccount,
     Outcome,
     OutcomeUnknownError,
@@ -163,6 +167,64 @@ def test_failover_and_unknown_outcome(client: Client, devnet: Path) -> None:
     client.timeout_s = 1
     with pytest.raises(OutcomeUnknownError):
         pay_bob(client, devnet, "1", 2)
+
+
+def test_bulk_call_keeps_its_outcomes_when_others_fail(client: Client, devnet: Path) -> None:
+    transactions = [
+        client.sign_operation(load_key(devnet, signer), "alice", sequence, Pay("bob", "EUR", 1))
+        for sequence, signer in enumerate(["alice", "bob", "alice"])
+    ]
+    with pytest.raises(OutcomeUnknownError, match="1 of 3 transactions") as caught:
+        client.submit_transactions(transactions)
+    first, second, third = caught.value.results
+    assert isinstance(first, Settlement)
+    assert isinstance(third, Settlement)
+    assert (first.is_settled, third.is_settled) == (True, True)
+    assert "wrong_key" in str(second)
+
+
+def test_payment_is_not_sent_while_no_validator_is_reachable(client: Client, devnet: Path) -> None:
+    for index in range(3):
+        kill_validator(devnet, index)
+    client.timeout_s = 0.5
+    with pytest.raises(NotSentError):
+        pay_bob(client, devnet, "1", 1)
+
+
+def test_outcome_is_final_after_the_deadline(client: Client, devnet: Path) -> None:
+    def pay_by_deadline(signer: str, validity_s: float) -> Settlement:
+        return client.send_payment(
+            load_key(devnet, signer),
+            payer="alice",
+            payee="bob",
+            amount="1",
+            currency="EUR",
+            sequence=1,
+            deadline=datetime.now(UTC) + timedelta(seconds=validity_s),
+        )
+
+    with pytest.raises(ExpiredError):
+        pay_by_deadline("bob", 1)
+    with pytest.raises(ExpiredError):
+        pay_by_deadline("alice", -1)
+    assert pay_by_deadline("alice", 60).is_settled
+    assert pay_by_deadline("alice", -1).is_repeated
+
+
+def test_old_balances_and_absences_are_refused(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.get_balance("bob")
+    get_time = time.time
+    monkeypatch.setattr(time, "time", lambda: get_time() + 100)
+    client.timeout_s = 2
+    for read_value in (
+        lambda: client.get_balance("bob"),
+        lambda: client.get_balance("carol"),
+        lambda: client.find_receipt("alice", 1),
+    ):
+        with pytest.raises(UnavailableError, match="outdated answer"):
+            read_value()
 
 
 def test_validator_with_another_key_is_refused(devnet: Path) -> None:

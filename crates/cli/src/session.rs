@@ -66,6 +66,8 @@ pub enum Resolution {
     SequenceUsed(SettlementReceipt),
     /// The transaction expired without effect, so there is no receipt.
     Expired(Outcome),
+    /// No validator has received this attempt.
+    NotSent(String),
     /// The transaction may have taken effect, or still may.
     Unknown(String),
 }
@@ -230,6 +232,7 @@ impl Session {
                 reported_outcome,
                 is_expired: true,
             }) => Resolution::Expired(reported_outcome.unwrap_or(Outcome::Expired)),
+            Err(error @ SubmitError::NotSent { .. }) => Resolution::NotSent(error.to_string()),
             Err(error) => Resolution::Unknown(error.to_string()),
         })
     }

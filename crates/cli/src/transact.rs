@@ -111,6 +111,13 @@ fn describe_resolution(
             ),
             json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),
         ),
+        Resolution::NotSent(cause) => (
+            Exit::Error,
+            format!(
+                "{cause}\nthis attempt has no effect; repeat the command with --sequence {sequence}"
+            ),
+            json!({ "status": "not_sent", "error": cause, "height": null, "sequence": sequence }),
+        ),
         Resolution::Unknown(cause) => (
             Exit::Unknown,
             format!(

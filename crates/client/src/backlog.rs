@@ -89,7 +89,7 @@ async fn release_backlog(context: Arc<GroupContext>) {
 
 fn count_releases(context: &GroupContext, interval: Duration) -> usize {
     let rate = RELEASE_RATE_GAIN * context.hedge_policy.lock().get_commit_rate();
-    let scoreboard = context.scoreboard.lock();
+    let mut scoreboard = context.scoreboard.lock();
     match scoreboard.choose_validator(Instant::now(), |_| false) {
         None => 0,
         // One submission at a time finds out whether the network is back.

@@ -13,13 +13,18 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vatrena_types::{Transaction, ValidatorIndex};
 
-use crate::{ClientGroup, LogContent, LogReader, Submission, connection::Connection, probe};
+use crate::{
+    ClientGroup, LogContent, LogReader, Submission, clock::get_unix_time_ms,
+    connection::Connection, reads::Freshness,
+};
 
 /// A displaced client uses the group's shared connection for a random time in this range before it
 /// moves its own. A short displacement thus costs no handshake, and a mass failure causes no burst.
 const MIGRATION_DELAY_MS: Range<u64> = 5_000..20_000;
 /// The same, for a move back to the preferred validator.
 const RETURN_DELAY_MS: Range<u64> = 1..3_000;
+/// Covers the time between the blocks of an idle network, its certification and a view change.
+const DEFAULT_MAX_ANSWER_AGE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -29,6 +34,10 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// The value of [`Client::get_high_water_mark`] from an earlier run. Default: 0.
     pub high_water_mark: u64,
+    /// A balance, an absence or a head is accepted only from a block whose timestamp is at most this
+    /// much older than the call, by this machine's clock. Default: 4 s plus the network's
+    /// `max_clock_skew_ms`.
+    pub max_answer_age: Option<Duration>,
 }
 
 impl Default for ClientOptions {
@@ -37,6 +46,7 @@ impl Default for ClientOptions {
             preferred_validator: None,
             timeout: Duration::from_secs(30),
             high_water_mark: 0,
+            max_answer_age: None,
         }
     }
 }
@@ -48,6 +58,7 @@ pub struct Client(Arc<ClientState>);
 struct ClientState {
     group: ClientGroup,
     timeout: Duration,
+    max_answer_age: Duration,
     preferred_validator: ValidatorIndex,
     high_water_mark: AtomicU64,
     route: Mutex<Route>,
@@ -66,12 +77,14 @@ impl Client {
         let validators = group.iter_nodes();
         let preferred_validator = options
             .preferred_validator
-            .unwrap_or_else(|| rand::random_range(validators.clone()));
+            .unwrap_or_else(|| group.context.draw_value(validators.clone()));
         assert!(
             validators.contains(&preferred_validator),
             "preferred_validator is {preferred_validator}, expected {validators:?}"
         );
         Self(Arc::new(ClientState {
+            max_answer_age: (options.max_answer_age)
+                .unwrap_or(DEFAULT_MAX_ANSWER_AGE + group.context.max_clock_skew),
             group,
             timeout: options.timeout,
             preferred_validator,
@@ -95,14 +108,26 @@ impl Client {
 
     /// Sends a transaction. The returned handle retries and hedges while it is awaited.
     pub fn submit(&self, transaction: Transaction) -> Submission {
-        let now = Instant::now();
-        probe::start_due_probe(self.get_group(), &transaction, now);
-        Submission::start(self.clone(), transaction, now)
+        Submission::start(self.clone(), transaction, Instant::now())
     }
 
     /// Returns a reader of the finalized log from `from_height`. The first block has height 1.
     pub fn read_log(&self, from_height: u64, content: LogContent) -> LogReader {
         LogReader::new(self.clone(), from_height.max(1), content)
+    }
+
+    /// Returns what a read that starts now demands of its answer.
+    pub(crate) fn get_freshness(&self, minimum_height: u64) -> Freshness {
+        let max_age_ms = self
+            .0
+            .max_answer_age
+            .as_millis()
+            .try_into()
+            .unwrap_or(u64::MAX);
+        Freshness {
+            minimum_height,
+            minimum_timestamp_ms: get_unix_time_ms().saturating_sub(max_age_ms),
+        }
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {
@@ -118,7 +143,7 @@ impl Client {
         let group = self.get_group();
         let mut route = self.0.route.lock();
         let validator_index = {
-            let scoreboard = group.context.scoreboard.lock();
+            let mut scoreboard = group.context.scoreboard.lock();
             let mut choices = std::iter::once(self.0.preferred_validator).chain(route.substitute);
             match choices.find(|index| scoreboard.is_usable(*index, now)) {
                 Some(index) => index,
@@ -138,7 +163,7 @@ impl Client {
             } else {
                 MIGRATION_DELAY_MS
             };
-            let draw_time = || now + Duration::from_millis(rand::random_range(delays_ms));
+            let draw_time = || now + Duration::from_millis(group.context.draw_value(delays_ms));
             // Handshakes can wait until an overload has passed.
             route
                 .migrate_at

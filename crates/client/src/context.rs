@@ -7,6 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::{
+    RngExt,
+    distr::uniform::{SampleRange, SampleUniform},
+};
 use tokio::time::Instant;
 use vatrena_types::{
     CommitVote, Committee, Genesis, ResultHeader, StateHeader, Transaction, ValidatorIndex,
@@ -24,6 +28,7 @@ pub(crate) struct GroupContext {
     pub committee: Arc<Committee>,
     /// The account whose record holds the directory of members.
     pub directory_holder: vatrena_types::AccountId,
+    pub max_clock_skew: Duration,
     pub endpoints: Vec<Endpoint>,
     pub commit_certificates: CertificateCache<CommitVote>,
     pub result_certificates: CertificateCache<ResultHeader>,
@@ -62,6 +67,7 @@ impl GroupContext {
             scoreboard: Mutex::new(Scoreboard::new(endpoints.len())),
             hedge_policy: Mutex::new(hedge_policy),
             backlog: Backlog::default(),
+            max_clock_skew: Duration::from_millis(genesis.parameters.max_clock_skew_ms),
             counters: Counters::default(),
             directory_holder: genesis.validators[0].name,
             committee,
@@ -75,6 +81,11 @@ impl GroupContext {
         let transaction = Transaction::decode(encoded.clone())?;
         transaction.verify_signature(self.committee.get_chain_id())?;
         Ok(transaction)
+    }
+
+    /// Draws from `range` with the group's generator. The caller must not hold the scoreboard's lock.
+    pub fn draw_value<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.scoreboard.lock().generator.random_range(range)
     }
 
     /// Whether the whole network seems to be beyond its capacity.

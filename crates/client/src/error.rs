@@ -22,6 +22,14 @@ pub enum NodeError {
     InvalidAnswer(String),
     #[error("stale answer at height {height}, expected at least {minimum_height}")]
     Stale { height: u64, minimum_height: u64 },
+    /// The node is behind, the network is not finalizing, or this machine's clock is ahead.
+    #[error(
+        "outdated answer from a block with timestamp {timestamp_ms} ms, expected at least {minimum_timestamp_ms} ms by this machine's clock"
+    )]
+    Outdated {
+        timestamp_ms: u64,
+        minimum_timestamp_ms: u64,
+    },
     #[error("no answer")]
     NoAnswer,
     /// More nodes than may be faulty have denied access. It holds the reason that the last one gave.
@@ -37,13 +45,6 @@ impl NodeError {
 
     pub(crate) fn create_invalid_answer(reason: impl ToString) -> Self {
         Self::InvalidAnswer(reason.to_string())
-    }
-
-    pub(crate) fn check_height(height: u64, minimum_height: u64) -> Result<(), Self> {
-        (height >= minimum_height).then_some(()).ok_or(Self::Stale {
-            height,
-            minimum_height,
-        })
     }
 }
 
@@ -107,8 +108,19 @@ pub enum SubmitError {
     /// The client has checked that no validator can accept these bytes.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
-    /// The transaction is in the log, but consumed no sequence, as f + 1 validators confirm. The
-    /// same bytes can still take effect later unless `is_expired`.
+    /// This submission gave the transaction to no validator, and never will unless it gets a new
+    /// deadline. It says nothing about other submissions of the same payment.
+    #[error("not sent: the network was overloaded or unreachable for {elapsed:.1?} ({last_error})")]
+    NotSent {
+        elapsed: Duration,
+        last_error: NodeError,
+    },
+    /// There is no commit receipt, because a different transaction has consumed the sequence.
+    /// [`crate::Submission::wait_for_settlement`] returns the receipt of that one.
+    #[error("the transaction was not ordered, because a different one has consumed its sequence")]
+    NotOrdered,
+    /// The transaction has consumed no sequence, as f + 1 validators confirm. The same bytes can
+    /// still take effect later unless `is_expired`.
     #[error(
         "the transaction had no effect ({}); {}",
         reported_outcome.map_or("no validator reported why".to_owned(), |outcome| format!("a validator reports {outcome}")),

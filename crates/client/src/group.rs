@@ -6,6 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
@@ -90,6 +91,12 @@ impl ClientGroup {
         for endpoint in &mut context.endpoints {
             endpoint.set_credential(credential.clone());
         }
+        self
+    }
+
+    /// Makes the group's random choices of validators and delays reproducible, for tests.
+    pub fn with_seed(self, seed: u64) -> Self {
+        self.context.scoreboard.lock().generator = SmallRng::seed_from_u64(seed);
         self
     }
 

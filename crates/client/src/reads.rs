@@ -1,15 +1,15 @@
 //! Verified reads, hedged over the validators.
 //!
-//! A read asks for a state at or above the client's high-water mark. One proof settles it. The
-//! absence of an account or a settlement has no proof, so it takes the word of f + 1 validators.
+//! A read asks for a state at or above the client's high-water mark, and of a bounded age. One
+//! proof settles it. The absence of an account or a settlement has no proof, so it takes the word of f + 1 validators.
 
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout};
 use vatrena_types::{
-    AccountId, AccountProof, Claim, CommitCertificate, Digest, Directory, SettlementReceipt,
-    ValidatorIndex, ValidatorSet, decode,
+    AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Digest, Directory, ProofError,
+    SettlementReceipt, ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
@@ -39,9 +39,38 @@ pub(crate) enum Answer<T> {
     },
 }
 
+/// The oldest block that an answer may rest on. A settlement receipt is final, so it is exempt.
+#[derive(Clone, Copy)]
+pub(crate) struct Freshness {
+    pub minimum_height: u64,
+    pub minimum_timestamp_ms: u64,
+}
+
+impl Freshness {
+    fn check_block(self, height: u64, timestamp_ms: u64) -> Result<(), NodeError> {
+        let Self {
+            minimum_height,
+            minimum_timestamp_ms,
+        } = self;
+        if height < minimum_height {
+            return Err(NodeError::Stale {
+                height,
+                minimum_height,
+            });
+        }
+        if timestamp_ms < minimum_timestamp_ms {
+            return Err(NodeError::Outdated {
+                timestamp_ms,
+                minimum_timestamp_ms,
+            });
+        }
+        Ok(())
+    }
+}
+
 impl<T> Answer<T> {
-    fn check_absence(absence: Absence, minimum_height: u64) -> Result<Self, NodeError> {
-        NodeError::check_height(absence.height, minimum_height)?;
+    fn check_absence(absence: Absence, freshness: Freshness) -> Result<Self, NodeError> {
+        freshness.check_block(absence.height, absence.timestamp_ms)?;
         Ok(Self::Absent {
             timestamp_ms: absence.timestamp_ms,
         })
@@ -74,7 +103,7 @@ impl Client {
     }
 
     /// Returns the outcome of the transaction that consumed `sequence` of `payer`, or `None` if none
-    /// has done so up to the high-water mark.
+    /// has done so up to a recent block at or above the high-water mark.
     pub async fn get_settlement(
         &self,
         payer: AccountId,
@@ -90,7 +119,12 @@ impl Client {
         claim: Claim,
     ) -> Result<Option<Settled>, ReadError> {
         Ok(self
-            .find_settlement(&claim, self.get_high_water_mark(), None, None)
+            .find_settlement(
+                &claim,
+                self.get_freshness(self.get_high_water_mark()),
+                None,
+                None,
+            )
             .await?
             .into_option())
     }
@@ -116,18 +150,23 @@ impl Client {
         Ok(proof.and_then(|proof| proof.account.status.get_member_record()?.directory.clone()))
     }
 
-    /// Returns a finalized height that is recent unless a validator lies, and in any case at or above
-    /// the high-water mark.
+    /// Returns the height of a finalized block that is at or above the high-water mark, and no older
+    /// than [`crate::ClientOptions::max_answer_age`].
     pub async fn get_head_height(&self) -> Result<u64, ReadError> {
         let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
+        let freshness = self.get_freshness(minimum_height);
         let hedge_delay = context.hedge_policy.lock().get_latency_limit(Stage::Commit);
         let ask_validator = |_, mut rpc_client: RpcClient| async move {
             let response = rpc_client
                 .get_head(GetHeadRequest { minimum_height })
                 .await?;
             let certificate: Arc<CommitCertificate> = decode(&response.get_ref().certificate)?;
-            let height = certificate.statement.0.height;
-            NodeError::check_height(height, minimum_height)?;
+            let block: BlockSummary = decode(&response.get_ref().block)?;
+            if block.compute_ref() != certificate.statement.0 {
+                return Err(ProofError::StatementMismatch.into());
+            }
+            let height = block.height;
+            freshness.check_block(height, block.timestamp_ms)?;
             context
                 .commit_certificates
                 .verify_certificate(certificate)?;
@@ -165,7 +204,7 @@ impl Client {
     pub(crate) async fn find_settlement(
         &self,
         claim: &Claim,
-        minimum_height: u64,
+        freshness: Freshness,
         late_validator: Option<ValidatorIndex>,
         submitted_id: Option<Digest>,
     ) -> Result<Answer<Settled>, ReadError> {
@@ -178,7 +217,7 @@ impl Client {
             let request = GetSettlementRequest {
                 transaction_id: submitted_id
                     .map_or_else(Default::default, |id| id.0.to_vec().into()),
-                ..GetSettlementRequest::from_claim(claim, minimum_height)
+                ..GetSettlementRequest::from_claim(claim, freshness.minimum_height)
             };
             let settlement = match require_result(
                 rpc_client
@@ -189,7 +228,7 @@ impl Client {
             )? {
                 get_settlement_response::Result::Settlement(settlement) => settlement,
                 get_settlement_response::Result::Absence(absence) => {
-                    return Answer::check_absence(absence, minimum_height);
+                    return Answer::check_absence(absence, freshness);
                 }
             };
             let transaction = context.decode_settled_transaction(&settlement.transaction)?;
@@ -220,6 +259,7 @@ impl Client {
         with_sequences: bool,
     ) -> Result<Option<AccountProof>, ReadError> {
         let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
+        let freshness = self.get_freshness(minimum_height);
         let ask_validator = |_, mut rpc_client: RpcClient| async move {
             let request = GetAccountRequest {
                 name: name.to_string(),
@@ -230,7 +270,7 @@ impl Client {
                 match require_result(rpc_client.get_account(request).await?.into_inner().result)? {
                     get_account_response::Result::Proof(encoded) => decode(&encoded)?,
                     get_account_response::Result::Absence(absence) => {
-                        return Answer::check_absence(absence, minimum_height);
+                        return Answer::check_absence(absence, freshness);
                     }
                 };
             if proof.account.id != name {
@@ -245,7 +285,7 @@ impl Client {
                 ));
             }
             let height = proof.certificate.statement.height;
-            NodeError::check_height(height, minimum_height)?;
+            freshness.check_block(height, proof.certificate.statement.timestamp_ms)?;
             proof.check_account()?;
             proof.certificate = context
                 .state_certificates

@@ -6,7 +6,9 @@ from .crypto import SecretKey
 from .directory import Directory, MemberProfile, MemberRecord
 from .errors import (
     AccessDeniedError,
+    ExpiredError,
     FormatError,
+    NotSentError,
     OutcomeUnknownError,
     UnavailableError,
     UnknownAccountError,
@@ -52,6 +54,7 @@ __all__ = [
     "Currency",
     "Customer",
     "Directory",
+    "ExpiredError",
     "FormatError",
     "Genesis",
     "Issue",
@@ -59,6 +62,7 @@ __all__ = [
     "Member",
     "MemberProfile",
     "MemberRecord",
+    "NotSentError",
     "OpenAccount",
     "Operation",
     "Outcome",

@@ -8,6 +8,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Self, TypeVar
@@ -17,15 +18,18 @@ import grpc
 from ._borsh import AccountName, Reference, decode_value, encode_value
 from ._connection import Connection, load_credential
 from .account import Account, AccountProof, Member
-from .certificate import ResultCertificate, ResultHeader
+from .certificate import ResultCertificate, ResultHeader, StateHeader
 from .crypto import SecretKey
 from .directory import Directory, MemberRecord
 from .errors import (
     AccessDeniedError,
+    ExpiredError,
     FormatError,
+    NotSentError,
     OutcomeUnknownError,
     UnavailableError,
     UnknownAccountError,
+    VatrenaError,
     VerificationError,
 )
 from .genesis import Genesis
@@ -44,6 +48,8 @@ _LOG_STREAM_TIMEOUT_FACTOR = 3
 _RETRY_PAUSE_S = 0.2
 # A transaction stays valid for this long after the timeout, which allows for clock differences.
 _EXPIRY_MARGIN_S = 60
+# Covers the time between the blocks of an idle network, its certification and a view change.
+_DEFAULT_MAX_ANSWER_AGE_S = 4.0
 _MAX_TRANSACTIONS_IN_FLIGHT = 1_000
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
@@ -73,6 +79,27 @@ class Settlement:
         return self.receipt.proof.header.height
 
 
+class _NoEffectError(OutcomeUnknownError):
+    """More validators than may be faulty report an outcome that consumed no sequence."""
+
+
+def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Settlement:
+    if not submitted.has_same_instruction(receipt.transaction):
+        outcome = Outcome.ID_USED if submitted.has_payment_id() else Outcome.SEQUENCE_USED
+        return Settlement(outcome, False, receipt)
+    return Settlement(receipt.proof.outcome, receipt.transaction.id != submitted.id, receipt)
+
+
+def _create_lookup_request(claim: Claim) -> ledger_pb2.GetSettlementRequest:
+    if isinstance(claim, SequenceClaim):
+        encode_value(claim.payer, AccountName)
+        return ledger_pb2.GetSettlementRequest(payer=claim.payer, sequence=claim.sequence)
+    if isinstance(claim.id, str):
+        encode_value(claim.id, Reference)
+        return ledger_pb2.GetSettlementRequest(member=claim.member, reference=claim.id)
+    return ledger_pb2.GetSettlementRequest(member=claim.member, uetr=str(claim.id))
+
+
 class Client:
     """Submits transactions and reads the ledger, trusting only the genesis file.
 
@@ -80,6 +107,9 @@ class Client:
     read returns a state older than `high_water_mark`, the greatest height verified so far; store
     that value and pass it to the next client to keep the guarantee across restarts. It first asks
     the validator named `preferred_validator`, or a random one. An instance is not thread-safe.
+
+    A balance or an absence is accepted only from a block that is at most `max_answer_age_s` old by
+    this machine's clock; by default, 4 s plus the network's `max_clock_skew_ms`.
 
     `credential` is the path of a file from `vatrena credential issue`. Only validators with
     `anonymous_access`, such as those of a devnet, serve a client that has none.
@@ -92,11 +122,16 @@ class Client:
         credential: str | os.PathLike[str] | None = None,
         timeout_s: float = 30.0,
         high_water_mark: int = 0,
+        max_answer_age_s: float | None = None,
         preferred_validator: str | None = None,
     ) -> None:
         self.genesis = genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis)
         self.timeout_s = timeout_s
         self.high_water_mark = high_water_mark
+        if max_answer_age_s is None:
+            skew_s = self.genesis.parameters.max_clock_skew_ms / 1000
+            max_answer_age_s = _DEFAULT_MAX_ANSWER_AGE_S + skew_s
+        self.max_answer_age_s = max_answer_age_s
         validator_count = len(self.genesis.validators)
         # The first validator of the queue is in use.
         self._queue = collections.deque(random.sample(range(validator_count), validator_count))
@@ -132,20 +167,36 @@ class Client:
         sequence: int | None = None,
         details: PaymentDetails | None = None,
         remittance: str = "",
+        deadline: datetime | None = None,
     ) -> Settlement:
         """Pay, and return the verified outcome.
 
         The idempotency key is either `sequence`, or the UETR and the reference in `details`.
         Repeating a payment with its key returns the first outcome and moves no more money. Do so
         after an `OutcomeUnknownError`.
+
+        With a `deadline`, the payment cannot take effect after that time, and the call waits until
+        its outcome is final either way; see `submit_until_final`.
         """
         if (sequence is None) != bool(details and details.list_claims()):
             raise FormatError("expected either a sequence, or details with a UETR or a reference")
         operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
+        validity_s = None if deadline is None else deadline.timestamp() - time.time()
         transaction = self.sign_operation(
-            key, payer, sequence or 0, operation, remittance.encode(), details=details
+            key,
+            payer,
+            sequence or 0,
+            operation,
+            remittance.encode(),
+            validity_s=validity_s,
+            details=details,
         )
-        return self.submit_transactions([transaction])[0]
+        if deadline is not None:
+            return self.submit_until_final(transaction)
+        (result,) = self._settle_group([transaction])
+        if isinstance(result, VatrenaError):
+            raise result
+        return result
 
     def sign_operation(
         self,
@@ -169,49 +220,76 @@ class Client:
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Settlement]:
         """Submit `transactions` and return their outcomes. They execute in no particular order.
 
-        The timeout applies to each group of 1,000. After an `OutcomeUnknownError`, any of them may
-        have taken effect; submitting all of them again is safe.
+        The timeout applies to each group of 1,000; once it has passed, no further group is sent.
+        Unless all have an outcome, it raises an `OutcomeUnknownError` whose `results` has the
+        settlement or the error of each one. Submitting all of them again is safe.
         """
-        settlements: list[Settlement] = []
+        results: list[Settlement | VatrenaError] = []
         for start in range(0, len(transactions), _MAX_TRANSACTIONS_IN_FLIGHT):
-            end = start + _MAX_TRANSACTIONS_IN_FLIGHT
-            settlements += self._settle_group(transactions[start:end])
-        return settlements
+            results += self._settle_group(transactions[start : start + _MAX_TRANSACTIONS_IN_FLIGHT])
+            if not all(
+                isinstance(result, Settlement | _NoEffectError) for result in results[start:]
+            ):
+                break
+        errors = [result for result in results if isinstance(result, VatrenaError)]
+        if not errors:
+            return [result for result in results if isinstance(result, Settlement)]
+        if all(isinstance(result, AccessDeniedError) for result in results):
+            raise errors[0]
+        unsent_count = len(transactions) - len(results)
+        error = OutcomeUnknownError(
+            f"{len(errors) + unsent_count} of {len(transactions)} transactions have no outcome; "
+            f"the first: {errors[0]}"
+        )
+        error.results = results + [NotSentError("not sent: an earlier group failed")] * unsent_count
+        raise error
+
+    def submit_until_final(self, transaction: Transaction) -> Settlement:
+        """Submit `transaction` and return its outcome, or raise `ExpiredError` after its expiry.
+
+        It raises `OutcomeUnknownError` only if the network finalizes no block within the timeout
+        after the expiry.
+        """
+        body, claim = transaction.body, transaction.list_claims()[0]
+        while (started_at_s := time.time()) * 1000 < body.expires_at_ms:
+            (result,) = self._settle_group([transaction])
+            if isinstance(result, Settlement):
+                return result
+            if isinstance(result, AccessDeniedError):
+                raise result
+            resume_at_s = min(started_at_s + self.timeout_s, body.expires_at_ms / 1000)
+            time.sleep(max(resume_at_s - time.time(), 0))
+        try:
+            receipt = self._find_claim(claim, body.expires_at_ms + 1)
+        except UnavailableError as error:
+            raise OutcomeUnknownError(str(error)) from error
+        if receipt is None:
+            raise ExpiredError(f"the transaction for {claim} expired without effect")
+        return _create_settlement(transaction, receipt)
 
     def find_receipt(self, payer: str, sequence: int) -> SettlementReceipt | None:
         """Return the receipt of the transaction that consumed a sequence, or `None` if none has."""
-        encode_value(payer, AccountName)
-        request = ledger_pb2.GetSettlementRequest(
-            payer=payer, sequence=sequence, minimum_height=self.high_water_mark
-        )
-        return self._find_claim(request, SequenceClaim(payer, sequence))
+        return self._find_claim(SequenceClaim(payer, sequence), self._get_minimum_timestamp_ms())
 
     def find_payment(self, member: str, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
         """Return the receipt for a UETR or a reference of the payer's `member`, or `None`."""
         claim = PaymentClaim(self.genesis.get_validator_index(member), payment_id)
-        request = ledger_pb2.GetSettlementRequest(
-            member=claim.member, minimum_height=self.high_water_mark
-        )
-        if isinstance(payment_id, str):
-            encode_value(payment_id, Reference)
-            request.reference = payment_id
-        else:
-            request.uetr = str(payment_id)
-        return self._find_claim(request, claim)
+        return self._find_claim(claim, self._get_minimum_timestamp_ms())
 
     def get_directory(self) -> Directory | None:
         """Return the verified directory of members, or `None` if the network has adopted none."""
         status = self.get_account(self.genesis.validators[0].name).status
         return status.directory if isinstance(status, MemberRecord) else None
 
-    def _find_claim(
-        self, request: ledger_pb2.GetSettlementRequest, claim: Claim
-    ) -> SettlementReceipt | None:
+    def _find_claim(self, claim: Claim, minimum_timestamp_ms: int) -> SettlementReceipt | None:
+        request = _create_lookup_request(claim)
+        request.minimum_height = self.high_water_mark
+
         def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
             response_type = ledger_pb2.GetSettlementResponse
             response = connection.call_method("GetSettlement", request, response_type, timeout_s)
             if response.HasField("absence"):
-                self._check_height(response.absence.height)
+                self._check_freshness(response.absence, minimum_timestamp_ms)
                 return None
             transaction = Transaction.decode_bytes(response.settlement.transaction)
             return self._verify_settlement(response.settlement, transaction, [claim], {})
@@ -221,18 +299,19 @@ class Client:
     def get_account(self, name: str) -> Account:
         """Return the verified state of an account."""
         encode_value(name, AccountName)
+        minimum_timestamp_ms = self._get_minimum_timestamp_ms()
         request = ledger_pb2.GetAccountRequest(name=name, minimum_height=self.high_water_mark)
 
         def ask_validator(connection: Connection, timeout_s: float) -> Account | None:
             response_type = ledger_pb2.GetAccountResponse
             response = connection.call_method("GetAccount", request, response_type, timeout_s)
             if response.HasField("absence"):
-                self._check_height(response.absence.height)
+                self._check_freshness(response.absence, minimum_timestamp_ms)
                 return None
             proof = decode_value(AccountProof, response.proof)
             if proof.account.name != name:
                 raise VerificationError(f"proof of account {proof.account.name}, expected {name}")
-            self._check_height(proof.certificate.statement.height)
+            self._check_freshness(proof.certificate.statement, minimum_timestamp_ms)
             proof.verify_proof(self.genesis)
             self._raise_high_water_mark(proof.certificate.statement.height)
             return proof.account
@@ -277,26 +356,34 @@ class Client:
             else:
                 raise UnavailableError(self._describe_timeout(f"block {next_height}"))
 
-    def _settle_group(self, transactions: Sequence[Transaction]) -> list[Settlement]:
-        settlements: dict[int, Settlement] = {}
+    def _settle_group(self, transactions: Sequence[Transaction]) -> list[Settlement | VatrenaError]:
+        pending = dict(enumerate(transactions))
+        results: dict[int, Settlement | VatrenaError] = {}
         no_effect_reporters: dict[int, set[int]] = collections.defaultdict(set)
-        for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
-            pending = {tag: item for tag, item in enumerate(transactions) if tag not in settlements}
-            with self._absorb_failure(index):
-                for tag, result in self._submit_to_validator(index, pending, timeout_s):
-                    if isinstance(result, Settlement):
-                        settlements[tag] = result
-                        continue
-                    no_effect_reporters[tag].add(index)
-                    if len(no_effect_reporters[tag]) > self._fault_limit:
-                        claim = transactions[tag].list_claims()[0]
-                        raise OutcomeUnknownError(
-                            f"{claim} had no effect "
-                            f"({result.name.lower()}); that is final only once it has expired"
-                        )
-            if len(settlements) == len(transactions):
-                return [settlements[tag] for tag in range(len(transactions))]
-        raise OutcomeUnknownError(self._describe_timeout("outcome"))
+        error_type: type[OutcomeUnknownError] = NotSentError
+        try:
+            for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
+                with self._absorb_failure(index):
+                    self._connect_validator(index)
+                    error_type = OutcomeUnknownError
+                    for tag, result in self._submit_to_validator(index, dict(pending), timeout_s):
+                        if isinstance(result, Settlement):
+                            results[tag] = result
+                            del pending[tag]
+                            continue
+                        no_effect_reporters[tag].add(index)
+                        if len(no_effect_reporters[tag]) > self._fault_limit:
+                            claim = pending.pop(tag).list_claims()[0]
+                            results[tag] = _NoEffectError(
+                                f"{claim} had no effect "
+                                f"({result.name.lower()}); that is final only once it has expired"
+                            )
+                if not pending:
+                    break
+            error: VatrenaError = error_type(self._describe_timeout("outcome"))
+        except AccessDeniedError as denial:
+            error = denial
+        return [results.get(tag, error) for tag in range(len(transactions))]
 
     def _submit_to_validator(
         self, index: int, pending: dict[int, Transaction], timeout_s: float
@@ -337,10 +424,7 @@ class Client:
     ) -> Settlement:
         consumer = Transaction.decode_bytes(event.transaction) if event.transaction else submitted
         receipt = self._verify_settlement(event, consumer, submitted.list_claims(), certificates)
-        if not submitted.has_same_instruction(consumer):
-            outcome = Outcome.ID_USED if submitted.has_payment_id() else Outcome.SEQUENCE_USED
-            return Settlement(outcome, False, receipt)
-        return Settlement(receipt.proof.outcome, consumer.id != submitted.id, receipt)
+        return _create_settlement(submitted, receipt)
 
     def _verify_settlement(
         self,
@@ -412,10 +496,20 @@ class Client:
             self._connections[index] = Connection(address, key, timeout_s, self._credential)
         return self._connections[index]
 
-    def _check_height(self, height: int) -> None:
-        if height < self.high_water_mark:
+    def _get_minimum_timestamp_ms(self) -> int:
+        return int(max(time.time() - self.max_answer_age_s, 0) * 1000)
+
+    def _check_freshness(
+        self, block: ledger_pb2.Absence | StateHeader, minimum_timestamp_ms: int
+    ) -> None:
+        if block.height < self.high_water_mark:
             raise VerificationError(
-                f"stale answer at height {height}, expected at least {self.high_water_mark}"
+                f"stale answer at height {block.height}, expected at least {self.high_water_mark}"
+            )
+        if block.timestamp_ms < minimum_timestamp_ms:
+            raise VerificationError(
+                f"outdated answer from a block with timestamp {block.timestamp_ms} ms, "
+                f"expected at least {minimum_timestamp_ms} ms by this machine's clock"
             )
 
     def _raise_high_water_mark(self, height: int) -> None:

@@ -1,5 +1,11 @@
 """The exceptions of this package."""
 
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .client import Settlement
+
 
 class VatrenaError(Exception):
     """Base class of every error that this package raises."""
@@ -29,6 +35,17 @@ class OutcomeUnknownError(VatrenaError):
 
     The transaction may have taken effect, or may still do so. Repeat it with the same sequence.
     """
+
+    results: "Sequence[Settlement | VatrenaError]" = ()
+    """From `submit_transactions`: the settlement or the error of each transaction, in order."""
+
+
+class NotSentError(OutcomeUnknownError):
+    """This call gave the transaction to no validator. An earlier call may have."""
+
+
+class ExpiredError(VatrenaError):
+    """The transaction's deadline has passed in the finalized log, and it will never take effect."""
 
 
 class UnknownAccountError(VatrenaError, LookupError):

@@ -125,7 +125,6 @@ impl ClientPool {
 pub fn create_client(group: &ClientGroup, preferred_validator: usize) -> Client {
     group.create_client(ClientOptions {
         preferred_validator: Some(preferred_validator as ValidatorIndex),
-        timeout: READ_TIMEOUT,
         ..ClientOptions::default()
     })
 }

@@ -163,7 +163,8 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
             usage
         })?
     );
-    runtime.shutdown_background();
+    // A handshake that is still running would race the exit handlers of the TLS library.
+    drop((runtime, reader_runtime));
     Ok(())
 }
 

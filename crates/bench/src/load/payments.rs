@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use vatrena_client::{Submission, SubmitError};
 use vatrena_types::{Outcome, ValidatorIndex};
 
@@ -56,23 +56,54 @@ async fn run_payment(context: &LoadContext, payment: SignedPayment, deadline: In
         }
     }
     let mut submission = tracked.client.submit(payment.transaction);
-    submission.set_deadline(deadline);
     if let Some(offset) = planned.duplicate_offset {
         let validator = (tracked.preferred_validator + offset) % context.plan.workload.validators;
         submission.send_copy_to(validator as ValidatorIndex);
     }
     if !is_valid {
-        return wait_for_refusal(context, &planned, submission).await;
+        _ = timeout_at(deadline, wait_for_refusal(context, &planned, submission)).await;
+    } else if timeout_at(
+        deadline,
+        repeat_until_settled(context, &planned, submission),
+    )
+    .await
+    .is_err()
+    {
+        context
+            .records
+            .lock()
+            .statistics
+            .counters
+            .add_count("timeouts", 1);
     }
-    if let Err(error) = wait_for_receipts(context, &planned, submission).await {
-        let mut records = context.records.lock();
-        match error {
-            SubmitError::Unknown { .. } => records.statistics.counters.add_count("timeouts", 1),
-            _ => (records.history).add_violation(
-                "P6",
-                format!("valid payment {:?} failed: {error}", planned.tag),
-            ),
+}
+
+/// Each submission has the library's own deadline. One that ends without a receipt is counted, and
+/// the payment is submitted again, as an application would do.
+async fn repeat_until_settled(
+    context: &LoadContext,
+    planned: &PlannedPayment,
+    mut submission: Submission,
+) {
+    let mut is_committed = false;
+    while let Err(error) =
+        wait_for_receipts(context, planned, &mut submission, &mut is_committed).await
+    {
+        {
+            let mut records = context.records.lock();
+            match error {
+                SubmitError::NotSent { .. } => records.statistics.counters.add_count("not_sent", 1),
+                SubmitError::Unknown { .. } => {
+                    records.statistics.counters.add_count("outcome_unknown", 1)
+                }
+                _ => {
+                    let message = format!("valid payment {:?} failed: {error}", planned.tag);
+                    return records.history.add_violation("P6", message);
+                }
+            }
         }
+        let client = &context.pool.clients[planned.client_index].client;
+        submission = client.submit(submission.get_transaction().clone());
     }
 }
 
@@ -97,15 +128,12 @@ async fn wait_for_refusal(
     }
 }
 
-async fn wait_for_receipts(
+async fn wait_for_commit(
     context: &LoadContext,
     planned: &PlannedPayment,
-    mut submission: Submission,
+    submission: &mut Submission,
 ) -> Result<(), SubmitError> {
     let tracked = &context.pool.clients[planned.client_index];
-    let record = describe_payment(submission.get_transaction()).expect("a generated payment");
-    let body = *submission.get_transaction().get_body();
-
     let committed = submission.wait_for_commit().await?;
     let latency = get_latency(context, planned);
     let final_validator = committed.validator_index;
@@ -141,7 +169,22 @@ async fn wait_for_receipts(
             .block_to_receipt
             .record_latency(context.clock.get_elapsed(block_time_s));
     }
+    Ok(())
+}
 
+async fn wait_for_receipts(
+    context: &LoadContext,
+    planned: &PlannedPayment,
+    submission: &mut Submission,
+    is_committed: &mut bool,
+) -> Result<(), SubmitError> {
+    let tracked = &context.pool.clients[planned.client_index];
+    let record = describe_payment(submission.get_transaction()).expect("a generated payment");
+    let body = *submission.get_transaction().get_body();
+    if !*is_committed {
+        wait_for_commit(context, planned, submission).await?;
+        *is_committed = true;
+    }
     let settled = submission.wait_for_settlement().await?;
     let latency = get_latency(context, planned);
     let (header, outcome) = (&settled.receipt.proof.header, settled.get_outcome());

@@ -43,10 +43,13 @@ pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
             let tracked = &context.pool.clients[client_index];
             let known = tracked.last_outcome.lock().filter(|_| is_payment_lookup);
             let lag = context.clock.get_elapsed(time.as_secs_f64());
-            let is_answered = match known {
-                Some(known) => look_up_payment(&context, tracked, known).await,
-                None => read_balance(&context, tracked, account).await.is_some(),
+            let read = async {
+                match known {
+                    Some(known) => look_up_payment(&context, tracked, known).await,
+                    None => read_balance(&context, tracked, account).await.is_some(),
+                }
             };
+            let is_answered = timeout(READ_TIMEOUT, read).await.unwrap_or(false);
             let latency = context.clock.get_elapsed(time.as_secs_f64());
             let statistics = &mut context.records.lock().statistics;
             statistics.lookup_scheduling_lag.record_latency(lag);

@@ -101,7 +101,7 @@ fn convert_resolution(resolution: Resolution) -> Result<Status, String> {
         Resolution::Expired(reason) => {
             return Err(format!("the payment expired without effect ({reason})"));
         }
-        Resolution::Unknown(cause) => return Err(cause),
+        Resolution::NotSent(cause) | Resolution::Unknown(cause) => return Err(cause),
     };
     Ok(Status::Final {
         outcome,

@@ -28,6 +28,8 @@ pub(crate) struct Inbox {
 struct State {
     events: VecDeque<(ValidatorIndex, Event)>,
     waker: Option<Waker>,
+    is_sent: bool,
+    is_withdrawn: bool,
 }
 
 impl Inbox {
@@ -36,6 +38,25 @@ impl Inbox {
             transaction,
             state: Mutex::default(),
         })
+    }
+
+    /// Returns whether the transaction may have left this process.
+    pub fn is_sent(&self) -> bool {
+        self.state.lock().is_sent
+    }
+
+    /// Returns whether the transaction may be sent. If so, it can no longer be withdrawn.
+    pub fn claim_for_sending(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_sent = !state.is_withdrawn;
+        state.is_sent
+    }
+
+    /// Prevents all sending, unless some has happened. Returns whether it did.
+    pub fn withdraw_transaction(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_withdrawn = !state.is_sent;
+        state.is_withdrawn
     }
 
     pub fn push_event(&self, validator_index: ValidatorIndex, event: Event) {

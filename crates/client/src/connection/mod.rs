@@ -61,7 +61,9 @@ impl CopyTable {
         while self.next_unsent_tag < self.next_tag {
             let tag = self.next_unsent_tag;
             self.next_unsent_tag += 1;
-            if let Some(copy) = self.pending.get(&tag) {
+            if let Some(copy) = self.pending.get(&tag)
+                && copy.inbox.claim_for_sending()
+            {
                 let transaction = copy.inbox.transaction.get_bytes().clone();
                 return Poll::Ready(Some(SubmitRequest { tag, transaction }));
             }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
+use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use tokio::time::Instant;
 use vatrena_types::ValidatorIndex;
 
@@ -72,10 +72,24 @@ impl Score {
     }
 }
 
+/// Iterates over the validators of the best health among those that are not excluded.
+fn iter_best_candidates(
+    scores: &[Score],
+    is_excluded: impl Fn(ValidatorIndex) -> bool,
+) -> impl Iterator<Item = (ValidatorIndex, &Score)> {
+    let candidates = (0..).zip(scores);
+    let included = candidates.clone().filter(|(index, _)| !is_excluded(*index));
+    let best_health = included.map(|(_, score)| score.health).min();
+    candidates
+        .filter(move |(index, score)| Some(score.health) == best_health && !is_excluded(*index))
+}
+
 pub(crate) struct Scoreboard {
     scores: Vec<Score>,
     /// No probe is due before this time.
     earliest_probe_at: Option<Instant>,
+    /// The source of every random choice of the group.
+    pub generator: SmallRng,
 }
 
 impl Scoreboard {
@@ -95,6 +109,7 @@ impl Scoreboard {
         Self {
             scores: vec![score; validator_count],
             earliest_probe_at: None,
+            generator: SmallRng::seed_from_u64(rand::random()),
         }
     }
 
@@ -112,37 +127,24 @@ impl Scoreboard {
     ///
     /// While a healthy validator is merely busy, waiting for it is better than a demoted one.
     pub fn choose_validator(
-        &self,
+        &mut self,
         now: Instant,
         is_excluded: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
-        self.iter_best_candidates(is_excluded)
-            .filter(|index| !self.scores[usize::from(*index)].is_busy(now))
-            .choose(&mut rand::rng())
+        iter_best_candidates(&self.scores, is_excluded)
+            .filter(|(_, score)| !score.is_busy(now))
+            .map(|(index, _)| index)
+            .choose(&mut self.generator)
     }
 
     /// Like [`Self::choose_validator`], for a read, which a full lane does not prevent.
     pub fn choose_reader(
-        &self,
+        &mut self,
         is_excluded: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
-        self.iter_best_candidates(is_excluded)
-            .choose(&mut rand::rng())
-    }
-
-    fn iter_best_candidates(
-        &self,
-        is_excluded: impl Fn(ValidatorIndex) -> bool,
-    ) -> impl Iterator<Item = ValidatorIndex> {
-        let validators = 0..self.scores.len() as ValidatorIndex;
-        let best_health = validators
-            .clone()
-            .filter(|index| !is_excluded(*index))
-            .map(|index| self.get_health(index))
-            .min();
-        validators.filter(move |index| {
-            Some(self.get_health(*index)) == best_health && !is_excluded(*index)
-        })
+        iter_best_candidates(&self.scores, is_excluded)
+            .map(|(index, _)| index)
+            .choose(&mut self.generator)
     }
 
     /// Records whether a receipt arrived before a copy sent later was committed elsewhere.
@@ -387,6 +389,7 @@ mod tests {
         let (mut scoreboard, now) = (Scoreboard::new(8), Instant::now());
         scoreboard.record_fault(0, now);
         scoreboard.record_connection_failure(1, now);
+        scoreboard.generator = SmallRng::seed_from_u64(1);
         scoreboard.record_busy(2, Duration::from_millis(50), now);
         let mut choice_counts = [0; 8];
         for _ in 0..4000 {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 use vatrena_client::{
-    ClientGroup, ClientOptions, GroupStatistics, LogContent, proto::RefusalCause,
+    ClientOptions, GroupStatistics, LogContent, SubmitError, proto::RefusalCause,
 };
 
 use crate::mock::{Behavior, MockNetwork};
@@ -36,6 +36,10 @@ fn get_maximum(seconds: &[Vec<u128>]) -> u128 {
 }
 
 async fn start_network() -> MockNetwork {
+    start_network_of(VALIDATOR_COUNT).await
+}
+
+async fn start_network_of(validator_count: usize) -> MockNetwork {
     // Socket readiness does not hold back the virtual clock, so this bounds each hop at 1 ms.
     tokio::spawn(async {
         let mut ticks = interval(Duration::from_millis(1));
@@ -43,7 +47,7 @@ async fn start_network() -> MockNetwork {
             ticks.tick().await;
         }
     });
-    let mock = MockNetwork::start(VALIDATOR_COUNT, &[]).await;
+    let mock = MockNetwork::start(validator_count, &[]).await;
     mock.pipeline.schedule_blocks();
     mock
 }
@@ -54,7 +58,7 @@ async fn measure_fault(
     apply_fault: impl FnOnce(&MockNetwork),
 ) -> Measurements {
     let mock = start_network().await;
-    let group = ClientGroup::new(&mock.network.genesis);
+    let group = mock.create_group();
     let create_client = |index| {
         group.create_client(ClientOptions {
             preferred_validator: Some((index % VALIDATOR_COUNT) as u16),
@@ -253,4 +257,47 @@ async fn log_reader_leaves_a_validator_that_trickles_blocks() {
         reader.read_block().await.unwrap();
     }
     assert!(started_at.elapsed() < Duration::from_secs(6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_confirms_the_capacity_and_sends_none_of_the_rest() {
+    const OFFERED_RATE: u32 = 4_000;
+    const CARRIED_RATE: u32 = 1_700;
+    const DURATION_S: u32 = 14;
+    let mock = start_network_of(4).await;
+    mock.pipeline.limit_rate(CARRIED_RATE);
+    // Without a send deadline, the queue would reach this timeout after 7 s.
+    let client = mock.create_group().create_client(ClientOptions {
+        timeout: Duration::from_secs(4),
+        ..ClientOptions::default()
+    });
+    let (started_at, mut payments) = (Instant::now(), Vec::new());
+    for sequence in 0..u64::from(OFFERED_RATE * DURATION_S) {
+        sleep_until(started_at + Duration::from_secs(sequence) / OFFERED_RATE).await;
+        let mut submission = client.submit(mock.sign_payment(sequence));
+        payments.push(tokio::spawn(async move {
+            submission
+                .wait_for_settlement()
+                .await
+                .map(|_| started_at.elapsed().as_secs())
+        }));
+    }
+    let results = join_all(payments).await;
+    sleep(Duration::from_secs(2)).await;
+    let received_sequences = mock.pipeline.received_sequences.lock();
+    let mut confirmed_counts = [0; 2 * DURATION_S as usize];
+    for (sequence, result) in (0..).zip(results) {
+        match result.unwrap() {
+            Ok(second) => confirmed_counts[second as usize] += 1,
+            Err(SubmitError::NotSent { .. }) => assert!(!received_sequences.contains(&sequence)),
+            Err(error) => panic!("sequence {sequence}: {error}"),
+        }
+    }
+    let steady_counts = &confirmed_counts[2..DURATION_S as usize];
+    assert!(
+        steady_counts
+            .iter()
+            .all(|&count| count >= CARRIED_RATE * 9 / 10),
+        "{confirmed_counts:?}"
+    );
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use vatrena_client::{ClientGroup, ClientOptions, LogContent};
+use vatrena_client::{ClientOptions, LogContent, NodeError};
 use vatrena_types::{Outcome, testing::parse_account};
 
 use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
@@ -126,7 +126,8 @@ async fn read_fails_with_its_cause_if_every_answer_is_stale() {
         timeout: Duration::from_secs(2),
         ..ClientOptions::default()
     };
-    let error = ClientGroup::new(&mock.network.genesis)
+    let error = mock
+        .create_group()
         .create_client(options)
         .get_head_height()
         .await
@@ -137,6 +138,62 @@ async fn read_fails_with_its_cause_if_every_answer_is_stale() {
             .contains("stale answer at height 2, expected at least 7"),
         "{error}"
     );
+}
+
+/// Starts a network whose first block is two hours old, and whose validators have `behaviors`.
+async fn start_with_old_block(behaviors: &[Behavior]) -> MockNetwork {
+    let mock = MockNetwork::start(3, behaviors).await;
+    mock.ledger.lock().clock_lag_ms = 7_200_000;
+    mock.append_payments(1);
+    mock.ledger.lock().clock_lag_ms = 0;
+    mock.append_payments(2);
+    mock
+}
+
+#[tokio::test]
+async fn new_client_skips_validators_that_answer_from_the_past() {
+    let mock = start_with_old_block(&[Behavior::CutOff; 2]).await;
+    let name = parse_account(ACCOUNT_NAME);
+    let proof = mock.create_client().get_account(name).await.unwrap();
+    assert_eq!(proof.unwrap().account.balance, 3);
+    assert!(
+        mock.create_client()
+            .get_settlement(name, 2)
+            .await
+            .unwrap()
+            .is_some()
+    );
+    assert_eq!(mock.create_client().get_head_height().await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn default_client_accepts_no_old_balance_absence_or_head() {
+    let mock = start_with_old_block(&[Behavior::CutOff; 3]).await;
+    let client = mock.create_group().create_client(ClientOptions {
+        timeout: Duration::from_secs(2),
+        ..ClientOptions::default()
+    });
+    client.connect().await.unwrap();
+    let name = parse_account(ACCOUNT_NAME);
+    let errors = tokio::join!(
+        async { client.get_account(name).await.unwrap_err() },
+        async {
+            client
+                .get_account(parse_account("nobody"))
+                .await
+                .unwrap_err()
+        },
+        async { client.get_settlement(name, 2).await.unwrap_err() },
+        async { client.get_head_height().await.unwrap_err() },
+    );
+    for error in <[_; 4]>::from(errors) {
+        assert!(
+            matches!(error.last_error, NodeError::Outdated { .. }),
+            "{error}"
+        );
+    }
+    // A receipt is final, whatever its age.
+    assert!(client.get_settlement(name, 1).await.unwrap().is_some());
 }
 
 #[tokio::test]

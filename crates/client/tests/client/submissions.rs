@@ -10,7 +10,7 @@ use vatrena_types::{
     testing::{TestNetwork, derive_key},
 };
 
-use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
+use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork, get_unix_time_ms};
 
 /// Pays, and checks both receipts offline.
 async fn settle_payment(mock: &MockNetwork, client: &Client, sequence: u64) -> Settled {
@@ -144,38 +144,110 @@ async fn reports_locally_confirmed_refusals_as_invalid() {
     );
 }
 
+fn sign_with_expiry(mock: &MockNetwork, payer: &str, expires_at_ms: u64) -> Transaction {
+    let body = TransactionBody {
+        expires_at_ms,
+        ..*mock.network.sign_payment(payer, 1, "bob", 1).get_body()
+    };
+    Transaction::sign_body(body, &[], &derive_key(payer)).unwrap()
+}
+
 #[tokio::test]
 async fn reports_expiry_only_if_an_honest_validator_confirms_it() {
     let mock = MockNetwork::start(3, &[Behavior::ClaimAbsence]).await;
-    let body = *mock.network.sign_payment("nobody", 1, "bob", 1).get_body();
-    for (expires_at_ms, expected_is_expired) in [(1, true), (1 << 40, false)] {
-        let transaction = Transaction::sign_body(
-            TransactionBody {
-                expires_at_ms,
-                ..body
-            },
-            &[],
-            &derive_key("nobody"),
-        )
-        .unwrap();
-        let error = mock
-            .create_client()
-            .submit(transaction)
-            .wait_for_settlement()
-            .await
-            .unwrap_err();
-        let SubmitError::NoEffect {
-            reported_outcome,
-            is_expired,
-        } = error
-        else {
-            panic!("{error}")
-        };
-        assert_eq!(
-            (reported_outcome, is_expired),
-            (Some(Outcome::UnknownPayer), expected_is_expired)
+    let transaction = sign_with_expiry(&mock, "nobody", get_unix_time_ms() + 3_600_000);
+    let error = mock
+        .create_client()
+        .submit(transaction)
+        .wait_for_settlement()
+        .await
+        .unwrap_err();
+    assert!(
+        matches!(
+            error,
+            SubmitError::NoEffect {
+                reported_outcome: Some(Outcome::UnknownPayer),
+                is_expired: false
+            }
+        ),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn outcome_is_final_after_the_payers_deadline() {
+    let refusal = Behavior::Refuse(RefusalCause::Overloaded);
+    // A payment that is never ordered, and one that is ordered without effect.
+    for (payer, behaviors) in [
+        (ACCOUNT_NAME, &[refusal; 3][..]),
+        ("nobody", &[Behavior::ClaimAbsence]),
+    ] {
+        let mock = MockNetwork::start(3, behaviors).await;
+        let expires_at_ms = get_unix_time_ms() + 1_000;
+        let mut submission =
+            mock.create_client()
+                .submit(sign_with_expiry(&mock, payer, expires_at_ms));
+        let error = submission.wait_for_final_outcome().await.unwrap_err();
+        assert!(
+            matches!(
+                error,
+                SubmitError::NoEffect {
+                    is_expired: true,
+                    ..
+                }
+            ),
+            "{error}"
         );
+        assert!(get_unix_time_ms() > expires_at_ms);
     }
+}
+
+#[tokio::test]
+async fn finds_at_the_deadline_a_settlement_that_no_stream_reported() {
+    let mock = MockNetwork::start(3, &[Behavior::Refuse(RefusalCause::Overloaded); 3]).await;
+    let transaction = sign_with_expiry(&mock, ACCOUNT_NAME, get_unix_time_ms() + 500);
+    mock.ledger
+        .lock()
+        .append_transaction(0, transaction.clone());
+    let mut submission = mock.create_client().submit(transaction);
+    assert_eq!(
+        submission
+            .wait_for_final_outcome()
+            .await
+            .unwrap()
+            .get_outcome(),
+        Outcome::Settled
+    );
+}
+
+#[tokio::test]
+async fn reports_not_sent_while_no_validator_is_reachable_and_resumes_after_it() {
+    let mock = MockNetwork::start(3, &[Behavior::Down; 3]).await;
+    let mut submission = mock.create_client().submit(mock.sign_payment(1));
+    submission.set_deadline(Instant::now() + Duration::from_millis(400));
+    let error = submission.wait_for_commit().await.unwrap_err();
+    assert!(matches!(error, SubmitError::NotSent { .. }), "{error}");
+
+    mock.set_behavior(1, Behavior::Honest);
+    submission.set_deadline(Instant::now() + Duration::from_secs(60));
+    submission.wait_for_settlement().await.unwrap();
+}
+
+#[tokio::test]
+async fn commit_wait_ends_when_another_transaction_has_the_sequence() {
+    let mock = MockNetwork::start(1, &[Behavior::SkipOrdering]).await;
+    mock.append_payments(1);
+    let mut other =
+        mock.create_client()
+            .submit(mock.network.sign_payment(ACCOUNT_NAME, 1, "carol", 2));
+    assert!(matches!(
+        other.wait_for_commit().await,
+        Err(SubmitError::NotOrdered)
+    ));
+    assert_eq!(
+        other.wait_for_settlement().await.unwrap().get_outcome(),
+        Outcome::SequenceUsed
+    );
 }
 
 #[tokio::test]
@@ -187,15 +259,19 @@ async fn reports_unknown_at_the_deadline_and_resumes_after_it() {
     while client.get_group().get_statistics().refusal_count == 0 {
         submission.set_deadline(Instant::now() + Duration::from_millis(200));
         let error = submission.wait_for_commit().await.unwrap_err();
-        assert!(matches!(error, SubmitError::Unknown { .. }), "{error}");
+        assert!(
+            matches!(
+                error,
+                SubmitError::Unknown { .. } | SubmitError::NotSent { .. }
+            ),
+            "{error}"
+        );
     }
+    // A validator that refuses a transaction may still order it.
+    let error = submission.wait_for_commit().await.unwrap_err();
     assert!(
-        submission
-            .wait_for_commit()
-            .await
-            .unwrap_err()
-            .to_string()
-            .contains("mock refusal")
+        matches!(error, SubmitError::Unknown { .. }) && error.to_string().contains("mock refusal"),
+        "{error}"
     );
 
     mock.set_behavior(2, Behavior::Honest);

@@ -7,15 +7,19 @@ use std::{
 
 use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
-    Account, AccountId, AccountProof, Batch, BlockHeader, CommitProof, CommitVote, Digest,
-    FinalizedBlock, Outcome, ResultCertificate, ResultHeader, Role, SettlementProof, StateHeader,
-    Transaction, ValidatorIndex, encode, hash_batch_results, hash_result,
+    Account, AccountId, AccountProof, Batch, BlockFields, BlockHeader, CommitProof, CommitVote,
+    Digest, FinalizedBlock, Outcome, ResultCertificate, ResultHeader, Role, SettlementProof,
+    StateHeader, Transaction, ValidatorIndex, encode, hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
 
 /// The only account. Its balance equals the height of the state.
 pub const ACCOUNT_NAME: &str = "alice";
+
+pub fn get_unix_time_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
 
 #[derive(Clone)]
 pub struct MockBlock {
@@ -30,6 +34,8 @@ pub struct MockLedger {
     network: TestNetwork,
     /// The block at height h has index h - 1.
     pub blocks: Vec<MockBlock>,
+    /// How far the timestamps of new blocks are behind the wall clock.
+    pub clock_lag_ms: u64,
     consumed_sequences: HashSet<u64>,
     settlements: HashMap<(AccountId, u64), Settlement>,
 }
@@ -39,6 +45,7 @@ impl MockLedger {
         Self {
             network,
             blocks: Vec::new(),
+            clock_lag_ms: 0,
             consumed_sequences: HashSet::new(),
             settlements: HashMap::new(),
         }
@@ -76,6 +83,10 @@ impl MockLedger {
             parent,
             &batches.values().map(Batch::get_id).collect::<Vec<_>>(),
         );
+        let header = BlockHeader::new(BlockFields {
+            timestamp_ms: (get_unix_time_ms() - self.clock_lag_ms).max(parent.timestamp_ms + 1),
+            ..BlockFields::clone(&header)
+        });
         let certificate = Arc::new(self.network.certify_statement(CommitVote(header.get_ref())));
         let (lane_tree, encoded_certificate) = (
             header.build_lane_tree(),
@@ -189,6 +200,13 @@ impl MockLedger {
             .cloned()
     }
 
+    pub fn get_timestamp_ms(&self, height: u64) -> u64 {
+        self.blocks[height as usize - 1]
+            .finalized
+            .header
+            .timestamp_ms
+    }
+
     pub fn prove_account(&self, height: u64) -> AccountProof {
         let account = Account {
             id: parse_account(ACCOUNT_NAME),
@@ -206,7 +224,7 @@ impl MockLedger {
         let header = StateHeader {
             height,
             block_hash: Digest::ZERO,
-            timestamp_ms: 0,
+            timestamp_ms: self.get_timestamp_ms(height),
             accounts_root: tree.get_root(),
         };
         AccountProof {

@@ -4,15 +4,21 @@ mod ledger;
 mod pipeline;
 mod validator;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use hyper::server::conn::http2;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     service::TowerToHyperService,
 };
-pub use ledger::ACCOUNT_NAME;
 use ledger::MockLedger;
+pub use ledger::{ACCOUNT_NAME, get_unix_time_ms};
 use parking_lot::Mutex;
 use pipeline::Pipeline;
 use tokio::{
@@ -51,6 +57,10 @@ pub enum Behavior {
     ClaimAbsence,
     /// Answers everything with valid proofs about the first block.
     ServeFirstBlock,
+    /// Answers reads truthfully as of the first block, like a validator that has been cut off since.
+    CutOff,
+    /// Answers with the settlement of the sequence, and orders nothing.
+    SkipOrdering,
     /// Flips a bit in every proof, at this index modulo its length.
     FlipBit {
         byte_index: usize,
@@ -67,6 +77,7 @@ pub struct MockNetwork {
     pub pipeline: Arc<Pipeline>,
     pub behaviors: Vec<Arc<Mutex<Behavior>>>,
     servers: Vec<AbortHandle>,
+    group_count: AtomicU64,
 }
 
 impl MockNetwork {
@@ -100,6 +111,7 @@ impl MockNetwork {
             pipeline,
             behaviors,
             servers,
+            group_count: AtomicU64::new(0),
         }
     }
 
@@ -116,9 +128,17 @@ impl MockNetwork {
     pub fn create_client(&self) -> Client {
         let options = ClientOptions {
             preferred_validator: Some(0),
+            // The mock makes no blocks while it is idle.
+            max_answer_age: Some(Duration::from_secs(3_600)),
             ..ClientOptions::default()
         };
-        ClientGroup::new(&self.network.genesis).create_client(options)
+        self.create_group().create_client(options)
+    }
+
+    /// Creates a group whose seed is the number of groups created before it.
+    pub fn create_group(&self) -> ClientGroup {
+        ClientGroup::new(&self.network.genesis)
+            .with_seed(self.group_count.fetch_add(1, Ordering::Relaxed))
     }
 
     pub fn sign_payment(&self, sequence: u64) -> Transaction {

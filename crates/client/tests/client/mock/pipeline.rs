@@ -1,6 +1,11 @@
 //! The time that the mock network takes to commit a transaction: none, unless blocks are scheduled.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{
@@ -16,6 +21,7 @@ pub const SETTLEMENT_DELAY: Duration = Duration::from_millis(15);
 const BLOCK_INTERVAL: Duration = Duration::from_millis(25);
 /// Sealing and storage at a quorum.
 const DISSEMINATION_DELAY_MS: Range<u64> = 50..110;
+const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(800);
 const FINALITY_DELAY: Duration = Duration::from_millis(25);
 
 type PendingLanes = BTreeMap<ValidatorIndex, (Vec<Transaction>, Vec<oneshot::Sender<Commit>>)>;
@@ -25,6 +31,10 @@ pub struct Pipeline {
     /// `None` while every transaction is committed at once, in a block of its own.
     pending_lanes: Mutex<Option<PendingLanes>>,
     paused_until: Mutex<Instant>,
+    /// The time that each transaction occupies the network, and when the admitted ones are done.
+    capacity: Mutex<(Duration, Instant)>,
+    /// The sequences of all transactions that any validator has received.
+    pub received_sequences: Mutex<HashSet<u64>>,
 }
 
 impl Pipeline {
@@ -33,6 +43,8 @@ impl Pipeline {
             ledger,
             pending_lanes: Mutex::default(),
             paused_until: Mutex::new(Instant::now()),
+            capacity: Mutex::new((Duration::ZERO, Instant::now())),
+            received_sequences: Mutex::default(),
         }
     }
 
@@ -53,6 +65,19 @@ impl Pipeline {
     /// Finalizes nothing for `duration`, as in a view change.
     pub fn pause_blocks(&self, duration: Duration) {
         *self.paused_until.lock() = Instant::now() + duration;
+    }
+
+    pub fn limit_rate(&self, transactions_per_second: u32) {
+        self.capacity.lock().0 = Duration::from_secs(1) / transactions_per_second;
+    }
+
+    /// Returns when a new transaction leaves the admission queue, or `None` if that queue is full.
+    pub fn admit_transaction(&self) -> Option<Instant> {
+        let (now, (service_time, idle_at)) = (Instant::now(), &mut *self.capacity.lock());
+        (*idle_at < now + MAX_ADMISSION_DELAY).then(|| {
+            *idle_at = now.max(*idle_at) + *service_time;
+            *idle_at
+        })
     }
 
     pub async fn commit_transaction(

@@ -8,7 +8,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
@@ -17,7 +17,7 @@ use vatrena_types::{Transaction, ValidatorIndex, encode};
 
 use super::{
     Behavior,
-    ledger::{ACCOUNT_NAME, MockLedger},
+    ledger::{ACCOUNT_NAME, MockLedger, get_unix_time_ms},
     pipeline::{Pipeline, SETTLEMENT_DELAY},
 };
 
@@ -27,6 +27,14 @@ pub struct MockValidator {
     pub ledger: Arc<Mutex<MockLedger>>,
     pub behavior: Arc<Mutex<Behavior>>,
     pub pipeline: Arc<Pipeline>,
+}
+
+fn create_refusal(cause: RefusalCause) -> Event {
+    Event::Refusal(Refusal {
+        cause: cause.into(),
+        message: "mock refusal".to_owned(),
+        retry_after_ms: 100,
+    })
 }
 
 impl MockValidator {
@@ -44,7 +52,21 @@ impl MockValidator {
 
     async fn answer_submission(self, transaction: Bytes) -> Vec<Event> {
         let behavior = self.get_behavior();
+        let transaction =
+            Transaction::decode(transaction).expect("the client sends well-formed transactions");
+        let (body, id) = (*transaction.get_body(), transaction.get_id());
+        self.pipeline
+            .received_sequences
+            .lock()
+            .insert(body.sequence);
         match behavior {
+            Behavior::SkipOrdering => {
+                let settlement = self
+                    .ledger
+                    .lock()
+                    .find_settlement(body.payer.as_str(), body.sequence);
+                return Vec::from_iter(settlement.map(Event::Settlement));
+            }
             Behavior::Silent => return Vec::new(),
             Behavior::RefuseLate => {
                 sleep(Duration::from_millis(160)).await;
@@ -53,19 +75,15 @@ impl MockValidator {
                     ..Refusal::default()
                 })];
             }
-            Behavior::Refuse(cause) => {
-                return vec![Event::Refusal(Refusal {
-                    cause: cause.into(),
-                    message: "mock refusal".to_owned(),
-                    retry_after_ms: 100,
-                })];
-            }
+            Behavior::Refuse(cause) => return vec![create_refusal(cause)],
             _ => {}
         }
-        let transaction =
-            Transaction::decode(transaction).expect("the client sends well-formed transactions");
-        let body = *transaction.get_body();
-        let id = transaction.get_id();
+        let Some(admitted_at) = self.pipeline.admit_transaction() else {
+            return vec![create_refusal(RefusalCause::Overloaded)];
+        };
+        if admitted_at > Instant::now() {
+            sleep_until(admitted_at).await;
+        }
         if let Behavior::Slow(delay) = behavior {
             sleep(delay).await;
         }
@@ -111,11 +129,24 @@ impl MockValidator {
         ]
     }
 
+    /// An honest validator reports the present, since a real network makes blocks while it is idle.
+    fn report_absence(&self, ledger: &MockLedger, height: u64) -> Absence {
+        let timestamp_ms = match self.get_behavior() {
+            Behavior::ClaimAbsence => u64::MAX,
+            Behavior::CutOff => ledger.get_timestamp_ms(height),
+            _ => get_unix_time_ms(),
+        };
+        Absence {
+            height,
+            timestamp_ms,
+        }
+    }
+
     /// Returns the height at which this validator answers reads.
     async fn get_served_height(&self) -> u64 {
         match self.get_behavior() {
             Behavior::Silent => std::future::pending().await,
-            Behavior::ServeFirstBlock => 1,
+            Behavior::ServeFirstBlock | Behavior::CutOff => 1,
             _ => self.ledger.lock().blocks.len() as u64,
         }
     }
@@ -188,6 +219,7 @@ impl Ledger for MockValidator {
         let ledger = self.ledger.lock();
         let settlement = match self.get_behavior() {
             Behavior::ClaimAbsence => None,
+            Behavior::CutOff if request.sequence > 1 => None,
             Behavior::ServeFirstBlock => ledger.find_settlement(ACCOUNT_NAME, 1),
             _ => ledger.find_settlement(&request.payer, request.sequence),
         };
@@ -196,17 +228,7 @@ impl Ledger for MockValidator {
                 self.corrupt_bytes(&mut settlement.proof);
                 get_settlement_response::Result::Settlement(settlement)
             }
-            None => {
-                let timestamp_ms = if self.get_behavior() == Behavior::ClaimAbsence {
-                    u64::MAX
-                } else {
-                    25 * height
-                };
-                get_settlement_response::Result::Absence(Absence {
-                    height,
-                    timestamp_ms,
-                })
-            }
+            None => get_settlement_response::Result::Absence(self.report_absence(&ledger, height)),
         };
         Ok(Response::new(GetSettlementResponse {
             result: Some(result),
@@ -221,10 +243,7 @@ impl Ledger for MockValidator {
         let result = if request.get_ref().name != ACCOUNT_NAME
             || self.get_behavior() == Behavior::ClaimAbsence
         {
-            get_account_response::Result::Absence(Absence {
-                height,
-                timestamp_ms: 0,
-            })
+            get_account_response::Result::Absence(self.report_absence(&self.ledger.lock(), height))
         } else {
             let mut proof = encode(&self.ledger.lock().prove_account(height)).into();
             self.corrupt_bytes(&mut proof);
@@ -240,18 +259,14 @@ impl Ledger for MockValidator {
         _request: Request<GetHeadRequest>,
     ) -> Result<Response<GetHeadResponse>, Status> {
         let height = self.get_served_height().await;
-        let mut certificate = encode(
-            self.ledger.lock().blocks[height as usize - 1]
-                .finalized
-                .certificate
-                .as_ref()
-                .unwrap(),
-        )
-        .into();
+        let block = self.ledger.lock().blocks[height as usize - 1]
+            .finalized
+            .clone();
+        let mut certificate = encode(&block.certificate.unwrap()).into();
         self.corrupt_bytes(&mut certificate);
         Ok(Response::new(GetHeadResponse {
             certificate,
-            ..GetHeadResponse::default()
+            block: encode(&block.header.get_summary()).into(),
         }))
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Any number of copies is safe, because the ledger executes a (payer, sequence) at most once.
 
+mod copies;
+
 use std::{
     pin::pin,
     sync::{Arc, atomic::Ordering},
@@ -17,29 +19,29 @@ use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
 
 use crate::{
     Client, Committed, NodeError, ReadError, Settled, SubmitError,
-    backlog::join_backlog,
-    connection::{Connection, Event, Inbox, TransactionCopy},
+    clock::get_unix_time_ms,
+    connection::{Event, Inbox, TransactionCopy},
     context::GroupContext,
     error::Denials,
-    failover::{Hedge, HedgeTimer, Stage},
-    probe::start_due_probe,
-    proto::{Refusal, RefusalCause},
+    failover::{HedgeTimer, Stage},
     reads::Answer,
 };
 
-/// This many failed copies are replaced at once. Later ones wait for an exponential back-off.
-const IMMEDIATE_RETRY_COUNT: u32 = 3;
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-/// The back-off grows to this, or to an eighth of the submission's age if that is more.
-const BACKOFF_LIMIT: Duration = Duration::from_millis(250);
+/// A transaction that has not been sent by this fraction of its timeout is never sent. Otherwise a
+/// queue would send each transaction just before its deadline, and confirm none.
+const SEND_DEADLINE_DIVISOR: u32 = 2;
 
-/// A transaction on its way. Both waits are cancel-safe, and can be repeated after
+/// A transaction on its way. All waits are cancel-safe, and can be repeated after
 /// [`Submission::set_deadline`]. Dropping the handle stops the retries but revokes nothing.
 pub struct Submission {
     client: Client,
     inbox: Arc<Inbox>,
     history: SubmissionHistory,
     deadline: Instant,
+    /// When to give up if no copy has left this process.
+    send_deadline: Instant,
+    /// When the transaction expires by this machine's clock; `None` if that is too far to represent.
+    expires_at: Option<Instant>,
     /// The copies that a validator may still answer, oldest first.
     copies: Vec<LiveCopy>,
     hedge_timer: HedgeTimer,
@@ -54,6 +56,10 @@ pub struct Submission {
     committed: Option<Box<Committed>>,
     settled: Option<Box<Settled>>,
     reported_outcome: Option<Outcome>,
+    /// Whether an absence ends the wait only after the expiry.
+    needs_final_outcome: bool,
+    /// Set once such an absence was found before the expiry.
+    is_waiting_for_expiry: bool,
 }
 
 /// What a submission has done so far.
@@ -82,10 +88,12 @@ impl Submission {
     pub(crate) fn start(client: Client, transaction: Transaction, now: Instant) -> Self {
         let context = &client.get_group().context;
         let hedge_timer = context.hedge_policy.lock().start_timer(Stage::Commit, now);
+        let validity_ms = (transaction.get_body().expires_at_ms).saturating_sub(get_unix_time_ms());
         let mut submission = Self {
             invalidity: transaction
                 .check_network(context.committee.get_chain_id())
                 .err(),
+            expires_at: now.checked_add(Duration::from_millis(validity_ms)),
             inbox: Inbox::new(transaction),
             denials: Denials::default(),
             history: SubmissionHistory {
@@ -95,6 +103,7 @@ impl Submission {
                 committed_copy_sent_at: None,
             },
             deadline: now + client.get_timeout(),
+            send_deadline: now + client.get_timeout() / SEND_DEADLINE_DIVISOR,
             copies: Vec::with_capacity(1),
             hedge_timer,
             retry_at: None,
@@ -104,6 +113,8 @@ impl Submission {
             committed: None,
             settled: None,
             reported_outcome: None,
+            needs_final_outcome: false,
+            is_waiting_for_expiry: false,
             client,
         };
         match (
@@ -125,9 +136,12 @@ impl Submission {
         self.history
     }
 
-    /// Replaces the time at which the waits end with [`SubmitError::Unknown`].
+    /// Replaces the time at which the waits end with [`SubmitError::Unknown`]. If nothing can be sent
+    /// in the first half of the remaining time, they end then with [`SubmitError::NotSent`].
     pub fn set_deadline(&mut self, deadline: Instant) {
+        let now = Instant::now();
         self.deadline = deadline;
+        self.send_deadline = now + deadline.saturating_duration_since(now) / SEND_DEADLINE_DIVISOR;
     }
 
     /// Sends a further copy to a member of the committee, unless it has one already.
@@ -163,10 +177,31 @@ impl Submission {
             .expect("the wait ends with a settlement"))
     }
 
+    /// Like [`Self::wait_for_settlement`], but waits until the outcome is final either way: there is
+    /// a receipt, or the transaction's `expires_at_ms` has passed without one, which is reported as
+    /// [`SubmitError::NoEffect`] with `is_expired`. The result is [`SubmitError::Unknown`] only if the
+    /// network finalizes nothing within the client's timeout after that time.
+    pub async fn wait_for_final_outcome(&mut self) -> Result<&Settled, SubmitError> {
+        let timeout = self.client.get_timeout();
+        if let Some(deadline) = self.expires_at.and_then(|time| time.checked_add(timeout)) {
+            self.deadline = self.deadline.max(deadline);
+            self.send_deadline = self.deadline;
+            self.needs_final_outcome = true;
+        }
+        self.wait_for_settlement().await
+    }
+
     async fn run_until(&mut self, is_done: fn(&Self) -> bool) -> Result<(), SubmitError> {
         let mut lookup: Option<Lookup> = None;
         let mut timer = pin!(sleep_until(self.deadline));
         while !is_done(self) {
+            if self
+                .settled
+                .as_ref()
+                .is_some_and(|settled| settled.is_other_transaction)
+            {
+                return Err(SubmitError::NotOrdered);
+            }
             if let Some(error) = &self.invalidity {
                 return Err(error.clone().into());
             }
@@ -175,15 +210,15 @@ impl Submission {
             {
                 return Err(SubmitError::AccessDenied(error.clone()));
             }
-            if self.committed.is_some()
-                && lookup.is_none()
-                && !self.copies.iter().any(|live| live.is_committed)
-            {
+            let lookup_at = self.get_lookup_time().filter(|_| lookup.is_none());
+            if lookup_at.is_some_and(|time| time <= Instant::now()) {
                 lookup = Some(self.start_lookup());
+                continue;
             }
             let hedge_at =
                 (lookup.is_none() && !self.copies.is_empty()).then_some(self.hedge_timer.deadline);
-            let wake_at = [hedge_at, self.retry_at]
+            let give_up_at = (!self.inbox.is_sent()).then_some(self.send_deadline);
+            let wake_at = [hedge_at, self.retry_at, lookup_at, give_up_at]
                 .into_iter()
                 .flatten()
                 .fold(self.deadline, Instant::min);
@@ -205,13 +240,35 @@ impl Submission {
         Ok(())
     }
 
+    /// Returns when to look the outcome up, even if no settlement is overdue.
+    fn get_lookup_time(&self) -> Option<Instant> {
+        let is_stream_lost =
+            self.committed.is_some() && !self.copies.iter().any(|live| live.is_committed);
+        match is_stream_lost && !self.is_waiting_for_expiry {
+            true => Some(self.history.started_at),
+            false => self.expires_at.filter(|_| self.settled.is_none()),
+        }
+    }
+
     /// Returns whether the settlement is overdue, and should be looked up.
     fn handle_timer(&mut self, hedge_at: Option<Instant>) -> Result<bool, SubmitError> {
         let now = Instant::now();
+        let elapsed = now - self.history.started_at;
+        if now >= self.send_deadline && self.inbox.withdraw_transaction() {
+            // The new inbox lets a wait with a later deadline start afresh.
+            self.inbox = Inbox::new(self.get_transaction().clone());
+            self.copies.clear();
+            (self.retry_at, self.backlog_release) = (Some(now), None);
+            let last_error = self.last_error.1.clone();
+            return Err(SubmitError::NotSent {
+                elapsed,
+                last_error,
+            });
+        }
         if now >= self.deadline {
             let (validator_index, last_error) = self.last_error.clone();
             return Err(SubmitError::Unknown {
-                elapsed: now - self.history.started_at,
+                elapsed,
                 validator_index,
                 last_error,
             });
@@ -281,7 +338,6 @@ impl Submission {
         self.backlog_release = None;
         if self.copies.is_empty() {
             let now = Instant::now();
-            start_due_probe(self.client.get_group(), self.get_transaction(), now);
             self.restart_hedge_timer(Stage::Commit, now);
             self.send_first_copy(now);
         }
@@ -309,40 +365,6 @@ impl Submission {
         self.restart_hedge_timer(Stage::Settlement, now);
     }
 
-    /// A refusal is final only if the client can confirm its cause.
-    fn handle_refusal(&mut self, copy_index: usize, refusal: &Refusal, now: Instant) {
-        let live = &self.copies[copy_index];
-        let validator_index = live.copy.get_validator_index();
-        let context = &self.client.get_group().context;
-        context.counters.refusals.fetch_add(1, Ordering::Relaxed);
-        let cause = refusal.cause();
-        if !matches!(cause, RefusalCause::Overloaded | RefusalCause::Unavailable) {
-            self.invalidity = self
-                .inbox
-                .transaction
-                .verify_signature(context.committee.get_chain_id())
-                .err();
-        }
-        if self.invalidity.is_none() {
-            let typical_latency = context
-                .hedge_policy
-                .lock()
-                .get_typical_latency(Stage::Commit);
-            let mut scoreboard = context.scoreboard.lock();
-            scoreboard.record_busy(
-                validator_index,
-                Duration::from_millis(refusal.retry_after_ms.into()),
-                now,
-            );
-            if cause != RefusalCause::Overloaded {
-                scoreboard.record_fault(validator_index, now);
-            } else if now > live.sent_at + typical_latency / 2 {
-                // Refusing just before each hedge would otherwise delay payments with impunity.
-                scoreboard.record_receipt(validator_index, true, now);
-            }
-        }
-    }
-
     fn handle_lookup(
         &mut self,
         result: Result<Answer<Settled>, ReadError>,
@@ -356,10 +378,17 @@ impl Submission {
             }
             Ok(Answer::Absent { timestamp_ms }) => {
                 let is_expired = timestamp_ms > self.get_transaction().get_body().expires_at_ms;
-                return Err(SubmitError::NoEffect {
-                    reported_outcome: self.reported_outcome,
-                    is_expired,
-                });
+                if is_expired || !self.needs_final_outcome {
+                    return Err(SubmitError::NoEffect {
+                        reported_outcome: self.reported_outcome,
+                        is_expired,
+                    });
+                }
+                self.is_waiting_for_expiry = true;
+                self.copies.clear();
+            }
+            Err(error) if error.is_access_denied() => {
+                return Err(SubmitError::AccessDenied(error.last_error));
             }
             Err(error) => self.last_error = (error.validator_index, error.last_error),
         }
@@ -377,10 +406,18 @@ impl Submission {
             .settlement_lookups
             .fetch_add(1, Ordering::Relaxed);
         let (client, claim) = (self.client.clone(), self.get_transaction().get_claim());
-        let minimum_height = self
+        let height = self
             .committed
             .as_ref()
             .map_or(0, |committed| committed.get_height());
+        let mut freshness = client.get_freshness(height);
+        if self.expires_at.is_some_and(|time| time <= Instant::now()) {
+            freshness.minimum_timestamp_ms = self
+                .get_transaction()
+                .get_body()
+                .expires_at_ms
+                .saturating_add(1);
+        }
         let late_validator = self
             .copies
             .iter()
@@ -389,122 +426,9 @@ impl Submission {
         let submitted_id = Some(self.get_transaction().get_id());
         Box::pin(async move {
             client
-                .find_settlement(&claim, minimum_height, late_validator, submitted_id)
+                .find_settlement(&claim, freshness, late_validator, submitted_id)
                 .await
         })
-    }
-
-    fn send_hedge(&mut self, hedge: Hedge, now: Instant) {
-        self.score_copies(now, |_| hedge.is_overtaken.then_some(true));
-        self.copies
-            .iter_mut()
-            .for_each(|live| live.hedge_count += 1);
-        let sent_count = (0..hedge.fan_out)
-            .take_while(|_| self.send_to_unused_validator(now))
-            .count();
-        self.get_context()
-            .counters
-            .hedges
-            .fetch_add(sent_count as u64, Ordering::Relaxed);
-    }
-
-    fn send_first_copy(&mut self, now: Instant) {
-        match self.client.select_connection(now) {
-            Some(connection) => self.send_copy(connection, now),
-            None => self.wait_in_backlog(),
-        }
-    }
-
-    fn replace_failed_copy(&mut self, now: Instant) {
-        if self.copies.is_empty() {
-            self.restart_hedge_timer(Stage::Commit, now);
-        }
-        if self.send_to_unused_validator(now) {
-            self.get_context()
-                .counters
-                .retries
-                .fetch_add(1, Ordering::Relaxed);
-        } else if self.copies.is_empty() {
-            self.wait_in_backlog();
-        }
-    }
-
-    fn wait_in_backlog(&mut self) {
-        self.backlog_release = Some(join_backlog(
-            &self.client.get_group().context,
-            self.history.started_at,
-        ));
-    }
-
-    fn restart_hedge_timer(&mut self, stage: Stage, now: Instant) {
-        self.hedge_timer = self
-            .client
-            .get_group()
-            .context
-            .hedge_policy
-            .lock()
-            .start_timer(stage, now);
-    }
-
-    fn schedule_retry(&mut self, now: Instant) {
-        self.failure_count += 1;
-        let backoff = match self.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1) {
-            None => Duration::ZERO,
-            Some(exponent) => INITIAL_BACKOFF.saturating_mul(2u32.saturating_pow(exponent)),
-        };
-        let limit = BACKOFF_LIMIT.max((now - self.history.started_at) / 8);
-        self.retry_at = Some(now + backoff.min(limit).mul_f32(rand::random_range(0.5..1.0)));
-    }
-
-    /// Returns whether there was a validator to send to.
-    fn send_to_unused_validator(&mut self, now: Instant) -> bool {
-        let choice = self
-            .get_context()
-            .scoreboard
-            .lock()
-            .choose_validator(now, |index| self.find_copy(index).is_some());
-        if let Some(validator_index) = choice {
-            self.send_copy(
-                self.client
-                    .get_group()
-                    .get_shared_connection(validator_index, now),
-                now,
-            );
-        }
-        choice.is_some()
-    }
-
-    fn send_copy(&mut self, connection: Arc<Connection>, now: Instant) {
-        self.history
-            .first_validator
-            .get_or_insert(connection.validator_index);
-        self.history.copy_count += 1;
-        let copy = connection.send_copy(&self.inbox, now);
-        self.copies.push(LiveCopy {
-            copy,
-            sent_at: now,
-            hedge_count: 0,
-            is_scored: false,
-            is_committed: false,
-        });
-    }
-
-    /// Reports each copy to the scoreboard at most once per stage, as late or timely, if
-    /// `judge_lateness` can tell.
-    fn score_copies(&mut self, now: Instant, judge_lateness: impl Fn(&LiveCopy) -> Option<bool>) {
-        let mut scoreboard = self.client.get_group().context.scoreboard.lock();
-        for live in self.copies.iter_mut().filter(|live| !live.is_scored) {
-            if let Some(is_late) = judge_lateness(live) {
-                live.is_scored = true;
-                scoreboard.record_receipt(live.copy.get_validator_index(), is_late, now);
-            }
-        }
-    }
-
-    fn find_copy(&self, validator_index: ValidatorIndex) -> Option<usize> {
-        self.copies
-            .iter()
-            .position(|live| live.copy.get_validator_index() == validator_index)
     }
 
     fn get_context(&self) -> &GroupContext {
