@@ -3,7 +3,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use vatrena_fuzz::{BLOCKS, NETWORK, write_seeds};
-use vatrena_node::chain::{message::Message, verify::verify_response};
+use vatrena_replica::header_sync::{message::Message, verify::verify_response};
 use vatrena_types::encode;
 
 fn list_seeds() -> [Vec<u8>; 2] {

@@ -20,6 +20,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use clap::Parser;
+use vatrena_node::fork::ChainForked;
 
 use crate::output::{ClosedOutput, Exit, UsageError, print_diagnostic};
 
@@ -34,7 +35,7 @@ const MAX_WORKER_THREADS: usize = 4;
 #[command(
     name = "vatrena",
     version,
-    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 rejected, 4 outcome unknown"
+    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 rejected, 4 outcome unknown, 5 chain forked"
 )]
 enum Command {
     /// Start a temporary network, make a payment and verify it
@@ -85,7 +86,7 @@ enum Command {
     Status(commands::status::Arguments),
     /// Measure the members' links under bulk load before launch, and recommend a delay bound
     Probe(commands::probe::Arguments),
-    /// Check stored evidence of equivocation offline
+    /// Check stored evidence of an equivocation or a fork offline
     Evidence(commands::evidence::Arguments),
     /// Move a node's sealed segments to another file system
     Archive(commands::archive::Arguments),
@@ -99,6 +100,8 @@ fn main() {
         print_diagnostic(format_args!("error: {error:#}"));
         if error.is::<UsageError>() {
             Exit::Usage
+        } else if error.is::<ChainForked>() {
+            Exit::ChainForked
         } else {
             Exit::Error
         }

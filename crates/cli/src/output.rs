@@ -15,6 +15,8 @@ pub enum Exit {
     Usage = 2,
     Rejected = 3,
     Unknown = 4,
+    /// A node has evidence that the chain has forked. `deploy/vatrena.service` does not restart it.
+    ChainForked = 5,
 }
 
 /// An invalid argument that is detected after parsing, since it depends on the network.

@@ -33,7 +33,7 @@ pub struct ExecutionContext {
 /// The queue ends through which certification reaches the peers.
 pub struct ExecutionQueues {
     pub input: QueueReceiver<ExecutionInput>,
-    pub own_input: QueueSender<ExecutionInput>,
+
     pub control: QueueSender<ControlInput>,
     pub bulk: QueueSender<BulkInput>,
 }

@@ -3,24 +3,17 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
 use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule, UsedIds};
-use vatrena_runtime::{stages::Stage, watch::ExecutedHeight};
+use vatrena_replica::certification::{Input, MAX_BACKLOG_BLOCKS};
+use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
 use vatrena_storage::sequence_index::{Entry, Key, Position};
 use vatrena_types::{Batch, BlockHeader};
 
-use super::{
-    ExecutionContext, Shared,
-    certifier::{LocalInput, LocalSender},
-    reader::Chunk,
-    receive_item,
-    state::StateInput,
-};
+use super::{ExecutionContext, Shared, reader::Chunk, receive_item, state::StateInput};
 
-/// Executed blocks that may wait for their certificates.
-pub const MAX_BACKLOG_BLOCKS: usize = 1024;
-/// The memory of those blocks: about four checkpoints at 150,000 transactions a second.
+/// The memory of the executed blocks that wait for their certificates: about four checkpoints at 150,000 transactions a second.
 const MAX_BACKLOG_BYTES: usize = 96 << 20;
 /// A changed account, and an estimate of the tree nodes that change with it.
 const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
@@ -46,8 +39,8 @@ impl Backlog {
 struct Executor {
     context: Arc<ExecutionContext>,
     shared: Arc<Shared>,
-    certifier: LocalSender,
-    state_hasher: Sender<StateInput>,
+    certifier: QueueSender<Input>,
+    state_hasher: QueueSender<StateInput>,
     schedule: CheckpointSchedule,
     /// Counted since the process started.
     total_transaction_count: u64,
@@ -65,8 +58,8 @@ pub fn start_thread(
     shared: &Arc<Shared>,
     checkpoint_timestamp_ms: u64,
     chunks: Receiver<Chunk>,
-    certifier: LocalSender,
-    state_hasher: Sender<StateInput>,
+    certifier: QueueSender<Input>,
+    state_hasher: QueueSender<StateInput>,
 ) -> Result<()> {
     let mut executor = Executor {
         context: context.clone(),
@@ -89,7 +82,7 @@ pub fn start_thread(
                 executor.execute_batch(&chunk.block, batch);
             }
             if chunk.ends_block {
-                executor.finish_block(chunk.block);
+                executor.finish_block(chunk.block)?;
                 executor.wait_for_capacity();
             }
         }
@@ -143,7 +136,7 @@ impl Executor {
             .push(BatchResults::new(batch, outcomes, is_own_lane));
     }
 
-    fn finish_block(&mut self, block: BlockHeader) {
+    fn finish_block(&mut self, block: BlockHeader) -> Result<()> {
         self.shared
             .index
             .insert_block(block.height, &self.index_entries);
@@ -169,24 +162,30 @@ impl Executor {
             .0
             .lock()
             .push_back(results.get_memory_bytes());
-        self.certifier.send_input(LocalInput::Executed {
-            block: block.clone(),
-            results,
-            is_checkpoint,
-        });
+        self.certifier.try_push(
+            Input::Executed {
+                block: block.clone(),
+                results,
+                is_checkpoint,
+            },
+            0,
+        )?;
         if is_checkpoint {
             let changes = self.shared.ledger.lock().take_changes();
             // The block cannot be complete before its state is hashed, so it is still the newest entry.
             if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
                 *size_bytes += changes.len() * BYTES_PER_CHANGE;
             }
-            // The receiver is gone only when the node stops.
-            _ = self.state_hasher.send(StateInput::Checkpoint {
-                block,
-                changes,
-                transaction_count: self.total_transaction_count,
-            });
+            self.state_hasher.try_push(
+                StateInput::Checkpoint {
+                    block,
+                    changes,
+                    transaction_count: self.total_transaction_count,
+                },
+                0,
+            )?;
         }
+        Ok(())
     }
 
     /// Waiting cannot deadlock: this validator has signed, or is about to sign, every block in the backlog.

@@ -13,7 +13,9 @@ use vatrena_storage::{
 };
 use vatrena_types::Committee;
 
-use super::messages::{BulkMessage, HeaderSignature, decode_message, encode_message};
+use vatrena_replica::certification::messages::{
+    BulkMessage, HeaderSignature, decode_message, encode_message,
+};
 
 /// Decodes `bytes` as a message of either plane. A result record on disk has the same encoding.
 pub fn check_message(committee: &Committee, bytes: &[u8]) {

@@ -16,17 +16,13 @@
 //! either stores the certificates or signs again, even if all validators crash at once.
 
 pub mod audit;
-mod certifier;
+mod certification;
 mod context;
 mod executor;
-mod fetcher;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod indexer;
-mod messages;
 mod reader;
-mod rounds;
-mod server;
 mod settlements;
 mod snapshot;
 mod state;
@@ -49,10 +45,11 @@ pub use self::{
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
     settlements::{LookupError, Settlements},
 };
-use self::{
-    executor::{Backlog, MAX_BACKLOG_BLOCKS},
-    state::CertifiedState,
-};
+use self::{executor::Backlog, state::CertifiedState};
+
+/// The backlog bounds the items of the queues that follow the executor, and accounts for their heap
+/// memory. This capacity is far above that bound, so a full queue stops the node.
+const BACKLOG_QUEUE_BYTES: usize = 16 << 20;
 
 /// What the execution threads and the [`Settlements`] handles share.
 struct Shared {
@@ -112,13 +109,15 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         certified_state_height: watch::Sender::new(height),
         ledger: Mutex::new(ledger),
     });
-    // Each block of the backlog has at most two items in each channel, so no sender ever waits.
-    let (certifier_sender, certifier_receiver) = certifier::create_channel(queues.own_input);
-    let (state_sender, state_receiver) = crossbeam_channel::bounded(2 * MAX_BACKLOG_BLOCKS);
+    let (certifier_sender, certifier_receiver) = context
+        .supervisor
+        .create_queue("executed_blocks", BACKLOG_QUEUE_BYTES);
+    let (state_sender, state_receiver) = context
+        .supervisor
+        .create_queue("checkpoints", BACKLOG_QUEUE_BYTES);
 
     let chunks = reader::start_thread(context, height + 1)?;
     let snapshots = snapshot::start_thread(context, &shared)?;
-    let requests = server::start_thread(context, &shared, queues.bulk.clone())?;
     indexer::start_threads(context, &shared)?;
     state::start_thread(
         context,
@@ -128,13 +127,12 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         certifier_sender.clone(),
         snapshots,
     )?;
-    certifier::start_thread(
+    certification::start_threads(
         context,
         &shared,
+        queues,
         certifier_receiver,
         state_sender.clone(),
-        requests,
-        (queues.input, queues.control, queues.bulk),
     )?;
     executor::start_thread(
         context,

@@ -43,20 +43,20 @@ pub fn start_thread(context: &Arc<ExecutionContext>, first_height: u64) -> Resul
 
 /// Returns false if the node stopped before the whole block was sent.
 fn send_block(context: &ExecutionContext, height: u64, sender: &Sender<Chunk>) -> Result<bool> {
-    let Some(block) = wait_for_data(context, || Ok(context.log.get_block(height)?))? else {
+    let Some(header) = wait_for_data(context, || Ok(context.log.get_header(height)?))? else {
         return Ok(false);
     };
     let send_chunk = |batches, ends_block| {
         sender
             .send(Chunk {
-                block: block.header.clone(),
+                block: header.clone(),
                 batches,
                 ends_block,
             })
             .is_ok()
     };
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
-    for (lane, lane_height) in block.header.iter_batches() {
+    for (lane, lane_height) in header.iter_batches() {
         let read_batch = || match context.log.read_batch(lane, lane_height) {
             Err(LogError::Unavailable { .. }) => Ok(None),
             result => Ok(Some(result?)),

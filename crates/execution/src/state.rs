@@ -6,16 +6,12 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::Result;
-use crossbeam_channel::Receiver;
 use vatrena_ledger::{AccountIndex, AccountState, StateTree, TreeUpdate, create_state_header};
+use vatrena_replica::certification::Input;
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{AccountProof, BlockHeader, StateCertificate};
 
-use super::{
-    ExecutionContext, Shared,
-    certifier::{LocalInput, LocalSender},
-    receive_item,
-    snapshot::SnapshotScheduler,
-};
+use super::{ExecutionContext, Shared, snapshot::SnapshotScheduler};
 
 type Changes = Vec<(AccountIndex, AccountState)>;
 
@@ -94,14 +90,17 @@ pub fn start_thread(
     context: &Arc<ExecutionContext>,
     shared: &Arc<Shared>,
     mut working_tree: StateTree,
-    inputs: Receiver<StateInput>,
-    certifier: LocalSender,
+    inputs: QueueReceiver<StateInput>,
+    certifier: QueueSender<Input>,
     mut snapshots: SnapshotScheduler,
 ) -> Result<()> {
     let shared = shared.clone();
     context.spawn_thread("state-hasher", move |context| {
         let mut incomplete_checkpoints = VecDeque::new();
-        while let Some(input) = receive_item(context, &inputs) {
+        while !context.is_stopping() {
+            let Some(input) = inputs.pop_with_timeout(STOP_CHECK_INTERVAL) else {
+                continue;
+            };
             match input {
                 StateInput::Checkpoint {
                     block,
@@ -110,7 +109,7 @@ pub fn start_thread(
                 } => {
                     let update = working_tree.update_accounts(&changes);
                     let header = create_state_header(&block, working_tree.get_root());
-                    certifier.send_input(LocalInput::StateHashed(header));
+                    certifier.try_push(Input::StateHashed(header), 0)?;
                     incomplete_checkpoints.push_back((changes, update, transaction_count));
                 }
                 StateInput::Complete(certificate) => {

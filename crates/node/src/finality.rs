@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vatrena_replica::routing::{BulkInput, ChainInput};
+use vatrena_replica::routing::{BulkInput, ChainInput, HeapSize};
 use vatrena_runtime::{QueueSender, WatchWriter, watch::FinalizedHeight};
 use vatrena_types::FinalizedBlock;
 
@@ -21,11 +21,7 @@ impl FinalityPublisher {
     /// Returns whether the chain thread's queue accepted `block`.
     pub fn publish_block(&self, block: &FinalizedBlock) -> bool {
         let header = &block.header;
-        let signature_bytes = block
-            .certificate
-            .as_ref()
-            .map_or(0, |certificate| size_of_val(&certificate.signatures[..]));
-        let heap_bytes = size_of_val(&header.lanes[..]) + signature_bytes;
+        let heap_bytes = block.get_heap_bytes();
         self.finalized_height
             .set_value(FinalizedHeight(header.height));
         self.status.finalized_height.set(header.height);

@@ -3,10 +3,11 @@
 //! `docs/architecture.md` shows the threads and the path of one payment.
 
 mod bulk;
-pub mod chain;
+mod chain;
 pub mod config;
 pub mod control;
 mod finality;
+pub mod fork;
 mod hooks;
 mod identity;
 pub mod key_file;

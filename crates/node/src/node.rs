@@ -10,6 +10,7 @@ use vatrena_types::Digest;
 use crate::{
     Hooks,
     config::NodeDirectory,
+    fork::ensure_no_fork,
     identity::Identity,
     signals::StopSignals,
     status::Status,
@@ -28,6 +29,7 @@ impl Node {
     /// Recovers the data in `directory` and starts every thread.
     pub fn start_threads(directory: &Path, hooks: Hooks) -> Result<Self> {
         let identity = Identity::read_directory(directory)?;
+        ensure_no_fork(&identity.directory)?;
         let stores = open_stores(&identity)?;
         let node = Self {
             supervisor: Supervisor::default(),

@@ -105,6 +105,7 @@ pub(crate) fn start_subsystems(
     chain::start_threads(
         ChainContext {
             supervisor: supervisor.clone(),
+            directory: directory.clone(),
             committee: committee.clone(),
             role: role.clone(),
             peers: peers.clone(),
@@ -137,7 +138,7 @@ pub(crate) fn start_subsystems(
             repairs: to_bulk.clone(),
             control: to_control.clone(),
             chain: to_chain,
-            execution: to_execution.clone(),
+            execution: to_execution,
         },
         BulkWatches {
             connected_count: connected_count_writer,
@@ -174,7 +175,7 @@ pub(crate) fn start_subsystems(
         },
         ExecutionQueues {
             input: execution_inputs,
-            own_input: to_execution,
+
             control: to_control,
             bulk: to_bulk,
         },

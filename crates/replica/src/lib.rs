@@ -1,10 +1,16 @@
 //! The logic of a Vatrena node as IO-free state machines, which both the node's threads and the
 //! simulator drive.
 //!
-//! Each machine has the same shape: `handle_input(now, input)`, then `poll_action()` until it returns
-//! `None`, and another call no later than `get_next_deadline()`. Time is an argument: the duration
-//! since any fixed instant. `docs/architecture.md` shows which thread runs which machine.
+//! Each machine has the same shape. Its driver calls `handle_input` any number of times, then
+//! `handle_timers`, then `poll_action` until that returns `None`, and repeats this no later than
+//! `get_next_deadline`. Time is an argument: the duration since the machine's process started. A
+//! machine reads and writes the page cache through a small trait; a sync is always an action.
+//! `docs/architecture.md` shows which thread runs which machine.
 
+pub mod bulk_plane;
+pub mod certification;
+pub mod fork_evidence;
+pub mod header_sync;
 pub mod role;
 pub mod routing;
 

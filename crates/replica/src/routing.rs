@@ -2,14 +2,18 @@
 //!
 //! They travel through bounded queues. A full queue drops the item, and every protocol recovers from that.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use vatrena_lanes::BatchRange;
-use vatrena_types::{BatchId, BlockHeader, Digest, FinalizedBlock, ValidatorIndex};
+use vatrena_types::{
+    BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, ValidatorIndex,
+};
 
-use crate::PeerIndex;
+use crate::{PeerIndex, fork_evidence::FinalityProof};
 
 /// What the bulk thread reports about one channel of the bulk plane.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum PeerEvent {
     Connected(PeerIndex),
     Disconnected(PeerIndex),
@@ -37,7 +41,15 @@ pub enum ControlInput {
 pub enum ChainInput {
     /// In ascending height, possibly with gaps.
     Finalized(FinalizedBlock),
+    /// An unverified answer to [`ControlInput::RequestHeader`].
     Header(BlockHeader),
+    /// A certificate, not necessarily valid, to compare with the stored chain.
+    CheckCertificate(Arc<CommitCertificate>),
+    /// Consensus has verified that `proof` contradicts the block that it finalized at `height`.
+    SafetyViolation {
+        height: u64,
+        proof: FinalityProof,
+    },
     Peer(PeerEvent),
 }
 
@@ -45,8 +57,6 @@ pub enum ChainInput {
 pub enum ExecutionInput {
     /// A peer's [`ControlInput::BroadcastExecution`].
     Signatures(ValidatorIndex, Bytes),
-    /// Another execution thread has a result for the certifier.
-    WakeUp,
     Peer(PeerEvent),
 }
 
@@ -83,5 +93,60 @@ impl Channel {
         [Self::Lanes, Self::Chain, Self::Execution]
             .into_iter()
             .find(|&channel| channel as u8 == tag)
+    }
+}
+
+/// The memory that a queued input keeps allocated beyond its own size.
+pub trait HeapSize {
+    fn get_heap_bytes(&self) -> usize;
+}
+
+impl HeapSize for BlockHeader {
+    fn get_heap_bytes(&self) -> usize {
+        size_of_val(&self.lanes[..])
+    }
+}
+
+impl HeapSize for CommitCertificate {
+    fn get_heap_bytes(&self) -> usize {
+        size_of_val(&self.signatures[..])
+    }
+}
+
+impl HeapSize for FinalizedBlock {
+    fn get_heap_bytes(&self) -> usize {
+        self.header.get_heap_bytes()
+            + self
+                .certificate
+                .as_deref()
+                .map_or(0, HeapSize::get_heap_bytes)
+    }
+}
+
+impl HeapSize for PeerEvent {
+    fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Message(_, payload) => payload.len(),
+            Self::Connected(_) | Self::Disconnected(_) => 0,
+        }
+    }
+}
+
+impl HeapSize for BulkInput {
+    fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Finalized(header) => header.get_heap_bytes(),
+            Self::Send { payload, .. } => payload.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl HeapSize for ControlInput {
+    fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::BroadcastExecution(payload) => payload.len(),
+            _ => 0,
+        }
     }
 }

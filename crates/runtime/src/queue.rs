@@ -59,14 +59,14 @@ impl QueueAccount {
         }
     }
 
-    fn reserve_bytes(&self, bytes: usize) -> Result<(), QueueFull> {
-        if self.queued_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= self.capacity_bytes {
+    fn reserve_bytes(&self, bytes: usize, limit_bytes: usize) -> Result<(), QueueFull> {
+        if self.queued_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= limit_bytes {
             return Ok(());
         }
         self.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
         let error = QueueFull {
             name: self.name,
-            capacity_bytes: self.capacity_bytes,
+            capacity_bytes: limit_bytes,
         };
         let dropped_count = self.dropped_count.fetch_add(1, Ordering::Relaxed) + 1;
         if dropped_count.is_power_of_two() {
@@ -110,12 +110,19 @@ impl<T> QueueSender<T> {
     /// Appends `item`, which keeps `heap_bytes` allocated beyond its own size.
     pub fn try_push(&self, item: T, heap_bytes: usize) -> Result<(), QueueFull> {
         self.try_push_without_waking(item, heap_bytes)?;
-        if let Some(waker) = self.account.waker.get()
-            && !self.account.is_wake_pending.swap(true, Ordering::SeqCst)
-        {
-            waker();
-        }
+        self.wake_consumer();
         Ok(())
+    }
+
+    /// Like [`Self::push_or_drop`], but it leaves half of the capacity to other items. For what a peer
+    /// sends, which must not displace what the node itself produces.
+    pub fn push_within_half(&self, item: T, heap_bytes: usize) {
+        if self
+            .append_item(item, heap_bytes, self.account.capacity_bytes / 2)
+            .is_ok()
+        {
+            self.wake_consumer();
+        }
     }
 
     /// Appends an item from whose loss the receiver's protocol recovers.
@@ -125,8 +132,20 @@ impl<T> QueueSender<T> {
 
     /// Appends `item` without calling the waker. The consumer finds it when it next looks.
     pub fn try_push_without_waking(&self, item: T, heap_bytes: usize) -> Result<(), QueueFull> {
+        self.append_item(item, heap_bytes, self.account.capacity_bytes)
+    }
+
+    fn wake_consumer(&self) {
+        if let Some(waker) = self.account.waker.get()
+            && !self.account.is_wake_pending.swap(true, Ordering::SeqCst)
+        {
+            waker();
+        }
+    }
+
+    fn append_item(&self, item: T, heap_bytes: usize, limit_bytes: usize) -> Result<(), QueueFull> {
         let bytes = size_of::<T>() + heap_bytes;
-        self.account.reserve_bytes(bytes)?;
+        self.account.reserve_bytes(bytes, limit_bytes)?;
         if self.sender.send((item, bytes)).is_err() {
             // The consumer has exited, or the node's role has none.
             self.account
@@ -134,10 +153,6 @@ impl<T> QueueSender<T> {
                 .fetch_sub(bytes, Ordering::Relaxed);
         }
         Ok(())
-    }
-
-    pub fn get_queued_bytes(&self) -> usize {
-        self.account.queued_bytes.load(Ordering::Relaxed)
     }
 }
 

@@ -359,6 +359,13 @@ pub struct BatchReader {
 }
 
 impl BatchReader {
+    /// Like [`BatchWriter::mark_ordered`], for a thread that must not wait for the writer's sync.
+    pub(crate) fn mark_ordered(&self, lane: ValidatorIndex, lane_height: u64, location: Location) {
+        self.shared
+            .index
+            .insert_entry(lane.into(), lane_height, location);
+    }
+
     /// Returns the encoded batch at `location`, or [`StorageError::Corrupt`].
     pub fn read_batch(&self, location: Location) -> Result<Bytes> {
         self.shared.records.read_record(location)

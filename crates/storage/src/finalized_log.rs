@@ -9,12 +9,15 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
-use vatrena_types::{Batch, BatchId, FinalizedBlock, ValidatorIndex};
+use vatrena_types::{
+    Batch, BatchId, BlockHeader, FinalizedBlock, SignedBatchHeader, ValidatorIndex,
+};
 
 use crate::{BatchReader, BlockStore, Location, StorageError};
 
 /// Execution and live readers follow within milliseconds, so older batches only occupy memory.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
+const CACHED_HEADER_COUNT: u64 = 64;
 const MAX_PENDING_REPAIRS: usize = 4_096;
 
 /// A lane and a height in it.
@@ -71,6 +74,21 @@ impl FinalizedLog {
         match self.blocks.get_block(height) {
             Err(error) if error.is_corruption() => Ok(None),
             result => result,
+        }
+    }
+
+    /// Like [`Self::get_block`], but it also finds a block that was assembled before it was stored.
+    pub fn get_header(&self, height: u64) -> Result<Option<BlockHeader>, StorageError> {
+        let cached = self
+            .cache
+            .lock()
+            .headers
+            .iter()
+            .rfind(|header| header.height == height)
+            .cloned();
+        match cached {
+            Some(header) => Ok(Some(header)),
+            None => Ok(self.get_block(height)?.map(|block| block.header)),
         }
     }
 
@@ -160,20 +178,30 @@ impl FinalizedLog {
         let _evicted = self.cache.lock().insert_batch(batch, now);
     }
 
-    /// Makes cached copies of `ids` visible to readers, after the batch store has indexed them.
-    pub fn mark_ordered(&self, ids: &[BatchId]) {
+    /// Indexes the synced batches of the next block, and makes the block visible to readers. It performs
+    /// no IO. The block store need not have the header yet.
+    pub fn publish_block(&self, header: &BlockHeader, batches: &[(SignedBatchHeader, Location)]) {
+        let ids: Vec<_> = batches
+            .iter()
+            .map(|(signed, _)| signed.header.compute_id())
+            .collect();
+        for (id, (_, location)) in ids.iter().zip(batches) {
+            self.batches.mark_ordered(id.lane, id.height, *location);
+        }
         let mut cache = self.cache.lock();
-        for &id in ids {
+        for id in ids {
             if let Some(entry) = cache.entries.get_mut(&(id.lane, id.height)) {
                 entry.is_ordered = entry.batch.get_id() == id;
             }
         }
-    }
-
-    pub fn publish_height(&self, height: u64) {
-        *self.assembled_height.lock() = height;
+        cache
+            .headers
+            .pop_front_if(|oldest| oldest.height + CACHED_HEADER_COUNT <= header.height);
+        cache.headers.push_back(header.clone());
+        drop(cache);
+        *self.assembled_height.lock() = header.height;
         self.assembled_condition.notify_all();
-        self.assembled_watch.send_replace(height);
+        self.assembled_watch.send_replace(header.height);
     }
 }
 
@@ -187,6 +215,8 @@ struct CacheEntry {
 struct BatchCache {
     entries: HashMap<LanePosition, CacheEntry>,
     insertion_order: VecDeque<(Instant, LanePosition)>,
+    /// The most recently assembled blocks, in ascending height.
+    headers: VecDeque<BlockHeader>,
     size_bytes: usize,
     capacity_bytes: usize,
 }

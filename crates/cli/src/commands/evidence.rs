@@ -1,10 +1,11 @@
-//! `vatrena evidence`: checks stored evidence of equivocation offline.
+//! `vatrena evidence`: checks stored evidence of an equivocation or a fork offline.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use vatrena_node::config::read_genesis;
 use vatrena_node::control::evidence::verify_file;
+use vatrena_node::fork;
 
 use crate::output::{Exit, print_line};
 
@@ -12,12 +13,22 @@ use crate::output::{Exit, print_line};
 pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// A file data/evidence/equivocation-INDEX.evidence of any node
+    /// A file data/evidence/equivocation-INDEX.evidence or chain-fork.evidence of any node
     evidence: PathBuf,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let genesis = read_genesis(&arguments.genesis)?;
+    if let Some(evidence) = fork::read_file(&arguments.evidence)? {
+        let [own_hash, conflicting_hash] = evidence
+            .verify_evidence(&genesis.build_committee())
+            .with_context(|| format!("{} is not valid evidence", arguments.evidence.display()))?;
+        print_line(format_args!(
+            "valid: commit certificates finalize two blocks at height {}: {own_hash} on this node, and {conflicting_hash}",
+            evidence.height
+        ))?;
+        return Ok(Exit::Success);
+    }
     let (validator, evidence) = verify_file(&arguments.evidence, &genesis.build_committee())?;
     let (first, second) = (evidence.first.block, evidence.second.block);
     print_line(format_args!(

@@ -218,7 +218,7 @@ impl Cluster {
             let (bulk, bulk_receiver) = supervisor.create_queue("bulk", QUEUE_BYTES);
             let queues = ExecutionQueues {
                 input,
-                own_input: input_sender.clone(),
+
                 control,
                 bulk,
             };

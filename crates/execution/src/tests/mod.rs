@@ -6,6 +6,9 @@ use std::{collections::BTreeMap, fs, sync::Arc};
 
 use bytes::Bytes;
 use vatrena_ledger::Certificates;
+use vatrena_replica::certification::messages::{
+    BulkMessage, HeaderSignature, decode_message, encode_message,
+};
 use vatrena_types::{
     AccountProof, Digest, Operation, Outcome, ResultHeader, Signature, Transaction,
     TransactionBody,
@@ -13,10 +16,7 @@ use vatrena_types::{
 };
 
 use self::cluster::{CUSTOMERS, Cluster, OPENING_BALANCE, corrupt_segment, list_files};
-use super::{
-    LookupError,
-    messages::{BulkMessage, HeaderSignature, decode_message, encode_message},
-};
+use super::LookupError;
 
 /// Appends `block_count` blocks with payments, overdrafts, duplicates and reused sequences.
 pub fn append_payments(cluster: &mut Cluster, block_count: u64) {
@@ -239,20 +239,22 @@ fn empty_validator_and_follower_catch_up_beyond_the_window() {
 }
 
 #[test]
-fn liars_cannot_prevent_or_forge_a_certificate() {
-    const LIARS: [usize; 2] = [1, 2];
+fn byzantine_validators_cannot_prevent_or_forge_a_certificate() {
+    const BYZANTINE: [usize; 2] = [1, 2];
     let forge_signature = |signature: &mut Signature| signature.0[40] ^= 1;
     let mut cluster = Cluster::new(5);
     cluster.control_filter = Box::new(move |sender, bytes| {
         let mut signatures: Vec<HeaderSignature> = decode_message(&bytes)?;
-        if LIARS.contains(&sender) {
+        if BYZANTINE.contains(&sender) {
             signatures
                 .iter_mut()
                 .for_each(|signed| forge_signature(&mut signed.signature));
             signatures[0].height = u64::MAX;
         }
         // The honest signatures are lost, so the nodes depend on the bulk plane too.
-        LIARS.contains(&sender).then(|| encode_message(&signatures))
+        BYZANTINE
+            .contains(&sender)
+            .then(|| encode_message(&signatures))
     });
     cluster.bulk_filter = Box::new(
         move |sender, bytes| match (sender, decode_message(&bytes)?) {

@@ -1,44 +1,36 @@
-//! The bulk thread: connects the mesh, the lanes state machine and the pipeline.
+//! The bulk thread: connects the mesh, the bulk plane's state machine and the workers.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use bytes::Bytes;
-use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
+use vatrena_lanes::{Config, Recovered};
 use vatrena_network::{
     BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority,
 };
 use vatrena_replica::{
-    PeerIndex,
-    routing::{BulkInput, ChainInput, Channel, ControlInput, ExecutionInput, PeerEvent},
+    bulk_plane::{Action, BulkPlane, Input},
+    routing::{ChainInput, ExecutionInput, HeapSize, PeerEvent},
 };
-use vatrena_runtime::watch::{BulkRoundTripMicros, ConnectedValidatorCount};
+use vatrena_runtime::{
+    QueueSender,
+    stages::Stage,
+    watch::{BulkRoundTripMicros, ConnectedValidatorCount},
+};
 use vatrena_storage::{BatchWriter, Location};
-use vatrena_types::{SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{BlockHeader, SignedBatchHeader, ValidatorIndex};
 
 use super::{
     BulkContext, BulkQueues, BulkWatches, ReceivedBytes, SentBytes,
     pipeline::Pipeline,
-    verifier::VerificationJob,
+    verifier::has_valid_transactions,
     writer::{IndexedBlock, WriteJob},
 };
+use crate::chain::StoredHeaders;
 
-/// While this many received bytes await verification or a sync, TCP pushes back on the peers.
-const MAX_PIPELINE_BYTES: usize = 96 << 20;
-/// Peers' frames may fill only half of another thread's queue, so that they cannot displace local input.
-const MAX_FORWARDED_BYTES: usize = 32 << 20;
-/// The frames of one peer that are passed to other threads per [`MAINTENANCE_INTERVAL`]. Without this
-/// limit, half a million tiny frames would queue in front of finalized blocks and result signatures.
-const MAX_FORWARDED_FRAMES: u32 = 400;
-/// No batch is read for a peer whose send queue is this long.
-const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
-/// How often a congested send queue is checked.
-const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// How often round trips and gauges are refreshed.
+/// How often round trips, watches and gauges are refreshed.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Binds the bulk port, and starts the bulk thread and its workers.
@@ -96,7 +88,8 @@ pub(crate) fn start_threads(
         height: assembled_height,
         lane_heights: lane_heights.clone(),
     };
-    let lanes = Lanes::new(
+    let headers = StoredHeaders(context.log.get_block_store().clone());
+    let plane = BulkPlane::new(
         config,
         context.committee.clone(),
         Recovered {
@@ -104,6 +97,8 @@ pub(crate) fn start_threads(
             lane_heights,
             pending,
         },
+        &headers,
+        |location| has_valid_transactions(context, location),
     );
 
     let pipeline = Pipeline::start_workers(context, batch_writer, indexed, queues.repairs.clone())?;
@@ -120,18 +115,13 @@ pub(crate) fn start_threads(
         context: context.clone(),
         queues,
         watches,
-        received_bytes: 0,
-        forked_lanes: BTreeSet::new(),
         mesh,
-        lanes,
+        plane,
+        headers,
         pipeline,
-        own_lane,
         started_at: Instant::now(),
         next_maintenance: Duration::ZERO,
-        pipeline_bytes: 0,
-        is_paused: false,
-        congested_peers: BTreeSet::new(),
-        forwarded_counts: vec![0; context.peers.len()],
+        received_bytes: 0,
     };
     context.spawn_thread("bulk", |_| driver.run_loop())
 }
@@ -140,161 +130,62 @@ struct Driver {
     context: Arc<BulkContext>,
     queues: BulkQueues,
     watches: BulkWatches,
-    received_bytes: u64,
-    forked_lanes: BTreeSet<ValidatorIndex>,
     mesh: Mesh,
-    lanes: Lanes<Location>,
+    plane: BulkPlane<Location>,
+    headers: StoredHeaders,
     pipeline: Pipeline,
-    own_lane: Option<ValidatorIndex>,
     started_at: Instant,
     next_maintenance: Duration,
-    pipeline_bytes: usize,
-    is_paused: bool,
-    congested_peers: BTreeSet<PeerIndex>,
-    /// Per peer, the frames passed to other threads since the last maintenance.
-    forwarded_counts: Vec<u32>,
+    received_bytes: u64,
 }
 
 impl Driver {
     fn run_loop(mut self) -> Result<()> {
-        let context = self.context.clone();
         let mut events = Vec::new();
         self.apply_shares(Duration::ZERO, BulkShares::default());
-        while !context.is_stopping() {
+        while !self.context.is_stopping() {
             let now = self.started_at.elapsed();
             for event in events.drain(..) {
                 self.handle_event(now, event);
             }
-            while let Some(batch) = self.queues.own_batches.try_pop() {
-                self.lanes.handle_input(
-                    now,
-                    Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone()),
-                );
-                let heap_bytes = batch.get_memory_bytes();
-                self.pipeline.writes.try_push(
-                    WriteJob::Append {
-                        batch,
-                        pipeline_bytes: 0,
-                    },
-                    heap_bytes,
-                )?;
-            }
             while let Some(shares) = self.queues.shares.try_pop() {
                 self.apply_shares(now, shares);
             }
-            while let Some(input) = self.queues.input.try_pop() {
-                self.handle_input(now, input);
-            }
-            for (input, pipeline_bytes) in self.pipeline.completions.drain_items() {
-                self.pipeline_bytes -= pipeline_bytes;
-                self.lanes.handle_input(now, input);
+            let own_batches = self.queues.own_batches.drain_items().map(Input::OwnBatch);
+            let local_inputs = self.queues.input.drain_items().map(Input::Local);
+            for input in own_batches
+                .chain(local_inputs)
+                .chain(self.pipeline.completions.drain_items())
+            {
+                self.plane.handle_input(now, input);
             }
             if now >= self.next_maintenance {
                 self.next_maintenance = now + MAINTENANCE_INTERVAL;
                 self.run_maintenance(now);
             }
-            self.release_congested_peers(now);
-            let has_more_blocks = self.add_stored_blocks(now)?;
-            self.lanes.handle_timers(now);
-            while let Some(action) = self.lanes.poll_action() {
+            self.plane
+                .handle_timers(now, &self.headers, |peer| self.mesh.get_queued_bytes(peer));
+            while let Some(action) = self.plane.poll_action() {
                 self.perform_action(now, action)?;
             }
-            self.apply_backpressure();
-
-            let mut timeout = self.lanes.get_next_deadline(now).saturating_sub(now);
-            if has_more_blocks && self.lanes.get_next_block_height().is_some() {
-                timeout = Duration::ZERO;
-            } else if !self.congested_peers.is_empty() {
-                timeout = timeout.min(CONGESTION_POLL_INTERVAL);
-            }
+            let timeout = self.plane.get_next_deadline(now).saturating_sub(now);
             self.mesh.poll_events(timeout, &mut events);
         }
         Ok(())
     }
 
     fn handle_event(&mut self, now: Duration, event: Event) {
-        match event {
-            Event::BarrierPassed(_) | Event::InputInterrupted => {}
-            Event::Connected(peer) => {
-                self.lanes.handle_input(now, Input::Connected(peer));
-                self.forward_event(Channel::Chain, PeerEvent::Connected(peer), 0);
-                self.forward_event(Channel::Execution, PeerEvent::Connected(peer), 0);
-            }
-            Event::Disconnected(peer) => {
-                self.lanes.handle_input(now, Input::Disconnected(peer));
-                self.forward_event(Channel::Chain, PeerEvent::Disconnected(peer), 0);
-                self.forward_event(Channel::Execution, PeerEvent::Disconnected(peer), 0);
-            }
+        let event = match event {
+            Event::Connected(peer) => PeerEvent::Connected(peer),
+            Event::Disconnected(peer) => PeerEvent::Disconnected(peer),
             Event::Message(peer, frame) => {
                 self.received_bytes += frame.len() as u64;
-                match frame.first().copied().and_then(Channel::from_tag) {
-                    Some(Channel::Lanes) => self.handle_lanes_message(now, peer, frame.slice(1..)),
-                    Some(channel) => self.forward_event(
-                        channel,
-                        PeerEvent::Message(peer, frame.slice(1..)),
-                        frame.len(),
-                    ),
-                    None => tracing::debug!(peer, "ignoring a bulk frame with an unknown channel"),
-                }
+                PeerEvent::Message(peer, frame)
             }
-        }
-    }
-
-    fn handle_lanes_message(&mut self, now: Duration, peer: PeerIndex, payload: Bytes) {
-        match Message::decode(payload) {
-            Ok(message) => self.lanes.handle_input(now, Input::Message(peer, message)),
-            Err(error) => tracing::debug!(peer, %error, "ignoring a bulk frame"),
-        }
-    }
-
-    fn forward_event(&mut self, channel: Channel, event: PeerEvent, heap_bytes: usize) {
-        if let PeerEvent::Message(peer, _) = event {
-            if self.forwarded_counts[peer] == MAX_FORWARDED_FRAMES {
-                return;
-            }
-            self.forwarded_counts[peer] += 1;
-        }
-        let queues = &self.queues;
-        let has_room = |queued_bytes| heap_bytes == 0 || queued_bytes < MAX_FORWARDED_BYTES;
-        if channel == Channel::Chain && has_room(queues.chain.get_queued_bytes()) {
-            queues
-                .chain
-                .push_or_drop(ChainInput::Peer(event), heap_bytes);
-        } else if channel == Channel::Execution && has_room(queues.execution.get_queued_bytes()) {
-            queues
-                .execution
-                .push_or_drop(ExecutionInput::Peer(event), heap_bytes);
-        }
-    }
-
-    fn handle_input(&mut self, now: Duration, input: BulkInput) {
-        match input {
-            BulkInput::Finalized(header) => {
-                if let Some(own_lane) = self.own_lane {
-                    self.context
-                        .own_lane
-                        .release_finalized(header.lanes[usize::from(own_lane)].height);
-                }
-                self.lanes.handle_input(now, Input::Finalized(header));
-            }
-            // Every iteration of the loop looks for new blocks.
-            BulkInput::BlocksStored => {}
-            BulkInput::Repair(range) => self.lanes.handle_input(now, Input::Repair(range)),
-            BulkInput::Acknowledged { peer, height } => self
-                .lanes
-                .handle_input(now, Input::Acknowledged(peer, height)),
-            BulkInput::Send {
-                peer,
-                channel,
-                payload,
-            } => {
-                let frame = Frame {
-                    head: vec![channel as u8].into(),
-                    body: payload,
-                };
-                _ = self.mesh.send_frame(peer, Priority::Repair, frame);
-            }
-        }
+            // Only consensus depends on the completeness of its input.
+            Event::BarrierPassed(_) | Event::InputInterrupted => return,
+        };
+        self.plane.handle_input(now, Input::Peer(event));
     }
 
     fn apply_shares(&mut self, now: Duration, shares: BulkShares) {
@@ -302,163 +193,119 @@ impl Driver {
         shares.apply_to(&mut self.mesh, config.bulk_mbit_s);
         let [egress, ingress] = [shares.egress_percent, shares.ingress_percent]
             .map(|percent| config.get_link_bytes_per_second() * percent as f64 / 100.0);
-        self.lanes
+        self.plane
             .handle_input(now, Input::PacedRates { egress, ingress });
     }
 
-    /// Feeds stored headers to the state machine, and returns whether its look-ahead filled up.
-    fn add_stored_blocks(&mut self, now: Duration) -> Result<bool> {
-        let contiguous_height = self.context.log.get_block_store().get_contiguous_height();
-        while let Some(height) = self.lanes.get_next_block_height() {
-            let block = if height <= contiguous_height {
-                self.context.log.get_block(height)?
-            } else {
-                None
-            };
-            let Some(block) = block else { return Ok(false) };
-            self.lanes.handle_input(now, Input::NextBlock(block.header));
-        }
-        Ok(true)
-    }
-
     fn perform_action(&mut self, now: Duration, action: Action<Location>) -> Result<()> {
+        let (context, pipeline) = (&self.context, &self.pipeline);
         match action {
-            Action::Send(peer, priority, message) => {
-                self.send_message(now, peer, priority, message)
-            }
-            Action::Verify {
-                id,
-                bytes,
-                checks_transactions,
-                is_catch_up,
+            Action::Send {
+                peer,
+                priority,
+                head,
+                body,
             } => {
-                let size_bytes = bytes.len();
-                self.pipeline_bytes += size_bytes;
-                let jobs = if is_catch_up {
-                    &self.pipeline.catch_up_batches
-                } else {
-                    &self.pipeline.live_batches
+                let priority = match priority {
+                    vatrena_lanes::Priority::Live => Priority::Live,
+                    vatrena_lanes::Priority::Repair => Priority::Repair,
+                    vatrena_lanes::Priority::CatchUp => Priority::CatchUp,
                 };
-                jobs.try_push(
-                    VerificationJob {
-                        id,
-                        bytes,
-                        checks_transactions,
-                        received_at: self.started_at + now,
-                    },
-                    size_bytes,
-                )?;
+                // The receiver requests whatever is lost here again.
+                _ = self.mesh.send_frame(peer, priority, Frame { head, body });
             }
-            Action::Held(id) if self.own_lane.is_some() => {
-                self.queues.control.push_or_drop(ControlInput::Held(id), 0)
+            Action::PauseReception(is_paused) => {
+                for peer in 0..self.mesh.get_peer_count() {
+                    self.mesh.set_receive_paused(peer, is_paused);
+                }
             }
-            Action::Held(_) => {}
-            Action::Assembled(header, batches) => self
-                .pipeline
-                .writes
-                .try_push(WriteJob::Assembled(header, batches), 0)?,
-            Action::Repaired(id, location) => self
-                .pipeline
+            Action::Verify(job) => {
+                let jobs = if job.is_catch_up {
+                    &pipeline.catch_up_batches
+                } else {
+                    &pipeline.live_batches
+                };
+                let heap_bytes = job.bytes.len();
+                jobs.try_push((job, self.started_at + now), heap_bytes)?;
+            }
+            Action::Store(token, batch) => {
+                let heap_bytes = batch.get_memory_bytes();
+                pipeline
+                    .writes
+                    .try_push(WriteJob::Append(token, batch), heap_bytes)?;
+            }
+            Action::Read(request) => pipeline.reads.try_push(request, 0)?,
+            Action::Assembled(header, batches) => self.publish_block(header, &batches)?,
+            Action::Repaired(id, location) => pipeline
                 .writes
                 .try_push(WriteJob::Repaired(id, location), 0)?,
-            Action::Read(request) => self.pipeline.reads.try_push(request, 0)?,
-            Action::OwnTip(tip) => self.context.own_lane.raise_tip(tip),
-            Action::Disseminated(height) => self.context.own_lane.mark_disseminated(height),
-            Action::Fork(headers) => self.report_fork(*headers)?,
+            Action::LaneForked { headers, is_first } => {
+                let (lane, height) = (headers[0].header.lane, headers[0].header.height);
+                context.status.lanes[usize::from(lane)].fork_count.add(1);
+                if is_first {
+                    tracing::warn!(
+                        lane,
+                        height,
+                        "the owner of a lane signed two batches for one height"
+                    );
+                    pipeline.writes.try_push(WriteJob::Fork(headers), 0)?;
+                }
+            }
+            Action::OwnTip(tip) => context.own_lane.raise_tip(tip),
+            Action::OwnDisseminated(height) => context.own_lane.mark_disseminated(height),
+            Action::OwnFinalized(height) => context.own_lane.release_finalized(height),
+            Action::Control(input) => self.queues.control.push_or_drop(input, 0),
+            Action::Chain(event) => forward_event(&self.queues.chain, event, ChainInput::Peer),
+            Action::Execution(event) => {
+                forward_event(&self.queues.execution, event, ExecutionInput::Peer)
+            }
         }
         Ok(())
     }
 
-    fn send_message(
-        &mut self,
-        now: Duration,
-        peer: PeerIndex,
-        priority: vatrena_lanes::Priority,
-        message: Message,
-    ) {
-        let priority = match priority {
-            vatrena_lanes::Priority::Live => Priority::Live,
-            vatrena_lanes::Priority::Repair => Priority::Repair,
-            vatrena_lanes::Priority::CatchUp => Priority::CatchUp,
+    /// Makes a complete block visible to readers, and lets the writer cover it with its next checkpoint.
+    fn publish_block(
+        &self,
+        header: BlockHeader,
+        batches: &[(SignedBatchHeader, Location)],
+    ) -> Result<()> {
+        self.context.log.publish_block(&header, batches);
+        let status = &self.context.status;
+        for (SignedBatchHeader { header, .. }, _) in batches {
+            status
+                .assembled_transaction_count
+                .add(header.transaction_count.into());
+            status.assembled_bytes.add(header.size_bytes.into());
+        }
+        status.assembled_height.set(header.height);
+        status.assembled_timestamp_ms.set(header.timestamp_ms);
+        status
+            .stages
+            .record_block_age(Stage::Assembly, header.timestamp_ms);
+        let indexed = IndexedBlock {
+            height: header.height,
+            lane_heights: header.lanes.iter().map(|entry| entry.height).collect(),
         };
-        let mut head = vec![Channel::Lanes as u8];
-        let body = message.encode_parts(&mut head);
-        // The receiver fetches whatever is lost here.
-        _ = self.mesh.send_frame(
-            peer,
-            priority,
-            Frame {
-                head: head.into(),
-                body,
-            },
-        );
-        if priority != Priority::Live
-            && self.is_congested(peer)
-            && self.congested_peers.insert(peer)
-        {
-            self.lanes.handle_input(now, Input::Congested(peer, true));
-        }
-    }
-
-    fn is_congested(&self, peer: PeerIndex) -> bool {
-        self.mesh.get_queued_bytes(peer) >= CONGESTED_QUEUE_BYTES
-    }
-
-    fn release_congested_peers(&mut self, now: Duration) {
-        let released: Vec<_> = self
-            .congested_peers
-            .iter()
-            .copied()
-            .filter(|&peer| !self.is_congested(peer))
-            .collect();
-        for peer in released {
-            self.congested_peers.remove(&peer);
-            self.lanes.handle_input(now, Input::Congested(peer, false));
-        }
-    }
-
-    fn apply_backpressure(&mut self) {
-        let limit = if self.is_paused {
-            MAX_PIPELINE_BYTES / 2
-        } else {
-            MAX_PIPELINE_BYTES
-        };
-        if self.is_paused != (self.pipeline_bytes > limit) {
-            self.is_paused = !self.is_paused;
-            (0..self.mesh.get_peer_count())
-                .for_each(|peer| self.mesh.set_receive_paused(peer, self.is_paused));
-        }
-    }
-
-    /// Counts every fork, and stores the first of each lane since start-up.
-    fn report_fork(&mut self, headers: [SignedBatchHeader; 2]) -> Result<()> {
-        let (lane, height) = (headers[0].header.lane, headers[0].header.height);
-        let fork_count = &self.context.status.lanes[usize::from(lane)].fork_count;
-        if self.forked_lanes.insert(lane) {
-            tracing::warn!(
-                lane,
-                height,
-                "the owner of a lane signed two batches for one height"
-            );
-            self.pipeline
-                .writes
-                .try_push(WriteJob::Fork(Box::new(headers)), 0)?;
-        }
-        fork_count.add(1);
-        Ok(())
+        let heap_bytes = size_of_val(&indexed.lane_heights[..]);
+        Ok(self
+            .pipeline
+            .writes
+            .try_push(WriteJob::Indexed(indexed), heap_bytes)?)
     }
 
     fn run_maintenance(&mut self, now: Duration) {
-        self.forwarded_counts.fill(0);
         let status = &self.context.status;
         for peer in 0..self.mesh.get_peer_count() {
             let round_trip = self.mesh.get_round_trip(peer);
             if let Some(round_trip) = round_trip {
-                self.lanes
+                self.plane
                     .handle_input(now, Input::RoundTrip(peer, round_trip));
             }
             if let Some(lane_status) = status.lanes.get(peer) {
-                let progress = self.lanes.get_lane_progress(peer as ValidatorIndex);
+                let progress = self
+                    .plane
+                    .get_lanes()
+                    .get_lane_progress(peer as ValidatorIndex);
                 lane_status
                     .is_connected
                     .store(self.mesh.is_connected(peer), Ordering::Relaxed);
@@ -473,8 +320,8 @@ impl Driver {
         let connected_count = (0..status.lanes.len())
             .filter(|&peer| self.mesh.is_connected(peer))
             .count()
-            + usize::from(self.own_lane.is_some());
-        let round_trip_us = self.lanes.get_median_round_trip().as_micros() as u64;
+            + usize::from(self.context.role.is_validator());
+        let round_trip_us = self.plane.get_lanes().get_median_round_trip().as_micros() as u64;
         self.watches
             .connected_count
             .set_value(ConnectedValidatorCount(connected_count));
@@ -489,5 +336,13 @@ impl Driver {
             .set_value(ReceivedBytes(self.received_bytes));
         status.bulk_bytes_received.set(self.received_bytes);
         status.bulk_bytes_sent.set(self.mesh.get_sent_bytes());
+    }
+}
+
+fn forward_event<T>(queue: &QueueSender<T>, event: PeerEvent, create_input: fn(PeerEvent) -> T) {
+    let heap_bytes = event.get_heap_bytes();
+    match event {
+        PeerEvent::Message(..) => queue.push_within_half(create_input(event), heap_bytes),
+        _ => queue.push_or_drop(create_input(event), heap_bytes),
     }
 }

@@ -4,29 +4,29 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use vatrena_lanes::{Input, ReadRequest};
-use vatrena_replica::routing::BulkInput;
+use vatrena_lanes::ReadRequest;
+use vatrena_replica::{bulk_plane::Input, routing::BulkInput};
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_storage::{BatchWriter, Location, LogError};
 
 use super::{
     BulkContext,
-    verifier::{VerificationJob, run_verifier},
+    verifier::{ReceivedBatch, Verifier},
     writer::{IndexedBlock, WriteJob, run_writer},
 };
 
 /// Several times what the bulk thread and the own lane's quota admit to the pipeline.
 const QUEUE_CAPACITY_BYTES: usize = 1 << 30;
 
-/// A worker's result, and the batch bytes that left the pipeline with it.
-pub(super) type Completion = (Input<Location>, usize);
+/// A worker's result.
+pub(super) type Completion = Input<Location>;
 
 /// The bulk thread's ends of the queues. It stops reading from its peers while too many bytes are
 /// between [`Pipeline::live_batches`] and [`Pipeline::completions`], so a full queue stops the node.
 pub(super) struct Pipeline {
-    pub live_batches: QueueSender<VerificationJob>,
+    pub live_batches: QueueSender<ReceivedBatch>,
     /// Has its own threads, so that catch-up does not delay acknowledgements.
-    pub catch_up_batches: QueueSender<VerificationJob>,
+    pub catch_up_batches: QueueSender<ReceivedBatch>,
     pub writes: QueueSender<WriteJob>,
     pub reads: QueueSender<ReadRequest<Location>>,
     pub completions: QueueReceiver<Completion>,
@@ -47,13 +47,14 @@ impl Pipeline {
 
         let start_verifiers = |thread_name, queue_name, thread_count| -> Result<_> {
             let (sender, jobs) = supervisor.create_queue(queue_name, QUEUE_CAPACITY_BYTES);
-            let jobs = Arc::new(parking_lot::Mutex::new(jobs));
+            let verifier = Arc::new(Verifier::new(
+                jobs,
+                writes.clone(),
+                completion_sender.clone(),
+            ));
             for _ in 0..thread_count {
-                let (jobs, writes, completions) =
-                    (jobs.clone(), writes.clone(), completion_sender.clone());
-                context.spawn_thread(thread_name, move |context| {
-                    run_verifier(context, &jobs, &writes, &completions)
-                })?;
+                let verifier = verifier.clone();
+                context.spawn_thread(thread_name, move |context| verifier.run_loop(context))?;
             }
             Ok(sender)
         };
@@ -104,7 +105,7 @@ fn run_reader(
                 None
             });
             let heap_bytes = bytes.as_ref().map_or(0, Bytes::len);
-            completions.try_push((Input::Read(request, bytes), 0), heap_bytes)?;
+            completions.try_push(Input::Read(request, bytes), heap_bytes)?;
         }
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! The thread that owns the batch store: group commit, the ordered index and checkpoints.
+//! The thread that owns the batch store: group commit and checkpoints.
 
 use std::{
     sync::Arc,
@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::Result;
-use vatrena_lanes::Input;
+use vatrena_replica::bulk_plane::{BatchToken, Input};
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_storage::{BatchWriter, Location};
-use vatrena_types::{Batch, BatchId, BlockHeader, SignedBatchHeader};
+use vatrena_types::{Batch, BatchId, SignedBatchHeader};
 
 use super::{BulkContext, pipeline::Completion};
 
@@ -21,11 +21,8 @@ const MAX_GROUP_BYTES: usize = 8 << 20;
 const FORK_FILE_VERSION: u32 = 1;
 
 pub(super) enum WriteJob {
-    Append {
-        batch: Arc<Batch>,
-        pipeline_bytes: usize,
-    },
-    Assembled(BlockHeader, Vec<(SignedBatchHeader, Location)>),
+    Append(BatchToken, Arc<Batch>),
+    Indexed(IndexedBlock),
     Repaired(BatchId, Location),
     Fork(Box<[SignedBatchHeader; 2]>),
 }
@@ -53,23 +50,13 @@ pub(super) fn run_writer(
         let now = Instant::now();
         for job in first_job.into_iter().chain(jobs.drain_items()) {
             match job {
-                WriteJob::Append {
-                    batch,
-                    pipeline_bytes,
-                } => {
-                    unsynced.push((
-                        Input::Stored(batch.get_id(), writer.append_batch(&batch)?),
-                        pipeline_bytes,
-                    ));
+                WriteJob::Append(token, batch) => {
+                    unsynced.push(Input::Synced(token, writer.append_batch(&batch)?));
                     group_bytes += batch.get_bytes().len();
                     context.log.cache_batch(batch, now);
                 }
-                WriteJob::Assembled(header, batches) => {
-                    publish_block(context, &mut writer, &header, &batches);
-                    indexed = IndexedBlock {
-                        height: header.height,
-                        lane_heights: header.lanes.iter().map(|entry| entry.height).collect(),
-                    };
+                WriteJob::Indexed(block) => {
+                    indexed = block;
                     has_new_entries = true;
                 }
                 WriteJob::Repaired(id, location) => {
@@ -107,34 +94,6 @@ pub(super) fn run_writer(
             return Ok(());
         }
     }
-}
-
-/// Indexes the batches of a complete block, and then makes the block visible to readers.
-fn publish_block(
-    context: &BulkContext,
-    writer: &mut BatchWriter,
-    header: &BlockHeader,
-    batches: &[(SignedBatchHeader, Location)],
-) {
-    let status = &context.status;
-    for (SignedBatchHeader { header, .. }, location) in batches {
-        writer.mark_ordered(header.lane, header.height, *location);
-        status
-            .assembled_transaction_count
-            .add(header.transaction_count.into());
-        status.assembled_bytes.add(header.size_bytes.into());
-    }
-    let ids: Vec<_> = batches
-        .iter()
-        .map(|(signed, _)| signed.header.compute_id())
-        .collect();
-    context.log.mark_ordered(&ids);
-    status.assembled_height.set(header.height);
-    status.assembled_timestamp_ms.set(header.timestamp_ms);
-    context.log.publish_height(header.height);
-    status
-        .stages
-        .record_block_age(Stage::Assembly, header.timestamp_ms);
 }
 
 /// Writes the evidence of a lane fork, replacing any earlier one of that lane.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vatrena_consensus::{Message, Phase};
-use vatrena_node::chain::message::Message as ChainMessage;
+use vatrena_replica::header_sync::message::Message as ChainMessage;
 use vatrena_types::{BlockFields, BlockHeader, FinalizedBlock, SignedBatchHeader, decode, encode};
 
 use super::filter::{Disposition, Outbox, Strategy};

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatrena_consensus::{Blame, Message, Poll, get_message_limit};
 use vatrena_lanes::BatchRange;
-use vatrena_node::chain::message::{Message as ChainMessage, Query, Request};
 use vatrena_node::get_unix_time_ms;
+use vatrena_replica::header_sync::message::{Message as ChainMessage, Query, Request};
 use vatrena_types::{BatchId, BlockHeader, Digest, Signature, SignedBatchHeader, ValidatorIndex};
 
 use super::filter::{Disposition, Outbox, Strategy};

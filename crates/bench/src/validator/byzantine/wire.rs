@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatrena_consensus::Message;
 use vatrena_network::{Frame, Priority};
-use vatrena_node::chain::message::Message as ChainMessage;
 use vatrena_node::control::wire::{ControlChannel, ControlFrame};
+use vatrena_replica::header_sync::message::Message as ChainMessage;
 use vatrena_replica::routing::Channel;
 
 use super::Coalition;

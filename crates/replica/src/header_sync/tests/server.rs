@@ -1,9 +1,9 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use vatrena_types::{FinalizedBlock, decode, testing::TestNetwork};
 
 use super::{create_chain, find_block};
-use crate::chain::{
+use crate::header_sync::{
     message::{Message, Query, Request},
     server::{PEER_BYTES_PER_SECOND, Server, TOTAL_BYTES_PER_SECOND},
 };
@@ -11,7 +11,7 @@ use crate::chain::{
 #[test]
 fn tail_waits_for_a_certified_block_with_a_body() {
     let chain = create_chain(&TestNetwork::new(3), 40, |height| height % 2 == 0);
-    let start = Instant::now();
+    let start = Duration::ZERO;
     let poll_heights = |server: &mut Server, elapsed_ms, assembled_height| {
         let now = start + Duration::from_millis(elapsed_ms);
         let (_, response) = server
@@ -67,7 +67,7 @@ fn peers_that_request_nonstop_get_equal_shares_within_the_budgets() {
         },
     };
     for peer_count in [1, 20] {
-        let start = Instant::now();
+        let start = Duration::ZERO;
         let mut server = Server::new(start, 256);
         let mut sent_bytes = vec![0; peer_count];
         for now in (0..1000).map(|elapsed_ms| start + Duration::from_millis(elapsed_ms)) {

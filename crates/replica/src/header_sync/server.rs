@@ -3,15 +3,12 @@
 //! A peer has at most one waiting request of each kind; a newer one replaces it. Responses are
 //! paced per peer and in total, and peers take turns, so no peer can starve another.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use vatrena_types::{FinalizedBlock, encode};
 
 use super::message::{Message, Query, Request};
-use vatrena_replica::PeerIndex;
+use crate::PeerIndex;
 
 /// 40 times the rate at which 64 validators produce headers.
 pub const PEER_BYTES_PER_SECOND: u64 = 8 << 20;
@@ -19,6 +16,8 @@ pub const PEER_BYTES_PER_SECOND: u64 = 8 << 20;
 pub const TOTAL_BYTES_PER_SECOND: u64 = 32 << 20;
 /// Charged for every response, so that empty ones are limited too.
 const RESPONSE_OVERHEAD_BYTES: u64 = 8 << 10;
+/// How soon a waiting request notices a new block or a renewed budget.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A tail request gets an empty response after this long without a new block.
 const TAIL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -26,19 +25,19 @@ const TAIL_TIMEOUT: Duration = Duration::from_secs(2);
 struct Client {
     range: Option<Request>,
     /// With the time at which it expires.
-    tail: Option<(Request, Instant)>,
-    allowed_at: Instant,
+    tail: Option<(Request, Duration)>,
+    allowed_at: Duration,
 }
 
 #[derive(Debug)]
 pub struct Server {
     clients: BTreeMap<PeerIndex, Client>,
     chunk_length: u64,
-    range_allowed_at: Instant,
+    range_allowed_at: Duration,
 }
 
 impl Server {
-    pub fn new(now: Instant, chunk_length: u64) -> Self {
+    pub fn new(now: Duration, chunk_length: u64) -> Self {
         Self {
             clients: BTreeMap::new(),
             chunk_length,
@@ -46,7 +45,7 @@ impl Server {
         }
     }
 
-    pub fn handle_request(&mut self, now: Instant, peer: PeerIndex, request: Request) {
+    pub fn handle_request(&mut self, now: Duration, peer: PeerIndex, request: Request) {
         let client = self.clients.entry(peer).or_insert(Client {
             range: None,
             tail: None,
@@ -56,6 +55,11 @@ impl Server {
             Query::Range { .. } => client.range = Some(request),
             Query::Tail { .. } => client.tail = Some((request, now + TAIL_TIMEOUT)),
         }
+    }
+
+    /// Returns when to poll again, if a request waits for the budget or for a new block.
+    pub fn get_next_deadline(&self, now: Duration) -> Option<Duration> {
+        self.has_requests().then_some(now + POLL_INTERVAL)
     }
 
     /// Returns whether a request waits for the budget or for a new block.
@@ -69,7 +73,7 @@ impl Server {
     /// follower asks for a body only once this node has it.
     pub fn poll_responses(
         &mut self,
-        now: Instant,
+        now: Duration,
         assembled_height: u64,
         get_block: impl Fn(u64) -> Option<FinalizedBlock>,
     ) -> Vec<(PeerIndex, Message)> {

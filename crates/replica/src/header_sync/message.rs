@@ -8,6 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{Committee, DecodeError, LaneEntry, Signature, ValidatorIndex, decode, encode};
 
+use crate::{
+    PeerIndex,
+    routing::{BulkInput, Channel},
+};
+
 const PROTOCOL_VERSION: u8 = 1;
 
 /// The maximum encoded size of the blocks in one response.
@@ -61,6 +66,15 @@ pub enum Message {
 impl Message {
     pub fn encode(&self) -> Bytes {
         encode(&(PROTOCOL_VERSION, self)).into()
+    }
+
+    /// Returns the input that makes the bulk plane send the message to `peer`.
+    pub fn address_to(&self, peer: PeerIndex) -> BulkInput {
+        BulkInput::Send {
+            peer,
+            channel: Channel::Chain,
+            payload: self.encode(),
+        }
     }
 
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {

@@ -1,37 +1,27 @@
-//! The thread that signs this node's results, collects the certificates and completes the blocks.
+//! Signs this node's results, collects the certificates and completes the blocks.
 
-use std::{
-    collections::VecDeque,
-    fmt::Debug,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, fmt::Debug, sync::Arc, time::Duration};
 
-use anyhow::Result;
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, Sender};
-use vatrena_ledger::create_result_header;
-use vatrena_ledger::{BlockResults, Certificates, SettledBlock};
-use vatrena_replica::{
-    PeerIndex,
-    routing::{BulkInput, ControlInput, ExecutionInput, PeerEvent},
-};
-use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
+use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_ledger::{BlockResults, Certificates, SettledBlock, create_result_header};
 use vatrena_types::{
-    BlockHeader, Certificate, Committee, ResultHeader, StateHeader, Statement, ValidatorIndex,
+    Certificate, Committee, ResultHeader, Signature, StateHeader, Statement, ValidatorIndex,
 };
 
 use super::{
-    ExecutionContext, Shared,
-    executor::MAX_BACKLOG_BLOCKS,
+    Action, CertifierError, Config, Divergence, Input, LogProgress, MAX_BACKLOG_BLOCKS,
+    RecordStore, Request,
     fetcher::{Fetcher, MissingHeight},
     messages::{
         BulkMessage, HeaderSignature, MAX_BROADCAST_SIGNATURES, MAX_RESPONSE_BLOCKS,
         MAX_RESPONSE_SIGNATURES, Subject, decode_message, encode_message,
     },
     rounds::Rounds,
-    server::{Request, RequestSender, send_bulk},
-    state::StateInput,
+};
+use crate::{
+    PeerIndex,
+    routing::{ControlInput, ExecutionInput, PeerEvent},
 };
 
 /// Signatures and certificates are kept for this many heights above the complete height: at most
@@ -40,43 +30,14 @@ const WINDOW_BLOCKS: u64 = 2 * MAX_BACKLOG_BLOCKS as u64;
 /// If the log is this far ahead of a block, its signatures were probably broadcast before this node
 /// listened, so its certificates are fetched at once.
 const CATCH_UP_DISTANCE_BLOCKS: u64 = 32;
-/// The pause after each pass. It turns a wake-up per signature into one per several signatures.
-const COALESCING_INTERVAL: Duration = Duration::from_millis(2);
-/// Bounds one pass, so that a flood of messages cannot delay the node's own results.
-const MAX_INPUTS_PER_PASS: usize = 1024;
+/// How often the log's progress is examined while no certificate is missing.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer that requests more often than this gets certificates, but none of this node's signatures.
+const SIGNATURE_LIST_LIMIT: RateLimit = RateLimit::per_second(100, 16);
 /// Limits the broadcast to 73 KB a second per peer.
 const SIGNATURE_INTERVAL: Duration = Duration::from_millis(1);
 const FOLLOWER_RETRY_DELAY: Duration = Duration::from_millis(20);
 const VALIDATOR_RETRY_DELAY: Duration = Duration::from_millis(200);
-
-/// What this node computed. Each kind arrives in order of height.
-pub enum LocalInput {
-    Executed {
-        block: BlockHeader,
-        results: BlockResults,
-        is_checkpoint: bool,
-    },
-    StateHashed(StateHeader),
-}
-
-/// Local inputs have their own channel, because the execution queue drops items when it is full.
-#[derive(Clone)]
-pub struct LocalSender(Sender<LocalInput>, QueueSender<ExecutionInput>);
-
-impl LocalSender {
-    pub fn send_input(&self, input: LocalInput) {
-        // The receiver is gone only when the node stops, and a full queue needs no wake-up.
-        _ = self.0.send(input);
-        self.1.push_or_drop(ExecutionInput::WakeUp, 0);
-    }
-}
-
-pub fn create_channel(
-    wake_ups: QueueSender<ExecutionInput>,
-) -> (LocalSender, Receiver<LocalInput>) {
-    let (sender, receiver) = crossbeam_channel::bounded(2 * MAX_BACKLOG_BLOCKS);
-    (LocalSender(sender, wake_ups), receiver)
-}
 
 struct PendingBlock<Results> {
     results: Results,
@@ -85,13 +46,8 @@ struct PendingBlock<Results> {
     is_stored: bool,
 }
 
-struct Certifier {
-    context: Arc<ExecutionContext>,
-    shared: Arc<Shared>,
-    state_hasher: Sender<StateInput>,
-    server: RequestSender,
-    control: QueueSender<ControlInput>,
-    bulk: QueueSender<BulkInput>,
+pub struct Certifier {
+    config: Config,
     fetcher: Fetcher,
     result_rounds: Rounds<ResultHeader>,
     state_rounds: Rounds<StateHeader>,
@@ -101,83 +57,53 @@ struct Certifier {
     /// The blocks that follow `certified_blocks`.
     executed_blocks: VecDeque<PendingBlock<BlockResults>>,
     unsent_signatures: Vec<HeaderSignature>,
-    next_broadcast_at: Instant,
-}
-
-pub fn start_thread(
-    context: &Arc<ExecutionContext>,
-    shared: &Arc<Shared>,
-    local_inputs: Receiver<LocalInput>,
-    state_hasher: Sender<StateInput>,
-    server: RequestSender,
-    (queue, control, bulk): (
-        QueueReceiver<ExecutionInput>,
-        QueueSender<ControlInput>,
-        QueueSender<BulkInput>,
-    ),
-) -> Result<()> {
-    let sources = (0..context.peers.len()).filter(|&peer| context.peers[peer].is_source);
-    let (rotation, retry_delay) = match context.role.get_signer() {
-        Some(signer) => (signer.get_index().into(), VALIDATOR_RETRY_DELAY),
-        None => (0, FOLLOWER_RETRY_DELAY),
-    };
-    let mut certifier = Certifier {
-        context: context.clone(),
-        shared: shared.clone(),
-        state_hasher,
-        server,
-        control,
-        bulk,
-        fetcher: Fetcher::new(sources, rotation, retry_delay),
-        result_rounds: Rounds::new(context.committee.clone()),
-        state_rounds: Rounds::new(context.committee.clone()),
-        complete_height: shared.results.get_certified_height(),
-        certified_blocks: VecDeque::new(),
-        executed_blocks: VecDeque::new(),
-        unsent_signatures: Vec::new(),
-        next_broadcast_at: Instant::now(),
-    };
-    context.spawn_thread("certifier", move |context| {
-        let mut timeout = Duration::ZERO;
-        while !context.is_stopping() {
-            let first_input = queue.pop_with_timeout(timeout);
-            for input in first_input
-                .into_iter()
-                .chain(queue.drain_items())
-                .take(MAX_INPUTS_PER_PASS)
-            {
-                certifier.handle_peer_input(input)?;
-            }
-            for input in local_inputs.try_iter() {
-                certifier.handle_local_input(input)?;
-            }
-            certifier.broadcast_signatures();
-            certifier.publish_certified_blocks();
-            certifier.complete_blocks()?;
-            let is_waiting = certifier.request_certificates();
-            timeout = if !certifier.unsent_signatures.is_empty() {
-                Duration::ZERO
-            } else if is_waiting {
-                FOLLOWER_RETRY_DELAY
-            } else {
-                STOP_CHECK_INTERVAL
-            };
-            std::thread::sleep(COALESCING_INTERVAL);
-        }
-        Ok(())
-    })
+    next_broadcast_at: Duration,
+    lacks_certificate: bool,
+    signature_list_limiters: Vec<RateLimiter>,
+    actions: VecDeque<Action>,
 }
 
 impl Certifier {
-    fn handle_local_input(&mut self, input: LocalInput) -> Result<()> {
-        let signer = self.context.role.get_signer();
-        let (subject, height, signature) = match input {
-            LocalInput::Executed {
+    /// Creates the certifier of a node that resumes execution after `complete_height`.
+    pub fn new(config: Config, complete_height: u64) -> Self {
+        let (rotation, retry_delay) = match config.role.get_validator_index() {
+            Some(index) => (index.into(), VALIDATOR_RETRY_DELAY),
+            None => (0, FOLLOWER_RETRY_DELAY),
+        };
+        Self {
+            fetcher: Fetcher::new(config.iter_sources(), rotation, retry_delay),
+            result_rounds: Rounds::new(config.committee.clone()),
+            state_rounds: Rounds::new(config.committee.clone()),
+            complete_height,
+            certified_blocks: VecDeque::new(),
+            executed_blocks: VecDeque::new(),
+            unsent_signatures: Vec::new(),
+            next_broadcast_at: Duration::ZERO,
+            lacks_certificate: false,
+            signature_list_limiters: vec![
+                RateLimiter::new(SIGNATURE_LIST_LIMIT);
+                config.peers.len()
+            ],
+            actions: VecDeque::new(),
+            config,
+        }
+    }
+
+    pub fn handle_input<S: RecordStore>(
+        &mut self,
+        now: Duration,
+        input: Input,
+        store: &S,
+    ) -> Result<(), CertifierError<S::Error>> {
+        match input {
+            Input::Executed {
                 block,
                 results,
                 is_checkpoint,
             } => {
-                let record = self.shared.results.read_record(block.height)?;
+                let record = store
+                    .read_record(block.height)
+                    .map_err(CertifierError::Store)?;
                 let mut is_stored = false;
                 if let Some(Certificates { results, state }) =
                     record.map(|record| record.certificates)
@@ -194,60 +120,97 @@ impl Certifier {
                     is_checkpoint,
                     is_stored,
                 });
-                (
-                    Subject::Results,
+                let signature = self.result_rounds.set_own_header(
                     block.height,
-                    self.result_rounds
-                        .set_own_header(block.height, header, signer)?,
-                )
+                    header,
+                    self.config.role.get_signer(),
+                )?;
+                self.queue_signature(Subject::Results, block.height, signature);
             }
-            LocalInput::StateHashed(header) => (
-                Subject::State,
-                header.height,
-                self.state_rounds
-                    .set_own_header(header.height, header, signer)?,
-            ),
-        };
+            Input::StateHashed(header) => {
+                let signature = self.state_rounds.set_own_header(
+                    header.height,
+                    header,
+                    self.config.role.get_signer(),
+                )?;
+                self.queue_signature(Subject::State, header.height, signature);
+            }
+            Input::Peer(ExecutionInput::Signatures(sender, bytes)) => {
+                self.add_signatures(
+                    sender.into(),
+                    &decode_message::<Vec<_>>(&bytes).unwrap_or_default(),
+                );
+            }
+            Input::Peer(ExecutionInput::Peer(event)) => match event {
+                PeerEvent::Connected(peer) => self.fetcher.set_connected(peer, true),
+                PeerEvent::Disconnected(peer) => self.fetcher.set_connected(peer, false),
+                PeerEvent::Message(peer, bytes) => {
+                    self.handle_bulk_message(now, peer, bytes, store)?
+                }
+            },
+        }
+        Ok(())
+    }
+
+    /// Emits the signatures, the certified and the complete blocks, and the requests that are due.
+    pub fn handle_timers<S: RecordStore>(
+        &mut self,
+        now: Duration,
+        progress: LogProgress,
+        store: &mut S,
+    ) -> Result<(), S::Error> {
+        self.broadcast_signatures(now);
+        self.publish_certified_blocks();
+        self.complete_blocks(store)?;
+        let missing = self.find_missing_height(progress, store.get_stored_height());
+        self.request_certificates(now, missing);
+        Ok(())
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_next_deadline(&self, now: Duration) -> Duration {
+        if !self.unsent_signatures.is_empty() {
+            self.next_broadcast_at
+        } else if self.lacks_certificate {
+            now + FOLLOWER_RETRY_DELAY
+        } else {
+            now + IDLE_POLL_INTERVAL
+        }
+    }
+
+    /// Returns whether a peer's input could certify a block. If not, no payment waits for one.
+    pub fn has_uncertified_block(&self) -> bool {
+        !self.executed_blocks.is_empty()
+    }
+
+    fn queue_signature(&mut self, subject: Subject, height: u64, signature: Option<Signature>) {
         self.unsent_signatures
             .extend(signature.map(|signature| HeaderSignature {
                 subject,
                 height,
                 signature,
             }));
-        Ok(())
     }
 
-    fn handle_peer_input(&mut self, input: ExecutionInput) -> Result<()> {
-        match input {
-            ExecutionInput::WakeUp => {}
-            ExecutionInput::Signatures(sender, bytes) => {
-                self.add_signatures(
-                    sender.into(),
-                    &decode_message::<Vec<_>>(&bytes).unwrap_or_default(),
-                );
-            }
-            ExecutionInput::Peer(PeerEvent::Connected(peer)) => {
-                self.fetcher.set_connected(peer, true)
-            }
-            ExecutionInput::Peer(PeerEvent::Disconnected(peer)) => {
-                self.fetcher.set_connected(peer, false)
-            }
-            ExecutionInput::Peer(PeerEvent::Message(peer, bytes)) => {
-                self.handle_bulk_message(peer, bytes)?
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_bulk_message(&mut self, peer: PeerIndex, bytes: Bytes) -> Result<()> {
+    fn handle_bulk_message(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        bytes: Bytes,
+        store: &impl RecordStore,
+    ) -> Result<(), Divergence> {
         if bytes.starts_with(BulkMessage::RECORD_RESPONSE_PREFIX) {
-            if self.shared.results.find_corrupt_height().is_some() {
-                self.server.submit_request(peer, || Request::Repair(bytes));
+            if store.find_corrupt_height().is_some() {
+                self.actions
+                    .push_back(Action::Serve(peer, Request::Repair(bytes)));
             }
             return Ok(());
         }
         if bytes.starts_with(BulkMessage::CERTIFICATE_RESPONSE_PREFIX)
-            && !self.fetcher.accept_response(peer, Instant::now())
+            && !self.fetcher.accept_response(peer, now)
         {
             return Ok(());
         }
@@ -255,11 +218,21 @@ impl Certifier {
             Some(BulkMessage::CertificateRequest {
                 first_height,
                 block_count,
-            }) => self.server.submit_request(peer, || Request::Certificates {
-                first_height,
-                block_count,
-                signatures: self.list_own_signatures(first_height),
-            }),
+            }) => {
+                let signatures = if self.signature_list_limiters[peer].try_consume_tokens(now, 1) {
+                    self.list_own_signatures(first_height)
+                } else {
+                    Vec::new()
+                };
+                self.actions.push_back(Action::Serve(
+                    peer,
+                    Request::Certificates {
+                        first_height,
+                        block_count,
+                        signatures,
+                    },
+                ));
+            }
             Some(BulkMessage::CertificateResponse {
                 certificates,
                 signatures,
@@ -268,8 +241,8 @@ impl Certifier {
                 self.add_signatures(peer, &signatures);
             }
             Some(BulkMessage::RecordRequest { height }) => self
-                .server
-                .submit_request(peer, || Request::Record { height }),
+                .actions
+                .push_back(Action::Serve(peer, Request::Record { height })),
             _ => tracing::debug!(
                 peer,
                 size_bytes = bytes.len(),
@@ -284,7 +257,7 @@ impl Certifier {
     }
 
     fn add_signatures(&mut self, sender: PeerIndex, signatures: &[HeaderSignature]) {
-        if sender >= self.context.committee.get_size() {
+        if sender >= self.config.committee.get_size() {
             return;
         }
         for &HeaderSignature {
@@ -308,8 +281,12 @@ impl Certifier {
     }
 
     /// Adds the certificates of a response up to the first invalid one.
-    fn add_certificates(&mut self, peer: PeerIndex, certificates: Vec<Certificates>) -> Result<()> {
-        let committee = self.context.committee.clone();
+    fn add_certificates(
+        &mut self,
+        peer: PeerIndex,
+        certificates: Vec<Certificates>,
+    ) -> Result<(), Divergence> {
+        let committee = self.config.committee.clone();
         for Certificates { results, state } in
             certificates.into_iter().take(MAX_RESPONSE_BLOCKS.into())
         {
@@ -356,28 +333,22 @@ impl Certifier {
     }
 
     /// Sends the oldest unsent signatures, at a pace that keeps catch-up from loading the control plane.
-    fn broadcast_signatures(&mut self) {
+    fn broadcast_signatures(&mut self, now: Duration) {
         if self.unsent_signatures.len() > MAX_BROADCAST_SIGNATURES {
             // Whoever still needs one of these can fetch the certificate.
             self.unsent_signatures
                 .retain(|signature| signature.height > self.complete_height);
         }
-        let (count, now) = (
-            self.unsent_signatures.len().min(MAX_BROADCAST_SIGNATURES),
-            Instant::now(),
-        );
+        let count = self.unsent_signatures.len().min(MAX_BROADCAST_SIGNATURES);
         if count == 0 || now < self.next_broadcast_at {
             return;
         }
-        let block_interval =
-            Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
+        let block_interval = Duration::from_millis(self.config.parameters.block_interval_ms);
         self.next_broadcast_at = now + (block_interval / 8).min(SIGNATURE_INTERVAL) * count as u32;
         let payload = encode_message(self.unsent_signatures.drain(..count).as_slice());
-        let heap_bytes = payload.len();
         // A peer that misses the broadcast fetches the signature or the certificate.
-        _ = self
-            .control
-            .try_push_without_waking(ControlInput::BroadcastExecution(payload), heap_bytes);
+        self.actions
+            .push_back(Action::Control(ControlInput::BroadcastExecution(payload)));
     }
 
     fn publish_certified_blocks(&mut self) {
@@ -390,14 +361,10 @@ impl Certifier {
             }) = self.executed_blocks.pop_front()
         {
             let block = Arc::new(SettledBlock::new(results, certificate.clone()));
-            self.shared
-                .results
-                .publish_block(block.clone(), self.complete_height);
-            self.context.metrics.certified_height.set(height);
-            self.context
-                .metrics
-                .stages
-                .record_block_age(Stage::Certification, certificate.statement.timestamp_ms);
+            self.actions.push_back(Action::Certified {
+                block: block.clone(),
+                complete_height: self.complete_height,
+            });
             self.certified_blocks.push_back(PendingBlock {
                 results: block,
                 is_checkpoint,
@@ -407,7 +374,7 @@ impl Certifier {
         }
     }
 
-    fn complete_blocks(&mut self) -> Result<()> {
+    fn complete_blocks<S: RecordStore>(&mut self, store: &mut S) -> Result<(), S::Error> {
         while let Some(pending) = self.certified_blocks.front() {
             let height = self.complete_height + 1;
             let state = self.state_rounds.get_agreed_certificate(height).cloned();
@@ -419,44 +386,40 @@ impl Certifier {
                 state,
             };
             if !pending.is_stored {
-                self.shared
-                    .results
-                    .write_record(&certificates, pending.results.get_batches())?;
+                store.write_record(&certificates, pending.results.get_batches())?;
             }
-            if let Some(certificate) = certificates.state {
-                // The receiver is gone only when the node stops.
-                _ = self.state_hasher.send(StateInput::Complete(certificate));
-            }
+            self.actions.push_back(Action::Complete(certificates.state));
             self.certified_blocks.pop_front();
             self.result_rounds.remove_round(height);
             self.state_rounds.remove_round(height);
-            self.shared.backlog.release_oldest_block();
             self.complete_height = height;
         }
         Ok(())
     }
 
-    /// Sends the requests that are due, and returns whether a certificate is missing.
-    fn request_certificates(&mut self) -> bool {
-        let missing = self.find_missing_height();
-        if let Some(attempt) = self.fetcher.poll_attempt(missing, Instant::now()) {
+    fn request_certificates(&mut self, now: Duration, missing: Option<MissingHeight>) {
+        self.lacks_certificate = missing.is_some();
+        if let Some(attempt) = self.fetcher.poll_attempt(missing, now) {
             let request = BulkMessage::CertificateRequest {
                 first_height: attempt.first_height,
                 block_count: attempt.block_count,
             };
-            let payload = encode_message(&request);
-            for peer in attempt.peers {
-                send_bulk(&self.bulk, peer, payload.clone());
-            }
+            let messages = attempt
+                .peers
+                .into_iter()
+                .map(|peer| request.address_to(peer));
+            self.actions.extend(messages.map(Action::Bulk));
         }
-        missing.is_some()
     }
 
     /// Looks ahead of the executor, so that catch-up does not wait a round trip for each response.
-    fn find_missing_height(&self) -> Option<MissingHeight> {
-        let assembled_height = self.context.log.get_assembled_height();
+    fn find_missing_height(
+        &self,
+        progress: LogProgress,
+        stored_height: u64,
+    ) -> Option<MissingHeight> {
+        let assembled_height = progress.assembled_height;
         let executed_count = self.certified_blocks.len() + self.executed_blocks.len();
-        let stored_height = self.shared.results.get_stored_height();
         let last_height = assembled_height
             .min(self.complete_height + WINDOW_BLOCKS - u64::from(MAX_RESPONSE_BLOCKS));
         let height = (self.complete_height + 1..=last_height).find(|&height| {
@@ -466,10 +429,10 @@ impl Certifier {
             (self.result_rounds.lacks_quorum(height) && !expects_stored)
                 || self.state_rounds.awaits_signatures(height)
         })?;
-        let newest_height = assembled_height.max(self.context.finalized_height.get_value().0);
+        let newest_height = assembled_height.max(progress.finalized_height);
         let expects_signatures =
-            self.context.role.is_validator() && height + CATCH_UP_DISTANCE_BLOCKS > newest_height;
-        let signature_timeout = Duration::from_millis(4 * self.context.genesis.parameters.delta_ms);
+            self.config.role.is_validator() && height + CATCH_UP_DISTANCE_BLOCKS > newest_height;
+        let signature_timeout = 4 * self.config.get_delta();
         Some(MissingHeight {
             height,
             initial_delay: if expects_signatures {
@@ -487,7 +450,7 @@ fn verify_and_add<T: Statement + Clone + PartialEq + Debug>(
     committee: &Committee,
     height: u64,
     certificate: Arc<Certificate<T>>,
-) -> Result<bool> {
+) -> Result<bool, Divergence> {
     if !rounds.has_certificate(height) {
         if certificate.verify_quorum(committee).is_err() {
             return Ok(false);

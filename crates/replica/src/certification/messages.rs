@@ -5,6 +5,11 @@ use bytes::Bytes;
 use vatrena_ledger::{Certificates, ResultRecord};
 use vatrena_types::{Signature, decode, encode};
 
+use crate::{
+    PeerIndex,
+    routing::{BulkInput, Channel},
+};
+
 const FORMAT_VERSION: u8 = 1;
 
 /// Signatures per control message: 2,925 bytes.
@@ -54,6 +59,15 @@ impl BulkMessage {
     /// Responses are large, so the receiver looks at the tag and decodes only those that it asked for.
     pub const CERTIFICATE_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 1];
     pub const RECORD_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 3];
+
+    /// Returns the input that makes the bulk plane send the message to `peer`.
+    pub fn address_to(&self, peer: PeerIndex) -> BulkInput {
+        BulkInput::Send {
+            peer,
+            channel: Channel::Execution,
+            payload: encode_message(self),
+        }
+    }
 }
 
 pub fn encode_message(message: &(impl BorshSerialize + ?Sized)) -> Bytes {

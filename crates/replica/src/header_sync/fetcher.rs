@@ -7,14 +7,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use vatrena_types::HeightSet;
 
 use super::message::{Query, Request};
-use vatrena_replica::PeerIndex;
+use crate::PeerIndex;
 
 /// Chunks that are being fetched at one time, not counting hedged duplicates.
 const WINDOW_CHUNK_COUNT: usize = 8;
@@ -24,7 +24,7 @@ const INITIAL_RESPONSE_TIME: Duration = Duration::from_millis(150);
 const HEDGE_DELAYS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
 /// The pause before the next request to a peer that lacked blocks. It doubles on each repeat.
 const BACKOFFS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
-/// The pause before the next request to a peer that lied.
+/// The pause before the next request to a peer that sent invalid blocks.
 const INVALID_RESPONSE_BACKOFF: Duration = Duration::from_secs(30);
 /// A validator asks a peer for the tail after this long without a new block.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -43,7 +43,7 @@ pub enum ResponseOutcome {
 #[derive(Debug, Clone, Copy)]
 pub struct Outstanding {
     pub request: Request,
-    sent_at: Instant,
+    sent_at: Duration,
 }
 
 #[derive(Debug)]
@@ -52,15 +52,15 @@ struct Source {
     is_connected: bool,
     response_time: Duration,
     backoff: Duration,
-    range_allowed_at: Instant,
-    tail_allowed_at: Instant,
+    range_allowed_at: Duration,
+    tail_allowed_at: Duration,
     range: Option<Outstanding>,
     tail: Option<Outstanding>,
 }
 
 impl Source {
     /// Returns whether the peer is still expected to deliver the block at `height`.
-    fn is_fetching(&self, now: Instant, height: u64) -> bool {
+    fn is_fetching(&self, now: Duration, height: u64) -> bool {
         let hedge_delay =
             (2 * self.response_time).clamp(*HEDGE_DELAYS.start(), *HEDGE_DELAYS.end());
         self.range.is_some_and(|outstanding| {
@@ -78,13 +78,13 @@ pub struct Fetcher {
     /// A follower has no consensus, so it keeps a tail request outstanding at every source.
     is_follower: bool,
     highest_height: u64,
-    stall_deadline: Instant,
+    stall_deadline: Duration,
     random: StdRng,
 }
 
 impl Fetcher {
     pub fn new(
-        now: Instant,
+        now: Duration,
         sources: impl IntoIterator<Item = PeerIndex>,
         chunk_length: u64,
         is_follower: bool,
@@ -136,7 +136,7 @@ impl Fetcher {
     /// Ranks `peer` by how it answered a request from [`Self::take_request`].
     pub fn record_outcome(
         &mut self,
-        now: Instant,
+        now: Duration,
         peer: PeerIndex,
         answered: Outstanding,
         outcome: ResponseOutcome,
@@ -170,7 +170,7 @@ impl Fetcher {
     /// Returns the requests to send now, given the `stored` heights and the `corrupt` ones of them.
     pub fn poll_requests(
         &mut self,
-        now: Instant,
+        now: Duration,
         stored: &HeightSet,
         corrupt: &BTreeSet<u64>,
     ) -> Vec<(PeerIndex, Request)> {
@@ -206,7 +206,7 @@ impl Fetcher {
         requests
     }
 
-    fn expire_requests(&mut self, now: Instant) {
+    fn expire_requests(&mut self, now: Duration) {
         let is_expired =
             |outstanding: &mut Outstanding| outstanding.sent_at + REQUEST_TIMEOUT <= now;
         for source in self.sources.values_mut() {
@@ -217,7 +217,7 @@ impl Fetcher {
         }
     }
 
-    fn request_tails(&mut self, now: Instant, highest_height: u64) -> Vec<(PeerIndex, Request)> {
+    fn request_tails(&mut self, now: Duration, highest_height: u64) -> Vec<(PeerIndex, Request)> {
         if highest_height > self.highest_height {
             (self.highest_height, self.stall_deadline) = (highest_height, now + STALL_TIMEOUT);
         }
@@ -278,7 +278,7 @@ impl Fetcher {
 
     fn create_request(
         &mut self,
-        now: Instant,
+        now: Duration,
         peer: PeerIndex,
         query: Query,
     ) -> (PeerIndex, Request) {

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use vatrena_types::{CertificateError, FinalizedBlock, encode, testing::TestNetwork};
 
 use super::{create_chain, forge_block};
-use crate::chain::{
+use crate::header_sync::{
     message::{MAX_RESPONSE_BYTES, Message, get_chunk_length},
     verify::{MAX_UNCERTIFIED_RUN, ResponseError, verify_response},
 };
@@ -48,7 +48,7 @@ fn stripped_certificates_limit_what_a_response_contributes() {
 }
 
 #[test]
-fn each_kind_of_lie_is_named() {
+fn each_kind_of_invalid_response_is_named() {
     let network = TestNetwork::new(4);
     let chain = create_chain(&network, 3, |height| height > 1);
     let mut short = chain[1].clone();
@@ -94,8 +94,8 @@ fn each_kind_of_lie_is_named() {
     for (blocks, expected) in cases {
         assert_eq!(list_proven(&network, &blocks, &[]), Err(expected));
     }
-    let proven = verify_response(&network.committee, 2..=2, &encode(&vec![short]), |_| {
-        Some(chain[1].clone())
+    let proven = verify_response(&network.committee, 2..=2, &encode(&vec![short]), |height| {
+        (height == 2).then(|| chain[1].clone())
     });
     assert_eq!(
         proven,

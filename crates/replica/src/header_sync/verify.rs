@@ -4,7 +4,11 @@ use std::ops::RangeInclusive;
 
 use vatrena_types::{CertificateError, Committee, DecodeError, FinalizedBlock, decode};
 
-use super::message::{MAX_RESPONSE_BYTES, get_chunk_length};
+use super::{
+    conflict::{create_evidence, find_conflict},
+    message::{MAX_RESPONSE_BYTES, get_chunk_length},
+};
+use crate::fork_evidence::{FinalityProof, ForkEvidence};
 
 /// Consecutive blocks without a certificate that one response may contribute. A peer that strips
 /// certificates would otherwise leave a stretch of the log that clients cannot verify in pieces.
@@ -21,6 +25,8 @@ pub enum ResponseError {
     UnexpectedHeight(u64),
     #[error("block {0} contradicts the finalized chain")]
     WrongHeader(u64),
+    #[error("a commit certificate contradicts the finalized block at height {}", .0.height)]
+    Fork(Box<ForkEvidence>),
     #[error("block {0} carries the certificate of another block")]
     ForeignCertificate(u64),
     #[error("block {height}: {cause}")]
@@ -43,10 +49,9 @@ pub fn verify_response(
 ) -> Result<Vec<FinalizedBlock>, ResponseError> {
     let mut proven = Vec::<FinalizedBlock>::new();
     let mut uncertified_run = 0;
-    for block in decode_blocks(committee, requested, encoded_blocks)?
-        .into_iter()
-        .rev()
-    {
+    let blocks = decode_blocks(committee, requested, encoded_blocks)?;
+    check_conflicts(committee, &blocks, &get_stored)?;
+    for block in blocks.into_iter().rev() {
         let (height, hash) = (block.header.height, block.header.get_hash());
         let stored = get_stored(height);
         let expected_hash = match (&stored, proven.last()) {
@@ -80,6 +85,34 @@ pub fn verify_response(
         }
     }
     Ok(proven)
+}
+
+/// Fails if a block contradicts the stored chain. The highest such block is the nearest to a
+/// certificate, so it alone is examined, and a response costs at most one more verification.
+fn check_conflicts(
+    committee: &Committee,
+    blocks: &[FinalizedBlock],
+    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+) -> Result<(), ResponseError> {
+    let mut conflicts = blocks.iter().rev().filter_map(|block| {
+        Some((
+            block.header.height,
+            find_conflict(&block.header, &get_stored)?,
+        ))
+    });
+    let Some((block_height, conflict_height)) = conflicts.next() else {
+        return Ok(());
+    };
+    // The certificate may be on a descendant that an earlier response supplied.
+    let get_block = |height| {
+        let index = blocks.binary_search_by_key(&height, |block| block.header.height);
+        index.map_or_else(|_| get_stored(height), |index| Some(blocks[index].clone()))
+    };
+    Err(FinalityProof::collect_blocks(block_height, get_block)
+        .filter(|proof| proof.verify_hash(committee, conflict_height).is_ok())
+        .map_or(ResponseError::WrongHeader(block_height), |proof| {
+            ResponseError::Fork(create_evidence(conflict_height, proof, &get_stored))
+        }))
 }
 
 fn decode_blocks(

@@ -4,10 +4,10 @@
 //! times as many, because after a crash of all validators no certificate exists, and the missing
 //! signatures come from q different peers.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::messages::MAX_RESPONSE_BLOCKS;
-use vatrena_replica::PeerIndex;
+use crate::PeerIndex;
 
 /// How long an attempt waits for its answers before more peers are asked.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -35,14 +35,14 @@ struct Source {
     peer: PeerIndex,
     is_connected: bool,
     /// Set while a request is unanswered.
-    requested_at: Option<Instant>,
+    requested_at: Option<Duration>,
 }
 
 struct Target {
     height: u64,
-    missing_since: Instant,
+    missing_since: Duration,
     /// `None` before the first attempt.
-    next_attempt_at: Option<Instant>,
+    next_attempt_at: Option<Duration>,
     fanout: usize,
 }
 
@@ -83,7 +83,7 @@ impl Fetcher {
 
     /// Returns whether `peer` owed an answer. Any other answer must be ignored, which bounds the
     /// signature checks that a peer can cause.
-    pub fn accept_response(&mut self, peer: PeerIndex, now: Instant) -> bool {
+    pub fn accept_response(&mut self, peer: PeerIndex, now: Duration) -> bool {
         let source = self.sources.iter_mut().find(|source| source.peer == peer);
         let was_requested = source.is_some_and(|source| source.requested_at.take().is_some());
         if was_requested
@@ -101,7 +101,7 @@ impl Fetcher {
     pub fn poll_attempt(
         &mut self,
         missing: Option<MissingHeight>,
-        now: Instant,
+        now: Duration,
     ) -> Option<Attempt> {
         self.target
             .take_if(|target| missing.is_none_or(|missing| missing.height != target.height));
@@ -133,7 +133,7 @@ impl Fetcher {
         })
     }
 
-    fn select_peers(&mut self, fanout: usize, now: Instant) -> Vec<PeerIndex> {
+    fn select_peers(&mut self, fanout: usize, now: Duration) -> Vec<PeerIndex> {
         let (source_count, mut peers) = (self.sources.len(), Vec::new());
         for _ in 0..source_count {
             self.next_source_index = (self.next_source_index + 1) % source_count;
@@ -160,7 +160,7 @@ mod tests {
 
     const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-    fn poll_peers(fetcher: &mut Fetcher, height: u64, now: Instant) -> Vec<PeerIndex> {
+    fn poll_peers(fetcher: &mut Fetcher, height: u64, now: Duration) -> Vec<PeerIndex> {
         let missing = MissingHeight {
             height,
             initial_delay: Duration::ZERO,
@@ -172,7 +172,7 @@ mod tests {
 
     #[test]
     fn waits_for_the_initial_delay_of_each_height() {
-        let (mut fetcher, start) = (Fetcher::new(0..4, 0, RETRY_DELAY), Instant::now());
+        let (mut fetcher, start) = (Fetcher::new(0..4, 0, RETRY_DELAY), Duration::ZERO);
         let mut is_due = |height, elapsed_ms| {
             let missing = MissingHeight {
                 height,
@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn widens_without_progress_and_narrows_with_it() {
-        let (mut fetcher, start) = (Fetcher::new(0..10, 0, RETRY_DELAY), Instant::now());
+        let (mut fetcher, start) = (Fetcher::new(0..10, 0, RETRY_DELAY), Duration::ZERO);
         fetcher.set_connected(2, false);
         assert_eq!(poll_peers(&mut fetcher, 1, start), [1]);
         assert!(poll_peers(&mut fetcher, 1, start + RETRY_DELAY).is_empty());

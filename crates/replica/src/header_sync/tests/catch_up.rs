@@ -1,16 +1,12 @@
-use std::{
-    collections::BTreeMap,
-    path::Path,
-    sync::LazyLock,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
-use vatrena_storage::BlockStore;
-use vatrena_types::{FinalizedBlock, decode, encode, testing::TestNetwork};
+use vatrena_types::{Digest, FinalizedBlock, decode, encode, testing::TestNetwork};
 
-use super::{create_chain, find_block, forge_block};
-use crate::chain::{
-    fetcher::Fetcher, message::Message, server::Server, synchronizer::Synchronizer,
+use super::{MemoryStore, create_chain, find_block, forge_block};
+use crate::{
+    fork_evidence::ForkEvidence,
+    header_sync::{Action, HeaderStore, HeaderSync, Server, fetcher::Fetcher, message::Message},
+    routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
 };
 
 const BLOCK_COUNT: u64 = 2000;
@@ -18,12 +14,12 @@ const CHUNK_LENGTH: u64 = 16;
 const ROUND_TRIP: Duration = Duration::from_millis(40);
 const TICK: Duration = Duration::from_millis(10);
 
-static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(3));
+pub(super) static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(3));
 static CHAIN: LazyLock<Vec<FinalizedBlock>> =
     LazyLock::new(|| create_chain(&NETWORK, BLOCK_COUNT as usize, |height| height % 5 == 0));
 
 #[derive(Debug, Clone, Copy)]
-enum Behavior {
+pub(super) enum Behavior {
     Honest,
     Silent,
     /// Answers correctly, just before the request times out.
@@ -56,43 +52,58 @@ impl Behavior {
 }
 
 /// One node that catches up, and its peers, which all store `chain`.
-struct Simulation<'a> {
+pub(super) struct Simulation<'a> {
     chain: &'a [FinalizedBlock],
-    store: BlockStore,
-    synchronizer: Synchronizer,
+    store: MemoryStore,
+    machine: HeaderSync,
     peers: Vec<(Behavior, Server)>,
-    responses: BTreeMap<(Instant, usize, u64), Vec<u8>>,
-    now: Instant,
+    responses: BTreeMap<(Duration, usize, u64), Vec<u8>>,
+    now: Duration,
     request_count: usize,
+    header_requests: Vec<(u64, Digest)>,
+    pub evidence: Option<Box<ForkEvidence>>,
 }
 
 impl<'a> Simulation<'a> {
-    fn new(
-        directory: &Path,
+    pub fn new(
+        store: MemoryStore,
         chain: &'a [FinalizedBlock],
         behaviors: &[Behavior],
         is_follower: bool,
     ) -> Self {
-        let (now, store) = (Instant::now(), BlockStore::open(directory).unwrap());
+        let now = Duration::ZERO;
         let fetcher = Fetcher::new(now, 0..behaviors.len(), CHUNK_LENGTH, is_follower, 1);
-        let mut synchronizer = Synchronizer::new(NETWORK.committee.clone(), store.clone(), fetcher);
-        (0..behaviors.len()).for_each(|peer| synchronizer.handle_connection(peer, true));
         let peers = behaviors
             .iter()
             .map(|behavior| (*behavior, Server::new(now, CHUNK_LENGTH)))
             .collect();
-        Self {
+        let mut simulation = Self {
             chain,
             store,
-            synchronizer,
+            machine: HeaderSync::with_fetcher(
+                now,
+                NETWORK.committee.clone(),
+                !is_follower,
+                fetcher,
+            ),
             peers,
             responses: BTreeMap::new(),
             now,
             request_count: 0,
+            header_requests: Vec::new(),
+            evidence: None,
+        };
+        for peer in 0..behaviors.len() {
+            simulation.handle_input(ChainInput::Peer(PeerEvent::Connected(peer)));
         }
+        simulation
     }
 
-    fn run_tick(&mut self) {
+    pub fn handle_input(&mut self, input: ChainInput) {
+        let Ok(()) = self.machine.handle_input(self.now, input, &mut self.store);
+    }
+
+    pub fn run_tick(&mut self) {
         self.now += TICK;
         while let Some(entry) = self
             .responses
@@ -100,13 +111,30 @@ impl<'a> Simulation<'a> {
             .filter(|entry| entry.key().0 <= self.now)
         {
             let ((_, peer, request_id), blocks) = entry.remove_entry();
-            self.synchronizer
-                .handle_response(self.now, peer, request_id, &blocks)
-                .unwrap();
+            let payload = Message::Response {
+                request_id,
+                blocks: blocks.into(),
+            }
+            .encode();
+            self.handle_input(ChainInput::Peer(PeerEvent::Message(peer, payload)));
         }
-        for (peer, request) in self.synchronizer.poll_requests(self.now) {
-            self.request_count += 1;
-            self.peers[peer].1.handle_request(self.now, 0, request);
+        self.machine.handle_timers(self.now, &self.store);
+        while let Some(action) = self.machine.poll_action() {
+            assert!(self.evidence.is_none(), "{action:?} follows the halt");
+            match action {
+                Action::Bulk(BulkInput::Send { peer, payload, .. }) => {
+                    let Ok(Message::Request(request)) = Message::decode(&payload) else {
+                        panic!("expected a request")
+                    };
+                    self.request_count += 1;
+                    self.peers[peer].1.handle_request(self.now, 0, request);
+                }
+                Action::Control(ControlInput::RequestHeader { height, hash }) => {
+                    self.header_requests.push((height, hash))
+                }
+                Action::Halt(evidence) => self.evidence = Some(evidence),
+                _ => {}
+            }
         }
         for (peer, (behavior, server)) in self.peers.iter_mut().enumerate() {
             for (_, response) in
@@ -139,11 +167,7 @@ impl<'a> Simulation<'a> {
         }
         for block in &self.chain[..height as usize] {
             assert_eq!(
-                self.store
-                    .get_block(block.header.height)
-                    .unwrap()
-                    .unwrap()
-                    .header,
+                self.store.get_block(block.header.height).unwrap().header,
                 block.header
             );
         }
@@ -152,8 +176,7 @@ impl<'a> Simulation<'a> {
 }
 
 fn measure_catch_up(behaviors: &[Behavior]) -> Duration {
-    let directory = tempfile::tempdir().unwrap();
-    let mut simulation = Simulation::new(directory.path(), &CHAIN, behaviors, false);
+    let mut simulation = Simulation::new(MemoryStore::default(), &CHAIN, behaviors, false);
     simulation.store.put_block(CHAIN.last().unwrap()).unwrap();
     let duration = simulation.run_until_height(BLOCK_COUNT);
     println!(
@@ -164,7 +187,7 @@ fn measure_catch_up(behaviors: &[Behavior]) -> Duration {
 }
 
 #[test]
-fn thirty_one_lying_peers_at_most_triple_the_catch_up_time() {
+fn thirty_one_byzantine_peers_at_most_triple_the_catch_up_time() {
     use Behavior::*;
     let honest_duration = measure_catch_up(&[Honest; 63]);
     for behavior in [Silent, Slow, Trickling, Empty, Forging, FalseTip, Stripping] {
@@ -178,26 +201,23 @@ fn thirty_one_lying_peers_at_most_triple_the_catch_up_time() {
 
 #[test]
 fn follower_ignores_a_false_tip_and_resumes_after_a_restart() {
-    let directory = tempfile::tempdir().unwrap();
     let behaviors = [Behavior::FalseTip, Behavior::Silent, Behavior::Honest];
-    let mut simulation = Simulation::new(directory.path(), &CHAIN, &behaviors, true);
+    let mut simulation = Simulation::new(MemoryStore::default(), &CHAIN, &behaviors, true);
     simulation.run_until_height(BLOCK_COUNT / 2);
     assert_eq!(
         simulation.store.get_heights().get_highest_height(),
         BLOCK_COUNT
     );
-    drop(simulation);
 
-    let mut simulation = Simulation::new(directory.path(), &CHAIN, &behaviors, true);
+    let mut simulation = Simulation::new(simulation.store, &CHAIN, &behaviors, true);
     simulation.run_until_height(BLOCK_COUNT);
     assert!((simulation.request_count as u64) < BLOCK_COUNT / CHUNK_LENGTH * 2 / 3);
 }
 
 #[test]
 fn validator_without_consensus_progress_fetches_the_tail() {
-    let directory = tempfile::tempdir().unwrap();
     Simulation::new(
-        directory.path(),
+        MemoryStore::default(),
         &CHAIN[..50],
         &[Behavior::Empty, Behavior::Honest],
         false,
@@ -207,58 +227,43 @@ fn validator_without_consensus_progress_fetches_the_tail() {
 
 #[test]
 fn uncertified_run_longer_than_the_window_is_fetched_from_its_top() {
-    let directory = tempfile::tempdir().unwrap();
     let chain = create_chain(&NETWORK, 300, |height| height == 300);
-    let mut simulation = Simulation::new(directory.path(), &chain, &[Behavior::Honest; 2], false);
+    let mut simulation = Simulation::new(
+        MemoryStore::default(),
+        &chain,
+        &[Behavior::Honest; 2],
+        false,
+    );
     simulation.store.put_block(&chain[299]).unwrap();
     simulation.run_until_height(300);
 }
 
 #[test]
 fn corrupt_records_are_fetched_again() {
-    let directory = tempfile::tempdir().unwrap();
-    let store = BlockStore::open(directory.path()).unwrap();
-    CHAIN
-        .iter()
-        .for_each(|block| assert!(store.put_block(block).unwrap()));
-    store.sync_blocks().unwrap();
-    drop(store);
-    let path = directory.path().join("segments/0000000000.segment");
-    let mut contents = std::fs::read(&path).unwrap();
-    contents[10_000..30_000].fill(0);
-    std::fs::write(path, contents).unwrap();
-
-    let mut simulation = Simulation::new(
-        directory.path(),
-        &CHAIN,
-        &[Behavior::Forging, Behavior::Honest],
-        false,
-    );
-    assert!(
-        (1..=BLOCK_COUNT)
-            .filter(|height| simulation.store.get_block(*height).is_err())
-            .count()
-            > 50
-    );
+    let mut store = MemoryStore::new(&CHAIN);
+    (50..150).for_each(|height| store.corrupt_block(height));
+    let mut simulation =
+        Simulation::new(store, &CHAIN, &[Behavior::Forging, Behavior::Honest], false);
     simulation.run_until_height(BLOCK_COUNT);
 }
 
 #[test]
 fn headers_that_no_store_has_come_from_write_ahead_logs() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut simulation = Simulation::new(directory.path(), &CHAIN[..5], &[Behavior::Honest], false);
+    let mut simulation = Simulation::new(
+        MemoryStore::default(),
+        &CHAIN[..5],
+        &[Behavior::Honest],
+        false,
+    );
     simulation.store.put_block(&CHAIN[9]).unwrap();
     let mut requested_heights = Vec::new();
     for _ in 0..100 {
         simulation.run_tick();
-        if let Some((height, hash)) = simulation.synchronizer.poll_header_request(simulation.now) {
+        if let Some((height, hash)) = simulation.header_requests.pop() {
             let block = find_block(&CHAIN, height).unwrap();
             assert_eq!(hash, block.header.get_hash());
-            simulation
-                .synchronizer
-                .handle_header(forge_block(&block, height).header)
-                .unwrap();
-            simulation.synchronizer.handle_header(block.header).unwrap();
+            simulation.handle_input(ChainInput::Header(forge_block(&block, height).header));
+            simulation.handle_input(ChainInput::Header(block.header));
             requested_heights.push(height);
         }
     }

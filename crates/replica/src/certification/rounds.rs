@@ -6,7 +6,7 @@ use vatrena_types::{
     Certificate, Committee, Signature, SignatureCollector, Signer, Statement, ValidatorIndex,
 };
 
-/// A quorum signed another header than this node computed. Either more than f validators lie, or this
+/// A quorum signed another header than this node computed. Either more than f validators are Byzantine, or this
 /// node's software or memory is faulty; in both cases it must not answer clients.
 #[derive(Debug, thiserror::Error)]
 #[error("a quorum certified {certified}, but this node computed {computed}")]

@@ -1,0 +1,233 @@
+//! The threads that run the certifier and the result server.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use crossbeam_utils::sync::Parker;
+use vatrena_ledger::{BatchResults, Certificates, ResultRecord};
+use vatrena_replica::{
+    PeerIndex,
+    certification::{
+        Action, Certifier, Config, Input, LogProgress, OrderedLog, RecordStore, Request,
+        ResultServer,
+    },
+    routing::{BulkInput, HeapSize},
+};
+use vatrena_runtime::{QueueReceiver, QueueSender, stages::Stage};
+use vatrena_storage::{FinalizedLog, ResultStore, StorageError};
+use vatrena_types::{Batch, BlockHeader, ValidatorIndex};
+
+use crate::{ExecutionContext, ExecutionQueues, Shared, state::StateInput};
+
+/// Bounds one pass, so that a flood of messages cannot delay the node's own results.
+const MAX_INPUTS_PER_PASS: usize = 1024;
+/// While no payment waits for the peers' signatures, they are collected for this long per wake-up.
+const COALESCING_INTERVAL: Duration = Duration::from_millis(4);
+const REQUEST_QUEUE_BYTES: usize = 64 << 20;
+
+struct StoredRecords<'a>(&'a ResultStore);
+
+impl RecordStore for StoredRecords<'_> {
+    type Error = StorageError;
+
+    fn read_record(&self, height: u64) -> Result<Option<ResultRecord>, StorageError> {
+        self.0.read_record(height)
+    }
+
+    fn write_record(
+        &mut self,
+        certificates: &Certificates,
+        batches: &[BatchResults],
+    ) -> Result<(), StorageError> {
+        self.0.write_record(certificates, batches)
+    }
+
+    fn get_stored_height(&self) -> u64 {
+        self.0.get_stored_height()
+    }
+
+    fn find_corrupt_height(&self) -> Option<u64> {
+        self.0.find_corrupt_height()
+    }
+}
+
+struct StoredLog<'a>(&'a FinalizedLog);
+
+impl OrderedLog for StoredLog<'_> {
+    fn get_header(&self, height: u64) -> Option<BlockHeader> {
+        self.0.get_header(height).ok()?
+    }
+
+    fn read_batch(&self, lane: ValidatorIndex, lane_height: u64) -> Option<Arc<Batch>> {
+        self.0.read_batch(lane, lane_height).ok()
+    }
+}
+
+struct CertifierThread {
+    shared: Arc<Shared>,
+    certifier: Certifier,
+    queues: ExecutionQueues,
+    /// What this node computed. It has a queue of its own, so that no peer can displace it.
+    local_inputs: QueueReceiver<Input>,
+    state_hasher: QueueSender<StateInput>,
+    server: QueueSender<(PeerIndex, Request)>,
+}
+
+pub fn start_threads(
+    context: &Arc<ExecutionContext>,
+    shared: &Arc<Shared>,
+    queues: ExecutionQueues,
+    local_inputs: QueueReceiver<Input>,
+    state_hasher: QueueSender<StateInput>,
+) -> Result<()> {
+    let config = Config {
+        committee: context.committee.clone(),
+        parameters: context.genesis.parameters,
+        role: context.role.clone(),
+        peers: context.peers.clone(),
+    };
+    let (request_sender, requests) = context
+        .supervisor
+        .create_queue("result_requests", REQUEST_QUEUE_BYTES);
+    let server = ResultServer::new(config.clone(), rand::random());
+    let (server_shared, bulk) = (shared.clone(), queues.bulk.clone());
+    context.spawn_thread("result-server", move |context| {
+        run_server(context, &server_shared.results, server, &requests, &bulk)
+    })?;
+    let thread = CertifierThread {
+        shared: shared.clone(),
+        certifier: Certifier::new(config, shared.results.get_certified_height()),
+        queues,
+        local_inputs,
+        state_hasher,
+        server: request_sender,
+    };
+    context.spawn_thread("certifier", |context| thread.run_loop(context))
+}
+
+impl CertifierThread {
+    fn run_loop(mut self, context: &ExecutionContext) -> Result<()> {
+        let parker = Parker::new();
+        let create_waker = || {
+            let unparker = parker.unparker().clone();
+            move || unparker.unpark()
+        };
+        self.queues.input.set_waker(create_waker());
+        self.local_inputs.set_waker(create_waker());
+        let shared = self.shared.clone();
+        let mut store = StoredRecords(&shared.results);
+        let origin = Instant::now();
+        let mut first_input = None;
+        while !context.is_stopping() {
+            let now = origin.elapsed();
+            let mut peer_input_count = 0;
+            for input in self.queues.input.drain_items().take(MAX_INPUTS_PER_PASS) {
+                self.certifier
+                    .handle_input(now, Input::Peer(input), &store)?;
+                peer_input_count += 1;
+            }
+            for input in first_input
+                .take()
+                .into_iter()
+                .chain(self.local_inputs.drain_items())
+            {
+                self.certifier.handle_input(now, input, &store)?;
+            }
+            let progress = LogProgress {
+                assembled_height: context.log.get_assembled_height(),
+                finalized_height: context.finalized_height.get_value().0,
+            };
+            self.certifier.handle_timers(now, progress, &mut store)?;
+            while let Some(action) = self.certifier.poll_action() {
+                self.perform_action(context, action)?;
+            }
+
+            let timeout = self
+                .certifier
+                .get_next_deadline(now)
+                .saturating_sub(origin.elapsed());
+            if peer_input_count == MAX_INPUTS_PER_PASS {
+                continue;
+            } else if peer_input_count > 0 && !self.certifier.has_uncertified_block() {
+                first_input = self
+                    .local_inputs
+                    .pop_with_timeout(timeout.min(COALESCING_INTERVAL));
+            } else {
+                parker.park_timeout(timeout);
+            }
+        }
+        Ok(())
+    }
+
+    fn perform_action(&self, context: &ExecutionContext, action: Action) -> Result<()> {
+        match action {
+            Action::Control(input) => {
+                let heap_bytes = input.get_heap_bytes();
+                self.queues.control.push_or_drop(input, heap_bytes);
+            }
+            Action::Bulk(input) => push_bulk(&self.queues.bulk, input),
+            Action::Serve(peer, request) => {
+                let heap_bytes = request.get_heap_bytes();
+                self.server.push_or_drop((peer, request), heap_bytes);
+            }
+            Action::Certified {
+                block,
+                complete_height,
+            } => {
+                let header = block.get_certificate().statement;
+                self.shared.results.publish_block(block, complete_height);
+                context.metrics.certified_height.set(header.height);
+                context
+                    .metrics
+                    .stages
+                    .record_block_age(Stage::Certification, header.timestamp_ms);
+            }
+            Action::Complete(state_certificate) => {
+                if let Some(certificate) = state_certificate {
+                    self.state_hasher
+                        .try_push(StateInput::Complete(certificate), 0)?;
+                }
+                self.shared.backlog.release_oldest_block();
+            }
+        }
+        Ok(())
+    }
+}
+
+fn run_server(
+    context: &ExecutionContext,
+    results: &ResultStore,
+    mut server: ResultServer,
+    requests: &QueueReceiver<(PeerIndex, Request)>,
+    bulk: &QueueSender<BulkInput>,
+) -> Result<()> {
+    let origin = Instant::now();
+    while !context.is_stopping() {
+        let now = origin.elapsed();
+        let first_request =
+            requests.pop_with_timeout(server.get_next_deadline(now).saturating_sub(now));
+        for (peer, request) in first_request
+            .into_iter()
+            .chain(requests.drain_items().take(MAX_INPUTS_PER_PASS))
+        {
+            server.handle_request(peer, request);
+        }
+        server.handle_timers(
+            origin.elapsed(),
+            &mut StoredRecords(results),
+            &StoredLog(&context.log),
+        )?;
+        while let Some(input) = server.poll_action() {
+            push_bulk(bulk, input);
+        }
+    }
+    Ok(())
+}
+
+fn push_bulk(bulk: &QueueSender<BulkInput>, input: BulkInput) {
+    let heap_bytes = input.get_heap_bytes();
+    bulk.push_or_drop(input, heap_bytes);
+}

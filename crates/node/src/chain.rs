@@ -1,0 +1,230 @@
+//! The threads that keep the block store complete. None of them waits for another.
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | `chain` | Runs [`HeaderSync`] |
+//! | `chain-server` | Reads and encodes the blocks that peers ask for |
+//! | `chain-fsync` | Syncs the store, and then tells consensus which headers its log can drop |
+
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use vatrena_replica::{
+    Peer, PeerIndex, Role,
+    header_sync::{
+        Action, HeaderStore, HeaderSync, Server,
+        message::{Request, get_chunk_length},
+    },
+    routing::{BulkInput, ChainInput, ControlInput, HeapSize},
+};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
+use vatrena_storage::{BlockStore, FinalizedLog, NodeDirectory, StorageError};
+use vatrena_types::{Committee, FinalizedBlock, HeightSet};
+
+use crate::{finality::FinalityPublisher, fork::record_fork};
+
+const SMALL_QUEUE_BYTES: usize = 1 << 20;
+
+/// What the node gives to the chain threads.
+pub(crate) struct ChainContext {
+    pub supervisor: Supervisor,
+    pub directory: NodeDirectory,
+    pub committee: Arc<Committee>,
+    pub role: Role,
+    pub peers: Arc<[Peer]>,
+    pub log: Arc<FinalizedLog>,
+}
+
+pub(crate) struct ChainQueues {
+    pub input: QueueReceiver<ChainInput>,
+    pub control: QueueSender<ControlInput>,
+    pub bulk: QueueSender<BulkInput>,
+}
+
+pub(crate) struct StoredHeaders(pub BlockStore);
+
+impl HeaderStore for StoredHeaders {
+    type Error = StorageError;
+
+    fn get_block(&self, height: u64) -> Option<FinalizedBlock> {
+        self.0.get_block(height).unwrap_or_else(|error| {
+            // The store lists a corrupt block for repair, and has logged it.
+            if !error.is_corruption() {
+                tracing::warn!(height, %error, "cannot read a block");
+            }
+            None
+        })
+    }
+
+    fn get_heights(&self) -> HeightSet {
+        self.0.get_heights()
+    }
+
+    fn get_contiguous_height(&self) -> u64 {
+        self.0.get_contiguous_height()
+    }
+
+    fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+        self.0.get_corrupt_heights()
+    }
+
+    fn put_block(&mut self, block: &FinalizedBlock) -> Result<bool, StorageError> {
+        self.0.put_block(block)
+    }
+}
+
+struct ChainThread {
+    context: Arc<ChainContext>,
+    queues: ChainQueues,
+    server: QueueSender<(PeerIndex, Request)>,
+    syncer: QueueSender<Option<ControlInput>>,
+    finality: Option<FinalityPublisher>,
+}
+
+/// Starts the three threads. A follower passes `finality`; on a validator, consensus publishes it.
+pub(crate) fn start_threads(
+    context: ChainContext,
+    queues: ChainQueues,
+    finality: Option<FinalityPublisher>,
+) -> Result<()> {
+    let supervisor = context.supervisor.clone();
+    let context = Arc::new(context);
+    let (server, requests) = supervisor.create_queue("header_requests", SMALL_QUEUE_BYTES);
+    let (server_context, bulk) = (context.clone(), queues.bulk.clone());
+    supervisor.spawn_thread("chain-server", move |_| {
+        run_server(&server_context, &requests, &bulk);
+        Ok(())
+    })?;
+    let (syncer, syncs) = supervisor.create_queue("header_syncs", SMALL_QUEUE_BYTES);
+    let (store, control) = (
+        context.log.get_block_store().clone(),
+        queues.control.clone(),
+    );
+    supervisor.spawn_thread("chain-fsync", move |supervisor| {
+        run_syncer(supervisor, &store, &syncs, &control)
+    })?;
+    let thread = ChainThread {
+        context,
+        queues,
+        server,
+        syncer,
+        finality,
+    };
+    supervisor.spawn_thread("chain", move |_| thread.run_loop())
+}
+
+impl ChainThread {
+    fn run_loop(&self) -> Result<()> {
+        let ChainContext {
+            supervisor,
+            committee,
+            role,
+            peers,
+            log,
+            ..
+        } = &*self.context;
+        let mut store = StoredHeaders(log.get_block_store().clone());
+        let origin = Instant::now();
+        let mut machine = HeaderSync::new(
+            Duration::ZERO,
+            committee.clone(),
+            role,
+            peers,
+            rand::random(),
+        );
+        while !supervisor.is_stopping() {
+            let now = origin.elapsed();
+            if let Some(input) = self
+                .queues
+                .input
+                .pop_with_timeout(machine.get_next_deadline(now).saturating_sub(now))
+            {
+                machine.handle_input(origin.elapsed(), input, &mut store)?;
+            }
+            machine.handle_timers(origin.elapsed(), &store);
+            while let Some(action) = machine.poll_action() {
+                self.perform_action(action)?;
+            }
+        }
+        Ok(store.0.sync_blocks()?)
+    }
+
+    fn perform_action(&self, action: Action) -> Result<()> {
+        match action {
+            Action::Bulk(input) => push_bulk(&self.queues.bulk, input),
+            Action::Control(input) => self.queues.control.push_or_drop(input, 0),
+            Action::Serve(peer, request) => self.server.push_or_drop((peer, request), 0),
+            Action::Finalized(block) => {
+                let finality = self
+                    .finality
+                    .as_ref()
+                    .expect("only a follower's machine emits finality");
+                finality.publish_block(&block);
+            }
+            Action::SyncStore(report) => self.syncer.push_or_drop(report, 0),
+            Action::Halt(evidence) => {
+                // The other threads stop first: nothing more may be signed or answered.
+                self.context.supervisor.request_stop();
+                return Err(record_fork(&self.context.directory, &evidence));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn run_server(
+    context: &ChainContext,
+    requests: &QueueReceiver<(PeerIndex, Request)>,
+    bulk: &QueueSender<BulkInput>,
+) {
+    let store = StoredHeaders(context.log.get_block_store().clone());
+    let origin = Instant::now();
+    let mut server = Server::new(Duration::ZERO, get_chunk_length(&context.committee));
+    while !context.supervisor.is_stopping() {
+        let now = origin.elapsed();
+        let timeout = server
+            .get_next_deadline(now)
+            .map_or(STOP_CHECK_INTERVAL, |deadline| deadline.saturating_sub(now));
+        let first_request = requests.pop_with_timeout(timeout);
+        let now = origin.elapsed();
+        for (peer, request) in first_request
+            .into_iter()
+            .chain(requests.drain_items().take(context.peers.len()))
+        {
+            server.handle_request(now, peer, request);
+        }
+        let assembled_height = context.log.get_assembled_height();
+        for (peer, response) in
+            server.poll_responses(now, assembled_height, |height| store.get_block(height))
+        {
+            push_bulk(bulk, response.address_to(peer));
+        }
+    }
+}
+
+fn run_syncer(
+    supervisor: &Supervisor,
+    store: &BlockStore,
+    syncs: &QueueReceiver<Option<ControlInput>>,
+    control: &QueueSender<ControlInput>,
+) -> Result<()> {
+    while !supervisor.is_stopping() {
+        let first_sync = syncs.pop_with_timeout(STOP_CHECK_INTERVAL);
+        if let Some(report) = first_sync.into_iter().chain(syncs.drain_items()).last() {
+            store.sync_blocks()?;
+            if let Some(report) = report {
+                control.push_or_drop(report, 0);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn push_bulk(bulk: &QueueSender<BulkInput>, input: BulkInput) {
+    let heap_bytes = input.get_heap_bytes();
+    bulk.push_or_drop(input, heap_bytes);
+}

@@ -1,0 +1,102 @@
+//! What the bulk plane and its driver exchange. `L` is the driver's storage location of a batch.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use vatrena_lanes::{Priority, ReadRequest};
+use vatrena_types::{Batch, BatchId, BlockHeader, SignedBatchHeader};
+
+use crate::{
+    PeerIndex,
+    routing::{BulkInput, ControlInput, PeerEvent},
+};
+
+/// Identifies one copy of a batch from its arrival until it is held or rejected.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchToken(pub(super) u64);
+
+/// A received batch. The driver handles it in this order:
+///
+/// 1. [`authenticate_batches`](super::authenticate_batches). A failure ends the job as [`Verdict::Malformed`].
+/// 2. If `stores_early`, start to store the batch.
+/// 3. If `checks_transactions`, [`check_transactions`](super::check_transactions). Report the verdict.
+/// 4. If the batch is valid and was not stored early, store it.
+///
+/// Every store ends with [`Input::Synced`], before or after the verdict.
+#[derive(Debug, Clone)]
+pub struct VerificationJob {
+    pub token: BatchToken,
+    pub id: BatchId,
+    pub bytes: Bytes,
+    /// False at a finalized lane height: an honest holder has checked the ordered batch.
+    pub checks_transactions: bool,
+    pub stores_early: bool,
+    pub is_catch_up: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Valid,
+    /// The body does not match the header, or the lane's owner has not signed the header.
+    Malformed,
+    /// The owner signed a batch with a transaction that no honest validator admits.
+    InvalidTransaction,
+}
+
+#[derive(Debug)]
+pub enum Input<L> {
+    /// From the mesh. A message is a whole frame, which starts with its channel.
+    Peer(PeerEvent),
+    /// From another machine of this node.
+    Local(BulkInput),
+    /// The client API has sealed the next batch of the own lane.
+    OwnBatch(Arc<Batch>),
+    RoundTrip(PeerIndex, Duration),
+    /// The bytes per second to which each direction is paced.
+    PacedRates {
+        egress: f64,
+        ingress: f64,
+    },
+    Verified(BatchToken, Verdict),
+    /// The batch is durable at this location.
+    Synced(BatchToken, L),
+    /// The result of [`Action::Read`]: the stored bytes, if any.
+    Read(ReadRequest<L>, Option<Bytes>),
+}
+
+#[derive(Debug)]
+pub enum Action<L> {
+    /// Send the concatenation of `head` and `body` as one frame. It may be lost.
+    Send {
+        peer: PeerIndex,
+        priority: Priority,
+        head: Bytes,
+        body: Bytes,
+    },
+    /// Stop or resume reading from every peer, so that TCP pushes back on them.
+    PauseReception(bool),
+    Verify(VerificationJob),
+    /// Store an own batch, and report [`Input::Synced`].
+    Store(BatchToken, Arc<Batch>),
+    Read(ReadRequest<L>),
+    /// The body of the next block is complete and durable. The block store may still lack the header.
+    Assembled(BlockHeader, Vec<(SignedBatchHeader, L)>),
+    /// A corrupt ordered batch has been stored again.
+    Repaired(BatchId, L),
+    /// An owner signed two batches for one height. `is_first` holds once per lane and process.
+    LaneForked {
+        headers: Box<[SignedBatchHeader; 2]>,
+        is_first: bool,
+    },
+    /// The owner must continue its lane from this batch, unless its lane is already as long.
+    OwnTip(BatchId),
+    /// A quorum has acknowledged the own lane up to this height.
+    OwnDisseminated(u64),
+    /// The own lane is finalized up to this height.
+    OwnFinalized(u64),
+    Control(ControlInput),
+    /// For [`ChainInput::Peer`](crate::routing::ChainInput::Peer).
+    Chain(PeerEvent),
+    /// For [`ExecutionInput::Peer`](crate::routing::ExecutionInput::Peer).
+    Execution(PeerEvent),
+}

@@ -1,0 +1,327 @@
+//! The bulk plane: the lanes machine, and everything between it and the mesh, the workers and the
+//! other machines. It divides frames among the channels, feeds finalized headers to assembly, decides
+//! when a batch counts as held, and pushes back on peers. It touches no batch body.
+
+mod in_flight;
+mod interface;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use vatrena_lanes::{self as lanes, Config, Lanes, Message, Priority, Recovered};
+use vatrena_types::{
+    BlockHeader, Committee, Digest, SignedBatchHeader, ValidatorIndex, ValidatorSet,
+};
+
+use self::in_flight::InFlightBatches;
+pub use self::{
+    interface::{Action, BatchToken, Input, Verdict, VerificationJob},
+    verification::{authenticate_batches, check_transactions},
+};
+use crate::{
+    PeerIndex,
+    header_sync::HeaderStore,
+    routing::{BulkInput, Channel, ControlInput, PeerEvent},
+};
+
+/// While this many received bytes await verification or a sync, TCP pushes back on the peers.
+const MAX_IN_FLIGHT_BYTES: usize = 96 << 20;
+/// The frames of one peer that are passed to other machines per [`FORWARDING_INTERVAL`]. Without this
+/// limit, half a million tiny frames would queue in front of finalized blocks and result signatures.
+const MAX_FORWARDED_FRAMES: u32 = 400;
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(100);
+/// No batch is read for a peer whose send queue is this long.
+const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
+/// How often a congested send queue is checked.
+const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Finalized headers that are kept for assembly until the block store has them.
+const MAX_RECENT_HEADERS: usize = 64;
+
+/// `L` is the driver's storage location of a batch.
+pub struct BulkPlane<L> {
+    lanes: Lanes<L>,
+    own_lane: Option<ValidatorIndex>,
+    in_flight: InFlightBatches<L>,
+    is_paused: bool,
+    /// The peers whose send queues are checked: `true` if congested, `false` if recently served.
+    served_peers: BTreeMap<PeerIndex, bool>,
+    /// Per peer, the frames passed to other machines in the current interval.
+    forwarded_counts: Vec<u32>,
+    next_forwarding_interval: Duration,
+    recent_headers: VecDeque<BlockHeader>,
+    /// The hash of the last header that assembly was given.
+    last_header_hash: Option<Digest>,
+    /// Whether the look-ahead of assembly filled up before the headers ran out.
+    has_more_headers: bool,
+    forked_lanes: ValidatorSet,
+    actions: VecDeque<Action<L>>,
+}
+
+impl<L: Copy> BulkPlane<L> {
+    /// A batch may have been stored before its transactions were checked. So each recovered batch that
+    /// a future block could order is kept only if `has_valid_transactions` holds for its location.
+    pub fn new(
+        config: Config,
+        committee: Arc<Committee>,
+        mut recovered: Recovered<L>,
+        store: &impl HeaderStore,
+        mut has_valid_transactions: impl FnMut(L) -> bool,
+    ) -> Self {
+        let newest_block = store.get_block(store.get_heights().get_highest_height());
+        recovered
+            .pending
+            .retain(|(SignedBatchHeader { header, .. }, location)| {
+                let entry = newest_block
+                    .as_ref()
+                    .map(|block| block.header.lanes[usize::from(header.lane)]);
+                config.own_lane == Some(header.lane)
+                    || entry.is_some_and(|entry| header.height <= entry.height)
+                    || has_valid_transactions(*location)
+            });
+        Self {
+            own_lane: config.own_lane,
+            in_flight: InFlightBatches::new(),
+            is_paused: false,
+            served_peers: BTreeMap::new(),
+            forwarded_counts: vec![0; config.sources.len()],
+            next_forwarding_interval: Duration::ZERO,
+            recent_headers: VecDeque::new(),
+            last_header_hash: None,
+            has_more_headers: false,
+            forked_lanes: ValidatorSet::default(),
+            actions: VecDeque::new(),
+            lanes: Lanes::new(config, committee, recovered),
+        }
+    }
+
+    pub fn handle_input(&mut self, now: Duration, input: Input<L>) {
+        let lanes_input = match input {
+            Input::Peer(event) => self.route_peer_event(event),
+            Input::Local(input) => self.route_local_input(input),
+            Input::OwnBatch(batch) => {
+                let input =
+                    lanes::Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone());
+                self.actions
+                    .push_back(Action::Store(self.in_flight.add_own(batch.get_id()), batch));
+                Some(input)
+            }
+            Input::RoundTrip(peer, round_trip) => Some(lanes::Input::RoundTrip(peer, round_trip)),
+            Input::PacedRates { egress, ingress } => {
+                Some(lanes::Input::PacedRates { egress, ingress })
+            }
+            Input::Verified(token, verdict) => self.in_flight.record_verdict(token, verdict),
+            Input::Synced(token, location) => self.in_flight.record_sync(token, location),
+            Input::Read(request, bytes) => Some(lanes::Input::Read(request, bytes)),
+        };
+        if let Some(input) = lanes_input {
+            self.lanes.handle_input(now, input);
+        }
+    }
+
+    /// Assembles blocks, and starts the fetches and reads that are due. `get_queued_bytes` returns the
+    /// length of the send queue to a peer.
+    pub fn handle_timers(
+        &mut self,
+        now: Duration,
+        store: &impl HeaderStore,
+        get_queued_bytes: impl Fn(PeerIndex) -> usize,
+    ) {
+        if now >= self.next_forwarding_interval {
+            self.next_forwarding_interval = now + FORWARDING_INTERVAL;
+            self.forwarded_counts.fill(0);
+        }
+        self.served_peers.retain(|&peer, was_congested| {
+            let is_congested = get_queued_bytes(peer) >= CONGESTED_QUEUE_BYTES;
+            if std::mem::replace(was_congested, is_congested) != is_congested {
+                self.lanes
+                    .handle_input(now, lanes::Input::Congested(peer, is_congested));
+            }
+            is_congested
+        });
+        self.has_more_headers = self.add_headers(now, store);
+        self.lanes.handle_timers(now);
+        while let Some(action) = self.lanes.poll_action() {
+            let action = self.convert_action(action);
+            self.actions.extend(action);
+        }
+        let limit_bytes = if self.is_paused {
+            MAX_IN_FLIGHT_BYTES / 2
+        } else {
+            MAX_IN_FLIGHT_BYTES
+        };
+        if self.is_paused != (self.in_flight.get_charged_bytes() > limit_bytes) {
+            self.is_paused = !self.is_paused;
+            self.actions
+                .push_back(Action::PauseReception(self.is_paused));
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action<L>> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_next_deadline(&self, now: Duration) -> Duration {
+        let deadline = self.lanes.get_next_deadline(now);
+        if self.has_more_headers && self.lanes.get_next_block_height().is_some() {
+            now
+        } else if self.served_peers.values().any(|&is_congested| is_congested) {
+            deadline.min(now + CONGESTION_POLL_INTERVAL)
+        } else {
+            deadline
+        }
+    }
+
+    pub fn get_lanes(&self) -> &Lanes<L> {
+        &self.lanes
+    }
+
+    fn route_peer_event(&mut self, event: PeerEvent) -> Option<lanes::Input<L>> {
+        let input = match event {
+            PeerEvent::Message(peer, frame) => return self.route_frame(peer, frame),
+            PeerEvent::Connected(peer) => lanes::Input::Connected(peer),
+            PeerEvent::Disconnected(peer) => lanes::Input::Disconnected(peer),
+        };
+        self.actions
+            .extend([Action::Chain(event.clone()), Action::Execution(event)]);
+        Some(input)
+    }
+
+    fn route_frame(&mut self, peer: PeerIndex, frame: Bytes) -> Option<lanes::Input<L>> {
+        let create_action = match frame.first().copied().and_then(Channel::from_tag) {
+            Some(Channel::Lanes) => {
+                return Message::decode(frame.slice(1..))
+                    .inspect_err(|error| tracing::debug!(peer, %error, "ignoring a bulk frame"))
+                    .ok()
+                    .map(|message| lanes::Input::Message(peer, message));
+            }
+            Some(Channel::Chain) => Action::Chain,
+            Some(Channel::Execution) => Action::Execution,
+            None => {
+                tracing::debug!(peer, "ignoring a bulk frame with an unknown channel");
+                return None;
+            }
+        };
+        if self.forwarded_counts[peer] < MAX_FORWARDED_FRAMES {
+            self.forwarded_counts[peer] += 1;
+            self.actions
+                .push_back(create_action(PeerEvent::Message(peer, frame.slice(1..))));
+        }
+        None
+    }
+
+    fn route_local_input(&mut self, input: BulkInput) -> Option<lanes::Input<L>> {
+        match input {
+            BulkInput::Finalized(header) => {
+                if let Some(own_lane) = self.own_lane {
+                    self.actions.push_back(Action::OwnFinalized(
+                        header.lanes[usize::from(own_lane)].height,
+                    ));
+                }
+                if self.recent_headers.len() == MAX_RECENT_HEADERS {
+                    self.recent_headers.pop_front();
+                }
+                self.recent_headers.push_back(header.clone());
+                Some(lanes::Input::Finalized(header))
+            }
+            // Every call of `handle_timers` looks for new blocks.
+            BulkInput::BlocksStored => None,
+            BulkInput::Repair(range) => Some(lanes::Input::Repair(range)),
+            BulkInput::Acknowledged { peer, height } => {
+                Some(lanes::Input::Acknowledged(peer, height))
+            }
+            BulkInput::Send {
+                peer,
+                channel,
+                payload,
+            } => {
+                self.actions.push_back(Action::Send {
+                    peer,
+                    priority: Priority::Repair,
+                    head: vec![channel as u8].into(),
+                    body: payload,
+                });
+                None
+            }
+        }
+    }
+
+    /// Feeds consecutive headers to assembly, and returns whether its look-ahead filled up.
+    fn add_headers(&mut self, now: Duration, store: &impl HeaderStore) -> bool {
+        let contiguous_height = store.get_contiguous_height();
+        while let Some(height) = self.lanes.get_next_block_height() {
+            while self
+                .recent_headers
+                .pop_front_if(|header| header.height < height)
+                .is_some()
+            {}
+            let header = if height <= contiguous_height {
+                store.get_block(height).map(|block| block.header)
+            } else {
+                // A header that does not extend its predecessor is left to header sync, which halts.
+                self.recent_headers.pop_front_if(|header| {
+                    header.height == height && Some(header.parent) == self.last_header_hash
+                })
+            };
+            let Some(header) = header else { return false };
+            self.last_header_hash = Some(header.get_hash());
+            self.lanes
+                .handle_input(now, lanes::Input::NextBlock(header));
+        }
+        true
+    }
+
+    fn convert_action(&mut self, action: lanes::Action<L>) -> Option<Action<L>> {
+        Some(match action {
+            lanes::Action::Send(peer, priority, message) => {
+                if priority != Priority::Live {
+                    self.served_peers.entry(peer).or_insert(false);
+                }
+                let mut head = vec![Channel::Lanes as u8];
+                let body = message.encode_parts(&mut head);
+                Action::Send {
+                    peer,
+                    priority,
+                    head: head.into(),
+                    body,
+                }
+            }
+            lanes::Action::Verify {
+                id,
+                bytes,
+                checks_transactions,
+                is_catch_up,
+            } => {
+                let (token, stores_early) = self.in_flight.add_received(id, bytes.len());
+                Action::Verify(VerificationJob {
+                    token,
+                    id,
+                    bytes,
+                    checks_transactions,
+                    stores_early,
+                    is_catch_up,
+                })
+            }
+            lanes::Action::Held(id) => {
+                return self
+                    .own_lane
+                    .map(|_| Action::Control(ControlInput::Held(id)));
+            }
+            lanes::Action::Assembled(header, batches) => Action::Assembled(header, batches),
+            lanes::Action::Repaired(id, location) => Action::Repaired(id, location),
+            lanes::Action::Read(request) => Action::Read(request),
+            lanes::Action::OwnTip(tip) => Action::OwnTip(tip),
+            lanes::Action::Disseminated(height) => Action::OwnDisseminated(height),
+            lanes::Action::Fork(headers) => Action::LaneForked {
+                is_first: self.forked_lanes.insert(headers[0].header.lane),
+                headers,
+            },
+        })
+    }
+}

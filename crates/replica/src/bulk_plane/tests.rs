@@ -1,0 +1,215 @@
+use vatrena_lanes::Dissemination;
+use vatrena_types::{
+    Batch, BatchId, FinalizedBlock,
+    testing::{TestNetwork, extend_block},
+};
+
+use super::*;
+use crate::header_sync::tests::MemoryStore;
+
+const NOW: Duration = Duration::ZERO;
+
+/// Validator 0 of three. A location is an index.
+struct Fixture {
+    network: TestNetwork,
+    plane: BulkPlane<usize>,
+    store: MemoryStore,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::recover_batches(&[], MemoryStore::default(), |_| {
+            unreachable!("nothing is stored")
+        })
+    }
+
+    fn recover_batches(
+        batches: &[Batch],
+        store: MemoryStore,
+        has_valid_transactions: impl FnMut(usize) -> bool,
+    ) -> Self {
+        let network = TestNetwork::new(3);
+        let config = Config {
+            own_lane: Some(0),
+            sources: vec![false, true, true],
+            link_bytes_per_second: 1e9,
+            dissemination: Dissemination::Relay,
+        };
+        let recovered = Recovered {
+            assembled_height: 0,
+            lane_heights: vec![0; 3],
+            pending: batches
+                .iter()
+                .map(|batch| *batch.get_signed_header())
+                .zip(0..)
+                .collect(),
+        };
+        let plane = BulkPlane::new(
+            config,
+            network.committee.clone(),
+            recovered,
+            &store,
+            has_valid_transactions,
+        );
+        Self {
+            network,
+            plane,
+            store,
+        }
+    }
+
+    fn apply_input(&mut self, input: Input<usize>) -> Vec<Action<usize>> {
+        self.plane.handle_input(NOW, input);
+        self.plane.handle_timers(NOW, &self.store, |_| 0);
+        std::iter::from_fn(|| self.plane.poll_action()).collect()
+    }
+
+    fn list_held(&mut self, input: Input<usize>) -> Vec<BatchId> {
+        let select_held = |action| match action {
+            Action::Control(ControlInput::Held(id)) => Some(id),
+            _ => None,
+        };
+        self.apply_input(input)
+            .into_iter()
+            .filter_map(select_held)
+            .collect()
+    }
+
+    fn list_assembled(&mut self, input: BulkInput) -> Vec<u64> {
+        let select_assembled = |action| match action {
+            Action::Assembled(header, _) => Some(header.height),
+            _ => None,
+        };
+        self.apply_input(Input::Local(input))
+            .into_iter()
+            .filter_map(select_assembled)
+            .collect()
+    }
+
+    fn receive_batch(&mut self, sender: PeerIndex, batch: &Batch) -> VerificationJob {
+        let mut frame = vec![Channel::Lanes as u8];
+        let body = Message::Batch {
+            relay_targets: Vec::new(),
+            bytes: batch.get_bytes().clone(),
+        }
+        .encode_parts(&mut frame);
+        frame.extend(body);
+        let actions = self.apply_input(Input::Peer(PeerEvent::Message(sender, frame.into())));
+        let select_job = |action| match action {
+            Action::Verify(job) => Some(job),
+            _ => None,
+        };
+        actions
+            .into_iter()
+            .find_map(select_job)
+            .expect("the batch is verified")
+    }
+}
+
+fn seal_batch(lane: usize, sequence: u64) -> Batch {
+    let network = TestNetwork::new(3);
+    let payment = network.sign_payment("alice", sequence, "bob", 1);
+    Batch::seal_transactions(&network.signers[lane], 1, Digest::ZERO, vec![payment])
+}
+
+fn finalize_header(header: &BlockHeader) -> FinalizedBlock {
+    FinalizedBlock {
+        header: header.clone(),
+        certificate: None,
+    }
+}
+
+#[test]
+fn batch_is_held_only_after_both_its_verdict_and_its_sync_in_either_order() {
+    for is_synced_first in [false, true] {
+        let (mut fixture, batch) = (Fixture::new(), seal_batch(1, 0));
+        let job = fixture.receive_batch(1, &batch);
+        assert!(job.stores_early && job.checks_transactions);
+        let mut inputs = [
+            Input::Verified(job.token, Verdict::Valid),
+            Input::Synced(job.token, 0),
+        ];
+        inputs.rotate_left(usize::from(is_synced_first));
+        assert_eq!(
+            inputs.map(|input| fixture.list_held(input)),
+            [vec![], vec![batch.get_id()]]
+        );
+        assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
+    }
+}
+
+#[test]
+fn stored_batch_with_an_invalid_transaction_is_not_held_and_ends_early_storing_of_its_lane() {
+    for is_synced_first in [false, true] {
+        let mut fixture = Fixture::new();
+        let token = fixture.receive_batch(1, &seal_batch(1, 0)).token;
+        let mut inputs = [
+            Input::Verified(token, Verdict::InvalidTransaction),
+            Input::Synced(token, 0),
+        ];
+        inputs.rotate_left(usize::from(is_synced_first));
+        assert_eq!(inputs.map(|input| fixture.list_held(input)), [[], []]);
+        assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
+        assert!(!fixture.receive_batch(2, &seal_batch(1, 1)).stores_early);
+        assert!(fixture.receive_batch(2, &seal_batch(2, 1)).stores_early);
+    }
+}
+
+#[test]
+fn recovered_batch_is_held_only_if_its_transactions_are_valid() {
+    let batches = [seal_batch(1, 0), seal_batch(2, 0)];
+    let mut fixture =
+        Fixture::recover_batches(&batches, MemoryStore::default(), |location| location == 1);
+    assert_eq!(
+        fixture.list_held(Input::Local(BulkInput::BlocksStored)),
+        [batches[1].get_id()]
+    );
+}
+
+#[test]
+fn recovered_batch_at_a_finalized_height_is_not_checked_again() {
+    let batch = seal_batch(1, 0);
+    let header = extend_block(
+        &BlockHeader::create_genesis(&TestNetwork::new(3).committee),
+        &[batch.get_id()],
+    );
+    let store = MemoryStore::new(&[finalize_header(&header)]);
+    let mut fixture =
+        Fixture::recover_batches(&[batch], store, |_| unreachable!("the batch is ordered"));
+    assert_eq!(fixture.list_assembled(BulkInput::BlocksStored), [1]);
+}
+
+#[test]
+fn finalized_header_is_assembled_before_it_is_stored_only_if_it_extends_its_predecessor() {
+    let mut fixture = Fixture::new();
+    let first = extend_block(
+        &BlockHeader::create_genesis(&fixture.network.committee),
+        &[],
+    );
+    fixture.store = MemoryStore::new(&[finalize_header(&first)]);
+    let second = extend_block(&first, &[]);
+    assert_eq!(fixture.list_assembled(BulkInput::Finalized(second)), [1, 2]);
+
+    let rival_second = extend_block(&first, &[seal_batch(1, 0).get_id()]);
+    assert_eq!(
+        fixture.list_assembled(BulkInput::Finalized(extend_block(&rival_second, &[]))),
+        []
+    );
+}
+
+#[test]
+fn frames_for_other_machines_are_limited_per_peer() {
+    let mut fixture = Fixture::new();
+    let mut count_forwarded = |peer| {
+        let frame = Bytes::from_static(&[Channel::Chain as u8]);
+        let actions = (0..2 * MAX_FORWARDED_FRAMES).flat_map(|_| {
+            fixture.apply_input(Input::Peer(PeerEvent::Message(peer, frame.clone())))
+        });
+        actions
+            .filter(|action| matches!(action, Action::Chain(_)))
+            .count()
+    };
+    for peer in [1, 2] {
+        assert!((1..=MAX_FORWARDED_FRAMES as usize + 1).contains(&count_forwarded(peer)));
+    }
+}

@@ -1,0 +1,224 @@
+//! Answers peers from the result store, and repairs corrupt records from peers.
+//!
+//! Each peer has at most one waiting request, and the responses are paced, so no peer can occupy more
+//! than its share of a bounded budget.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use vatrena_ledger::{Certificates, ResultRecord};
+
+use super::{
+    Config, OrderedLog, RecordStore,
+    messages::{
+        BulkMessage, HeaderSignature, MAX_RESPONSE_BLOCKS, MAX_RESPONSE_BYTES, decode_message,
+    },
+};
+use crate::{
+    PeerIndex,
+    routing::{BulkInput, HeapSize},
+};
+
+/// The certificates of about 7,000 blocks a second with 64 validators.
+const SERVED_BYTES_PER_SECOND: f64 = 16e6;
+const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How often the store is examined for corrupt records while no request waits.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub enum Request {
+    Certificates {
+        first_height: u64,
+        block_count: u16,
+        signatures: Vec<HeaderSignature>,
+    },
+    Record {
+        height: u64,
+    },
+    /// An encoded [`BulkMessage::RecordResponse`].
+    Repair(Bytes),
+}
+
+impl HeapSize for Request {
+    fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Certificates { signatures, .. } => size_of_val(&signatures[..]),
+            Self::Record { .. } => 0,
+            Self::Repair(bytes) => bytes.len(),
+        }
+    }
+}
+
+pub struct ResultServer {
+    config: Config,
+    requests: VecDeque<(PeerIndex, Request)>,
+    next_response_at: Duration,
+    next_repair_at: Duration,
+    /// For each peer, the height of the record that it was asked for and has not sent.
+    repair_requests: Vec<Option<u64>>,
+    random: StdRng,
+    actions: VecDeque<BulkInput>,
+}
+
+impl ResultServer {
+    pub fn new(config: Config, seed: u64) -> Self {
+        Self {
+            requests: VecDeque::new(),
+            next_response_at: Duration::ZERO,
+            next_repair_at: Duration::ZERO,
+            repair_requests: vec![None; config.peers.len()],
+            random: StdRng::seed_from_u64(seed),
+            actions: VecDeque::new(),
+            config,
+        }
+    }
+
+    /// Queues `request`, unless `peer` already has one that waits.
+    pub fn handle_request(&mut self, peer: PeerIndex, request: Request) {
+        if self.requests.iter().all(|(other, _)| *other != peer) {
+            self.requests.push_back((peer, request));
+        }
+    }
+
+    /// Serves the oldest request if the budget allows, and requests a repair if one is due.
+    pub fn handle_timers<S: RecordStore>(
+        &mut self,
+        now: Duration,
+        store: &mut S,
+        log: &impl OrderedLog,
+    ) -> Result<(), S::Error> {
+        if now >= self.next_response_at
+            && let Some((peer, request)) = self.requests.pop_front()
+        {
+            self.serve_request(now, peer, request, store, log)?;
+        }
+        if now >= self.next_repair_at
+            && let Some(height) = store.find_corrupt_height()
+            && let Some(peer) = self.config.iter_sources().choose(&mut self.random)
+        {
+            self.next_repair_at = now + REPAIR_RETRY_INTERVAL;
+            self.repair_requests[peer] = Some(height);
+            self.actions
+                .push_back(BulkMessage::RecordRequest { height }.address_to(peer));
+        }
+        Ok(())
+    }
+
+    pub fn poll_action(&mut self) -> Option<BulkInput> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_next_deadline(&self, now: Duration) -> Duration {
+        if self.requests.is_empty() {
+            now + IDLE_POLL_INTERVAL
+        } else {
+            self.next_response_at
+        }
+    }
+
+    fn serve_request<S: RecordStore>(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        request: Request,
+        store: &mut S,
+        log: &impl OrderedLog,
+    ) -> Result<(), S::Error> {
+        match request {
+            Request::Certificates {
+                first_height,
+                block_count,
+                signatures,
+            } => {
+                let certificates = read_certificates(store, first_height, block_count)?;
+                self.send_response(
+                    now,
+                    peer,
+                    &BulkMessage::CertificateResponse {
+                        certificates,
+                        signatures,
+                    },
+                );
+            }
+            Request::Record { height } => {
+                if let Some(record) = store.read_record(height)? {
+                    self.send_response(now, peer, &BulkMessage::RecordResponse(record));
+                }
+            }
+            Request::Repair(bytes) => {
+                if let Some(height) = self.repair_requests[peer].take()
+                    && store.find_corrupt_height() == Some(height)
+                    && let Some(BulkMessage::RecordResponse(record)) = decode_message(&bytes)
+                    && record.certificates.results.statement.height == height
+                {
+                    self.repair_record(record, store, log)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn send_response(&mut self, now: Duration, peer: PeerIndex, response: &BulkMessage) {
+        let input = response.address_to(peer);
+        self.next_response_at =
+            now + Duration::from_secs_f64(input.get_heap_bytes() as f64 / SERVED_BYTES_PER_SECOND);
+        self.actions.push_back(input);
+    }
+
+    /// Stores `record` if its certificates are valid and it agrees with them and with the log.
+    fn repair_record<S: RecordStore>(
+        &mut self,
+        record: ResultRecord,
+        store: &mut S,
+        log: &impl OrderedLog,
+    ) -> Result<(), S::Error> {
+        let certificates = record.certificates.clone();
+        let height = certificates.results.statement.height;
+        let Some(header) = log.get_header(height) else {
+            return Ok(());
+        };
+        let block = record.into_block();
+        let positions = block
+            .get_batches()
+            .iter()
+            .map(|batch| (batch.lane, batch.lane_height));
+        let is_valid = certificates.verify_quorums(&self.config.committee).is_ok()
+            && certificates
+                .state
+                .as_ref()
+                .is_none_or(|state| state.statement.height == height)
+            && block.matches_certificate()
+            && positions.eq(header.iter_batches())
+            && header.iter_batches().all(|(lane, lane_height)| {
+                log.read_batch(lane, lane_height)
+                    .is_some_and(|batch| block.create_prover(&batch).is_some())
+            });
+        if is_valid {
+            tracing::info!(height, "repaired a result record from a peer");
+            store.write_record(&certificates, block.get_batches())?;
+            self.next_repair_at = Duration::ZERO;
+        }
+        Ok(())
+    }
+}
+
+fn read_certificates<S: RecordStore>(
+    store: &S,
+    first_height: u64,
+    block_count: u16,
+) -> Result<Vec<Certificates>, S::Error> {
+    let (mut certificates, mut size_bytes) = (Vec::new(), 0);
+    for height in (first_height..u64::MAX).take(block_count.min(MAX_RESPONSE_BLOCKS).into()) {
+        let Some(record) = store.read_record(height)? else {
+            break;
+        };
+        size_bytes +=
+            borsh::object_length(&record.certificates).expect("certificates are encodable");
+        if size_bytes > MAX_RESPONSE_BYTES {
+            break;
+        }
+        certificates.push(record.certificates);
+    }
+    Ok(certificates)
+}

@@ -1,0 +1,44 @@
+//! Comparison of finalized blocks with the stored chain.
+
+use vatrena_types::{BlockHeader, Digest, FinalizedBlock};
+
+use crate::fork_evidence::{FinalityProof, ForkEvidence};
+
+/// Returns the hash at `height`, from the stored block or else from its stored child.
+pub(super) fn find_finalized_hash(
+    height: u64,
+    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+) -> Option<Digest> {
+    get_stored(height)
+        .map(|block| block.header.get_hash())
+        .or_else(|| Some(get_stored(height.checked_add(1)?)?.header.parent))
+}
+
+/// Returns the height at which `header` or its parent differs from the stored chain.
+pub(super) fn find_conflict(
+    header: &BlockHeader,
+    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+) -> Option<u64> {
+    if let Some(hash) = find_finalized_hash(header.height, &get_stored)
+        && hash != header.get_hash()
+    {
+        return Some(header.height);
+    }
+    let parent = get_stored(header.height.checked_sub(1)?)?.header;
+    (parent.get_hash() != header.parent).then_some(parent.height)
+}
+
+/// Pairs `conflicting` with the proof of the stored chain at `height`.
+pub(super) fn create_evidence(
+    height: u64,
+    conflicting: FinalityProof,
+    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+) -> Box<ForkEvidence> {
+    let own = FinalityProof::collect_blocks(height, &get_stored)
+        .or_else(|| FinalityProof::collect_blocks(height.checked_add(1)?, &get_stored));
+    Box::new(ForkEvidence {
+        height,
+        own,
+        conflicting,
+    })
+}

@@ -1,0 +1,419 @@
+//! The chain of finalized headers: storing it, completing it from peers, and serving it.
+//!
+//! Consensus reports finalized blocks but may skip heights, and a follower has no consensus at all.
+//! [`HeaderSync`] keeps the block store complete, and [`Server`] answers the peers from it. The store
+//! is the only durable state, so catch-up resumes wherever a restart interrupted it.
+//!
+//! A block is used as soon as it is stored. Until the sync, write-ahead logs keep it durable.
+
+mod conflict;
+mod fetcher;
+pub mod message;
+mod server;
+#[cfg(test)]
+pub(crate) mod tests;
+pub mod verify;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use vatrena_types::{BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, HeightSet};
+
+pub use self::server::Server;
+use self::{
+    conflict::{create_evidence, find_conflict, find_finalized_hash},
+    fetcher::{Fetcher, ResponseOutcome},
+    message::{Message, Query, Request, get_chunk_length},
+    verify::{ResponseError, verify_response},
+};
+use crate::{
+    Peer, PeerIndex, Role,
+    fork_evidence::{FinalityProof, ForkEvidence},
+    routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
+};
+
+/// The resolution of the fetcher's hedge delays and back-offs.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+/// After this long without progress on the lowest gap, the peers' write-ahead logs are asked too.
+/// After a power loss on every validator, only those may hold a finalized header.
+const HEADER_REQUEST_DELAY: Duration = Duration::from_millis(500);
+/// Certificates that wait for the block store to reach their heights.
+const MAX_UNCHECKED_CERTIFICATES: usize = 256;
+
+/// The finalized blocks from height 1 on, possibly with gaps.
+pub trait HeaderStore {
+    type Error;
+
+    /// Returns `None` if the block is absent or unreadable.
+    fn get_block(&self, height: u64) -> Option<FinalizedBlock>;
+
+    /// Returns every stored height, including the corrupt ones.
+    fn get_heights(&self) -> HeightSet;
+
+    /// Returns the greatest `h` for which all of `1..=h` are stored.
+    fn get_contiguous_height(&self) -> u64;
+
+    /// Returns the heights at which a read found a corrupt record.
+    fn get_corrupt_heights(&self) -> BTreeSet<u64>;
+
+    /// Stores `block` if its height is empty or corrupt, or if it adds a certificate, and returns
+    /// whether it did. It is readable at once, and durable after the next [`Action::SyncStore`].
+    fn put_block(&mut self, block: &FinalizedBlock) -> Result<bool, Self::Error>;
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Bulk(BulkInput),
+    Control(ControlInput),
+    /// For [`Server::handle_request`].
+    Serve(PeerIndex, Request),
+    /// A follower has learned of a new finalized block.
+    Finalized(FinalizedBlock),
+    /// Make every stored block durable, and only then deliver the input, if any, to the control plane.
+    SyncStore(Option<ControlInput>),
+    /// Write the evidence durably and stop the node. The machine emits nothing after this.
+    Halt(Box<ForkEvidence>),
+}
+
+pub struct HeaderSync {
+    committee: Arc<Committee>,
+    is_validator: bool,
+    fetcher: Fetcher,
+    /// The first and last height of the lowest gap, and when to request its last header.
+    stalled_gap: Option<((u64, u64), Duration)>,
+    /// A write-ahead log just supplied a header, so its parent is requested without delay.
+    is_walking_back: bool,
+    /// The last block from consensus that was stored.
+    received_height: u64,
+    /// The contiguous height of which the bulk plane was last told.
+    announced_height: u64,
+    next_sync_at: Duration,
+    /// Valid certificates for heights at which nothing is stored yet.
+    unchecked_certificates: BTreeMap<(u64, Digest), Arc<CommitCertificate>>,
+    /// The height at which consensus contradicts the store, and the headers that it has finalized
+    /// since. The certificate that proves them follows.
+    conflicting_run: Option<(u64, Vec<BlockHeader>)>,
+    is_halted: bool,
+    actions: VecDeque<Action>,
+}
+
+impl HeaderSync {
+    pub fn new(
+        now: Duration,
+        committee: Arc<Committee>,
+        role: &Role,
+        peers: &[Peer],
+        seed: u64,
+    ) -> Self {
+        let sources = (0..peers.len()).filter(|&peer| peers[peer].is_source);
+        let fetcher = Fetcher::new(
+            now,
+            sources,
+            get_chunk_length(&committee),
+            !role.is_validator(),
+            seed,
+        );
+        Self::with_fetcher(now, committee, role.is_validator(), fetcher)
+    }
+
+    fn with_fetcher(
+        now: Duration,
+        committee: Arc<Committee>,
+        is_validator: bool,
+        fetcher: Fetcher,
+    ) -> Self {
+        Self {
+            committee,
+            is_validator,
+            fetcher,
+            stalled_gap: None,
+            is_walking_back: false,
+            received_height: 0,
+            announced_height: 0,
+            next_sync_at: now + SYNC_INTERVAL,
+            unchecked_certificates: BTreeMap::new(),
+            conflicting_run: None,
+            is_halted: false,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_input<S: HeaderStore>(
+        &mut self,
+        now: Duration,
+        input: ChainInput,
+        store: &mut S,
+    ) -> Result<(), S::Error> {
+        match input {
+            _ if self.is_halted => {}
+            ChainInput::Finalized(block) => self.store_finalized(block, store)?,
+            ChainInput::Header(header) => self.store_recovered(header, store)?,
+            ChainInput::CheckCertificate(certificate) => self.check_certificate(certificate, store),
+            ChainInput::SafetyViolation { height, proof } => {
+                self.report_conflict(height, proof, store)
+            }
+            ChainInput::Peer(PeerEvent::Connected(peer)) => {
+                self.fetcher.handle_connection(peer, true)
+            }
+            ChainInput::Peer(PeerEvent::Disconnected(peer)) => {
+                self.fetcher.handle_connection(peer, false)
+            }
+            ChainInput::Peer(PeerEvent::Message(peer, payload)) => {
+                match Message::decode(&payload) {
+                    Ok(Message::Request(request)) => {
+                        self.actions.push_back(Action::Serve(peer, request))
+                    }
+                    Ok(Message::Response { request_id, blocks }) => {
+                        self.handle_response(now, peer, request_id, &blocks, store)?
+                    }
+                    Err(error) => tracing::debug!(peer, %error, "dropping a chain message"),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Emits the requests and the sync that are due.
+    pub fn handle_timers(&mut self, now: Duration, store: &impl HeaderStore) {
+        let heights = store.get_heights();
+        let comparable = self
+            .unchecked_certificates
+            .extract_if(.., |&(height, _), _| heights.contains_height(height));
+        for (_, certificate) in comparable.collect::<Vec<_>>() {
+            self.check_certificate(certificate, store);
+        }
+        if self.is_halted {
+            return;
+        }
+        let contiguous_height = heights.get_contiguous_height();
+        if contiguous_height > self.announced_height {
+            self.announced_height = contiguous_height;
+            self.actions
+                .push_back(Action::Bulk(BulkInput::BlocksStored));
+        }
+        for (peer, request) in
+            self.fetcher
+                .poll_requests(now, &heights, &store.get_corrupt_heights())
+        {
+            self.actions
+                .push_back(Action::Bulk(Message::Request(request).address_to(peer)));
+        }
+        if self.is_validator
+            && let Some(request) = self.poll_header_request(now, &heights, store)
+        {
+            self.actions.push_back(Action::Control(request));
+        }
+        if now >= self.next_sync_at {
+            self.next_sync_at = now + SYNC_INTERVAL;
+            let report = ControlInput::LogStored {
+                contiguous_height,
+                received_height: self.received_height,
+            };
+            self.actions
+                .push_back(Action::SyncStore(self.is_validator.then_some(report)));
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_next_deadline(&self, now: Duration) -> Duration {
+        now + POLL_INTERVAL
+    }
+
+    fn store_finalized<S: HeaderStore>(
+        &mut self,
+        block: FinalizedBlock,
+        store: &mut S,
+    ) -> Result<(), S::Error> {
+        let run = self.conflicting_run.take().or_else(|| {
+            let height = find_conflict(&block.header, |height| store.get_block(height))?;
+            Some((height, Vec::new()))
+        });
+        if let Some((height, mut headers)) = run {
+            headers.push(block.header);
+            match block.certificate {
+                Some(certificate) => self.report_conflict(
+                    height,
+                    FinalityProof {
+                        headers,
+                        certificate,
+                    },
+                    store,
+                ),
+                None => self.conflicting_run = Some((height, headers)),
+            }
+        } else if block.header.height > 0 {
+            store.put_block(&block)?;
+            self.received_height = block.header.height;
+        }
+        Ok(())
+    }
+
+    /// Stores an unverified header from a peer's write-ahead log, if a stored child proves it.
+    fn store_recovered<S: HeaderStore>(
+        &mut self,
+        header: BlockHeader,
+        store: &mut S,
+    ) -> Result<(), S::Error> {
+        let height = header.height;
+        let child = height
+            .checked_add(1)
+            .and_then(|height| store.get_block(height));
+        if height == 0 || child.is_none_or(|child| child.header.parent != header.get_hash()) {
+            return Ok(());
+        }
+        let block = FinalizedBlock {
+            header,
+            certificate: None,
+        };
+        let Some(conflict_height) = find_conflict(&block.header, |height| store.get_block(height))
+        else {
+            self.is_walking_back |= store.put_block(&block)?;
+            return Ok(());
+        };
+        let get_block = |other| {
+            if other == height {
+                Some(block.clone())
+            } else {
+                store.get_block(other)
+            }
+        };
+        if let Some(proof) = FinalityProof::collect_blocks(height, get_block) {
+            self.report_conflict(conflict_height, proof, store);
+        }
+        Ok(())
+    }
+
+    fn check_certificate(&mut self, certificate: Arc<CommitCertificate>, store: &impl HeaderStore) {
+        let block = certificate.statement.0;
+        let own_hash = find_finalized_hash(block.height, |height| store.get_block(height));
+        let key = (block.height, block.hash);
+        let is_new = match own_hash {
+            Some(own_hash) => own_hash != block.hash,
+            None => {
+                self.unchecked_certificates.len() < MAX_UNCHECKED_CERTIFICATES
+                    && !self.unchecked_certificates.contains_key(&key)
+            }
+        };
+        if !is_new || block.height == 0 || certificate.verify_quorum(&self.committee).is_err() {
+            return;
+        }
+        if own_hash.is_some() {
+            self.report_conflict(
+                block.height,
+                FinalityProof {
+                    headers: Vec::new(),
+                    certificate,
+                },
+                store,
+            );
+        } else {
+            self.unchecked_certificates.insert(key, certificate);
+        }
+    }
+
+    /// Stores the proven blocks of a response.
+    fn handle_response<S: HeaderStore>(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        request_id: u64,
+        encoded_blocks: &[u8],
+        store: &mut S,
+    ) -> Result<(), S::Error> {
+        let Some(answered) = self.fetcher.take_request(peer, request_id) else {
+            return Ok(());
+        };
+        let query = answered.request.query;
+        let get_stored = |height| store.get_block(height);
+        let blocks = match verify_response(
+            &self.committee,
+            query.get_heights(),
+            encoded_blocks,
+            get_stored,
+        ) {
+            Ok(blocks) => blocks,
+            Err(ResponseError::Fork(evidence)) => {
+                self.halt_with(evidence);
+                return Ok(());
+            }
+            Err(error) => {
+                tracing::warn!(peer, %error, "a peer sent invalid blocks");
+                self.fetcher
+                    .record_outcome(now, peer, answered, ResponseOutcome::Invalid);
+                return Ok(());
+            }
+        };
+        let is_complete = match query {
+            Query::Range { .. } => blocks.len() == query.get_heights().count(),
+            Query::Tail { .. } => !blocks.is_empty(),
+        };
+        let outcome = if is_complete {
+            ResponseOutcome::Complete
+        } else {
+            ResponseOutcome::Incomplete
+        };
+        self.fetcher.record_outcome(now, peer, answered, outcome);
+
+        let highest_height = store.get_heights().get_highest_height();
+        for block in &blocks {
+            store.put_block(block)?;
+        }
+        // On a validator, only consensus publishes finality.
+        if !self.is_validator {
+            let new_blocks = blocks
+                .into_iter()
+                .rev()
+                .filter(|block| block.header.height > highest_height);
+            self.actions.extend(new_blocks.map(Action::Finalized));
+        }
+        Ok(())
+    }
+
+    /// Returns the request for a header that is due on the control plane.
+    fn poll_header_request(
+        &mut self,
+        now: Duration,
+        heights: &HeightSet,
+        store: &impl HeaderStore,
+    ) -> Option<ControlInput> {
+        let is_walking_back = std::mem::take(&mut self.is_walking_back);
+        let gap = heights
+            .iter_gaps(heights.get_highest_height())
+            .next()?
+            .into_inner();
+        let due_at = match self.stalled_gap {
+            _ if is_walking_back => now,
+            Some((stalled_gap, due_at)) if stalled_gap == gap => due_at,
+            _ => now + HEADER_REQUEST_DELAY,
+        };
+        if now < due_at {
+            self.stalled_gap = Some((gap, due_at));
+            return None;
+        }
+        self.stalled_gap = Some((gap, now + HEADER_REQUEST_DELAY));
+        Some(ControlInput::RequestHeader {
+            height: gap.1,
+            hash: store.get_block(gap.1 + 1)?.header.parent,
+        })
+    }
+
+    fn report_conflict(&mut self, height: u64, proof: FinalityProof, store: &impl HeaderStore) {
+        self.halt_with(create_evidence(height, proof, |height| {
+            store.get_block(height)
+        }));
+    }
+
+    fn halt_with(&mut self, evidence: Box<ForkEvidence>) {
+        if !std::mem::replace(&mut self.is_halted, true) {
+            self.actions.clear();
+            self.actions.push_back(Action::Halt(evidence));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Every way in which a node can meet a second finalized chain.
+
+use std::sync::Arc;
+
+use vatrena_types::{BlockFields, BlockHeader, CommitVote, FinalizedBlock, testing::extend_block};
+
+use super::{
+    MemoryStore,
+    catch_up::{Behavior, NETWORK, Simulation},
+    create_chain, forge_block,
+};
+use crate::{fork_evidence::ForkEvidenceError, routing::ChainInput};
+
+/// The first height at which the two chains differ.
+const FORK_HEIGHT: u64 = 12;
+
+/// Returns two chains of 100 blocks, each with a certificate at every fifth height.
+fn create_chains() -> [Vec<FinalizedBlock>; 2] {
+    let own = create_chain(&NETWORK, 100, |height| height % 5 == 0);
+    let first_rival = BlockHeader::new(BlockFields {
+        view: 7,
+        ..BlockFields::clone(&own[FORK_HEIGHT as usize - 1].header)
+    });
+    let rivals = std::iter::successors(Some(first_rival), |parent| Some(extend_block(parent, &[])))
+        .map(|header| FinalizedBlock {
+            certificate: (header.height % 5 == 0)
+                .then(|| Arc::new(NETWORK.certify_statement(CommitVote(header.get_ref())))),
+            header,
+        });
+    let other = own[..FORK_HEIGHT as usize - 1]
+        .iter()
+        .cloned()
+        .chain(rivals)
+        .take(100)
+        .collect();
+    [own, other]
+}
+
+fn run_ticks(simulation: &mut Simulation) {
+    (0..1_000).for_each(|_| simulation.run_tick());
+}
+
+#[track_caller]
+fn assert_halts(mut simulation: Simulation, chains: &[Vec<FinalizedBlock>; 2]) {
+    run_ticks(&mut simulation);
+    let mut evidence = simulation.evidence.expect("the node halts");
+    let mut hashes = evidence.verify_evidence(&NETWORK.committee).unwrap();
+    let mut expected = chains
+        .each_ref()
+        .map(|chain| chain[evidence.height as usize - 1].header.get_hash());
+    hashes.sort();
+    expected.sort();
+    assert_eq!(hashes, expected);
+
+    evidence.own = Some(evidence.conflicting.clone());
+    assert_eq!(
+        evidence.verify_evidence(&NETWORK.committee),
+        Err(ForkEvidenceError::SameBlock(evidence.height))
+    );
+}
+
+#[test]
+fn certificate_for_a_height_long_finalized_halts_the_node_only_if_it_is_valid_and_different() {
+    let chains @ [own, other] = &create_chains();
+    let mut simulation = Simulation::new(MemoryStore::new(own), own, &[], false);
+    for harmless in [own[14].clone(), forge_block(&own[14], 15)] {
+        simulation.handle_input(ChainInput::CheckCertificate(harmless.certificate.unwrap()));
+    }
+    run_ticks(&mut simulation);
+    assert_eq!(simulation.evidence, None);
+
+    // The own block at this height has no certificate, so its proof needs its descendants.
+    let certificate = NETWORK.certify_statement(CommitVote(other[11].header.get_ref()));
+    simulation.handle_input(ChainInput::CheckCertificate(Arc::new(certificate)));
+    assert_halts(simulation, chains);
+}
+
+#[test]
+fn certificate_for_a_missing_height_is_compared_once_the_height_is_fetched() {
+    let chains @ [own, other] = &create_chains();
+    let mut simulation = Simulation::new(
+        MemoryStore::new(&own[99..]),
+        own,
+        &[Behavior::Honest],
+        false,
+    );
+    simulation.handle_input(ChainInput::CheckCertificate(
+        other[49].certificate.clone().unwrap(),
+    ));
+    assert_halts(simulation, chains);
+}
+
+#[test]
+fn catch_up_from_a_peer_on_another_chain_halts_a_validator_and_a_follower() {
+    let chains @ [own, other] = &create_chains();
+    for is_follower in [false, true] {
+        for own_height in [15, 20, 35, 95] {
+            let store = MemoryStore::new(&own[..own_height]);
+            assert_halts(
+                Simulation::new(store, other, &[Behavior::Honest], is_follower),
+                chains,
+            );
+        }
+    }
+}
+
+#[test]
+fn consensus_that_contradicts_the_store_halts_the_node() {
+    let chains @ [own, other] = &create_chains();
+    for first_index in [11, 20] {
+        let mut simulation = Simulation::new(MemoryStore::new(&own[..20]), own, &[], false);
+        for block in &other[first_index..25] {
+            simulation.handle_input(ChainInput::Finalized(block.clone()));
+        }
+        assert_halts(simulation, chains);
+    }
+}
+
+#[test]
+fn header_from_a_write_ahead_log_that_joins_two_chains_halts_the_node() {
+    let chains @ [own, other] = &create_chains();
+    let store = MemoryStore::new(&[&own[..15], &other[16..20]].concat());
+    let mut simulation = Simulation::new(store, own, &[], false);
+    simulation.handle_input(ChainInput::Header(other[15].header.clone()));
+    assert_halts(simulation, chains);
+}

@@ -1,0 +1,118 @@
+//! Tests of the chain logic in virtual time, against honest and Byzantine peers.
+
+mod catch_up;
+mod conflict;
+mod server;
+mod verify;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
+
+use vatrena_types::{
+    BlockFields, BlockHeader, CommitVote, FinalizedBlock, HeightSet,
+    testing::{TestNetwork, extend_block},
+};
+
+use super::HeaderStore;
+
+#[derive(Debug, Default)]
+pub(crate) struct MemoryStore {
+    blocks: BTreeMap<u64, FinalizedBlock>,
+    heights: HeightSet,
+    corrupt_heights: BTreeSet<u64>,
+}
+
+impl MemoryStore {
+    pub fn new(blocks: &[FinalizedBlock]) -> Self {
+        let mut store = Self::default();
+        for block in blocks {
+            assert_eq!(store.put_block(block), Ok(true));
+        }
+        store
+    }
+
+    fn corrupt_block(&mut self, height: u64) {
+        self.blocks.remove(&height);
+        self.corrupt_heights.insert(height);
+    }
+}
+
+impl HeaderStore for MemoryStore {
+    type Error = Infallible;
+
+    fn get_block(&self, height: u64) -> Option<FinalizedBlock> {
+        self.blocks.get(&height).cloned()
+    }
+
+    fn get_heights(&self) -> HeightSet {
+        self.heights.clone()
+    }
+
+    fn get_contiguous_height(&self) -> u64 {
+        self.heights.get_contiguous_height()
+    }
+
+    fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+        self.corrupt_heights.clone()
+    }
+
+    fn put_block(&mut self, block: &FinalizedBlock) -> Result<bool, Infallible> {
+        let height = block.header.height;
+        if let Some(stored) = self.blocks.get(&height) {
+            assert_eq!(stored.header, block.header);
+            if stored.certificate.is_some() || block.certificate.is_none() {
+                return Ok(false);
+            }
+        }
+        self.blocks.insert(height, block.clone());
+        self.heights.insert_height(height);
+        self.corrupt_heights.remove(&height);
+        Ok(true)
+    }
+}
+
+/// Returns blocks 1 to `block_count`, with a certificate wherever `is_certified(height)`.
+fn create_chain(
+    network: &TestNetwork,
+    block_count: usize,
+    is_certified: impl Fn(u64) -> bool,
+) -> Vec<FinalizedBlock> {
+    let genesis = BlockHeader::create_genesis(&network.committee);
+    let headers = std::iter::successors(Some(genesis), |parent| Some(extend_block(parent, &[])));
+    let finalize_header = |header: BlockHeader| FinalizedBlock {
+        certificate: is_certified(header.height)
+            .then(|| Arc::new(network.certify_statement(CommitVote(header.get_ref())))),
+        header,
+    };
+    headers
+        .skip(1)
+        .take(block_count)
+        .map(finalize_header)
+        .collect()
+}
+
+fn find_block(chain: &[FinalizedBlock], height: u64) -> Option<FinalizedBlock> {
+    chain
+        .get(usize::try_from(height.checked_sub(1)?).ok()?)
+        .cloned()
+}
+
+/// Returns another header at `height`, with the original's signatures on a statement about it.
+fn forge_block(block: &FinalizedBlock, height: u64) -> FinalizedBlock {
+    let header = BlockHeader::new(BlockFields {
+        view: 99,
+        height,
+        ..(*block.header).clone()
+    });
+    let mut certificate = block.certificate.clone();
+    if let Some(certificate) = &mut certificate {
+        Arc::make_mut(certificate).statement = CommitVote(header.get_ref());
+    }
+    FinalizedBlock {
+        header,
+        certificate,
+    }
+}
