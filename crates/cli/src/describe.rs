@@ -180,12 +180,48 @@ pub fn describe_claims(transaction: &Transaction) -> String {
     claims.collect::<Vec<_>>().join(", ")
 }
 
-/// Describes a verified settlement receipt in one line.
-pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
-    let status = match receipt.proof.outcome {
+/// Lists the details that the creditor's bank needs, other than the ids, as (name, text).
+pub fn list_details(transaction: &Transaction) -> Vec<(&str, &str)> {
+    let Some(details) = transaction.get_details() else {
+        return Vec::new();
+    };
+    let fields = [
+        ("end_to_end_id", details.end_to_end_id.as_str()),
+        ("debtor_name", &details.debtor_name),
+        ("creditor_name", &details.creditor_name),
+        (
+            "debtor_agent",
+            details.debtor_agent.as_ref().map_or("", |id| id.as_str()),
+        ),
+        (
+            "creditor_agent",
+            details.creditor_agent.as_ref().map_or("", |id| id.as_str()),
+        ),
+    ];
+    let attributes = (details.attributes.iter()).map(|(name, text)| (name.as_str(), text.as_str()));
+    let fields = fields.into_iter().filter(|(_, text)| !text.is_empty());
+    fields.chain(attributes).collect()
+}
+
+/// Describes each of [`list_details`] on a new line that starts with `indentation`.
+pub fn describe_details(transaction: &Transaction, indentation: &str) -> String {
+    // Escaping keeps third-party text on its line, and away from the terminal.
+    (list_details(transaction).into_iter())
+        .map(|(name, text)| format!("\n{indentation}{}: {text:?}", name.escape_debug()))
+        .collect()
+}
+
+/// Describes a final outcome, such as `rejected (insufficient_funds)`.
+pub fn describe_outcome(outcome: Outcome) -> String {
+    match outcome {
         Outcome::Settled => "settled".to_owned(),
         reason => format!("rejected ({reason})"),
-    };
+    }
+}
+
+/// Describes a verified settlement receipt in one line.
+pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
+    let status = describe_outcome(receipt.proof.outcome);
     format!(
         "{status}: {} ({}, height {}, {})",
         describe_transaction(genesis, &receipt.transaction),

@@ -48,7 +48,7 @@ enum Command {
     PayFile(commands::pay_file::Arguments),
     /// Print the verified balance of an account
     Balance(commands::balance::Arguments),
-    /// Print the verified outcome of a payer's sequence
+    /// Print the verified outcome of a payment, by its UETR, reference or sequence
     Lookup(commands::lookup::Arguments),
     /// Export the verified movements of an account as CSV
     Statement(commands::statement::Arguments),

@@ -117,6 +117,13 @@ pub fn escape_spreadsheet_cell(text: &str) -> String {
     cell
 }
 
+/// Returns `value` as an escaped cell, which is empty for `None`.
+pub fn format_optional_cell(value: Option<impl ToString>) -> String {
+    value.map_or_else(String::new, |value| {
+        escape_spreadsheet_cell(&value.to_string())
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

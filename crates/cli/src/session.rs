@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use vatrena_client::{Client, ClientGroup, ClientOptions, SubmitError};
 use vatrena_node::config::read_genesis;
 use vatrena_types::{
-    Account, AccountId, AccountProof, Currency, Digest, Genesis, Operation, Outcome, Role,
-    SecretKey, SettlementReceipt, Transaction, TransactionBody,
+    Account, AccountId, AccountProof, Currency, Digest, Genesis, Operation, Outcome,
+    PaymentDetails, Role, SecretKey, SettlementReceipt, Transaction, TransactionBody,
 };
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
@@ -34,6 +34,7 @@ pub struct ConnectionArguments {
 pub struct Instruction<'a> {
     pub payer: AccountId,
     pub operation: Operation,
+    pub details: Option<&'a PaymentDetails>,
     pub remittance: &'a [u8],
 }
 
@@ -42,6 +43,7 @@ impl Instruction<'_> {
         let body = transaction.get_body();
         (body.payer, body.operation, transaction.get_remittance())
             == (self.payer, self.operation, self.remittance)
+            && (self.details.is_none() || transaction.get_details() == self.details)
     }
 
     pub fn create_body(&self, chain_id: Digest, key: &SecretKey, sequence: u64) -> TransactionBody {
@@ -214,7 +216,8 @@ impl Session {
             expires_at_ms: expires_at.as_millis().try_into()?,
             ..instruction.create_body(self.chain_id, key, sequence)
         };
-        let transaction = Transaction::sign_body(body, instruction.remittance, key)?;
+        let transaction =
+            Transaction::sign_with_details(body, instruction.details, instruction.remittance, key)?;
         let mut submission = self.client.submit(transaction);
         Ok(match submission.wait_for_settlement().await {
             Ok(settled) => {

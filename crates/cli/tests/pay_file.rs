@@ -4,7 +4,7 @@ mod harness;
 
 use harness::{Devnet, Process, Signal, wait_until};
 
-const PACS008: &str = include_str!("data/pacs008.xml");
+const PACS008: &str = include_str!("../../payment-file/tests/data/pacs008.xml");
 
 #[test]
 fn a_resaved_file_reports_its_first_outcomes() {
@@ -32,7 +32,7 @@ fn a_resaved_file_reports_its_first_outcomes() {
         "{report}"
     );
     assert!(
-        last_record.ends_with(",alice,5000000.00,EUR,'=A1"),
+        last_record.contains(",alice,5000000.00,EUR,'=A1,row-"),
         "{report}"
     );
 
@@ -73,7 +73,7 @@ fn a_resaved_file_reports_its_first_outcomes() {
     devnet
         .run_command("pay-file march.csv --batch-id march")
         .assert_exit(1)
-        .assert_contains("more than 1 rows from alice");
+        .assert_contains("already used for a file with other rows");
     assert_eq!(devnet.read_balance("alice"), "998751.50");
 }
 
@@ -94,7 +94,7 @@ fn every_invalid_row_is_named_before_anything_is_sent() {
         ("5,carol,bob,1,", "line 6: payer carol does not exist"),
         (
             "6,alice,bob,1,USD",
-            "line 7: currency is \"USD\", but alice holds EUR",
+            "line 7: currency is USD, but alice holds EUR",
         ),
         (
             "1,alice,bob,2,eur",
@@ -149,7 +149,7 @@ fn a_run_that_was_killed_is_completed_exactly_once() {
 
 #[test]
 fn a_pacs008_message_gets_a_pacs002_report() {
-    let devnet = Devnet::start(1);
+    let devnet = Devnet::start(2);
     let second_creditor = "<CdtrAcct><Id><Othr><Id>alice";
     devnet.write_file(
         "message.xml",

@@ -10,9 +10,13 @@ pub const MAX_TEXT_FILE_BYTES: u64 = 4 << 20;
 
 /// Returns the content of `path`, which may be a pipe or a device, unless it exceeds `max_bytes`.
 pub fn read_bounded(path: &Path, max_bytes: u64) -> io::Result<Vec<u8>> {
-    let mut content = Vec::new();
-    (File::open(path)?.take(max_bytes + 1)).read_to_end(&mut content)?;
-    if content.len() as u64 > max_bytes {
+    let file = File::open(path)?;
+    let (length, mut content) = (file.metadata()?.len(), Vec::new());
+    if length <= max_bytes {
+        content.reserve_exact(length as usize);
+        file.take(max_bytes + 1).read_to_end(&mut content)?;
+    }
+    if length.max(content.len() as u64) > max_bytes {
         let message = format!("it has more than {max_bytes} bytes");
         return Err(io::Error::new(ErrorKind::FileTooLarge, message));
     }

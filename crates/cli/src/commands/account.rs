@@ -209,6 +209,7 @@ async fn send_operation(
 ) -> Result<Exit> {
     let (_, key) = session.load_signer(signer).await?;
     let instruction = Instruction {
+        details: None,
         payer: signer,
         operation,
         remittance: &[],

@@ -5,7 +5,9 @@ use serde_json::{Value, json};
 use vatrena_client::{LogContent, VerifiedBlock};
 use vatrena_types::Genesis;
 
-use crate::describe::{convert_transaction_to_json, describe_transaction};
+use crate::describe::{
+    convert_transaction_to_json, describe_claims, describe_details, describe_transaction,
+};
 use crate::output::{Exit, format_timestamp, print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Session};
 
@@ -17,7 +19,7 @@ pub struct Arguments {
     /// Keep printing blocks as they are finalized
     #[arg(long)]
     follow: bool,
-    /// Also print each transaction with its outcome
+    /// Also print each transaction with its outcome; only `settled` ones took effect
     #[arg(long)]
     transactions: bool,
     #[command(flatten)]
@@ -76,8 +78,11 @@ fn describe_block(genesis: &Genesis, block: &VerifiedBlock) -> String {
     );
     for (transaction, outcome) in block.iter_transactions().zip(&block.outcomes) {
         let description = describe_transaction(genesis, transaction);
-        let sequence = transaction.get_body().sequence;
-        text += &format!("\n  {outcome}: {description} (sequence {sequence})");
+        let (claims, details) = (
+            describe_claims(transaction),
+            describe_details(transaction, "    "),
+        );
+        text += &format!("\n  {outcome}: {description} ({claims}){details}");
     }
     text
 }

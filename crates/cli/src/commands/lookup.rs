@@ -1,23 +1,43 @@
-//! `vatrena lookup`: the outcome of a (payer, sequence).
+//! `vatrena lookup`: the outcome of a payment, by its UETR, its reference or its sequence.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
 use serde_json::json;
-use vatrena_types::AccountId;
+use vatrena_client::ReadError;
+use vatrena_types::{
+    AccountId, Claim, PaymentId, Reference, Role, SettlementReceipt, Uetr, ValidatorIndex,
+};
 
-use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
+use crate::describe::{
+    classify_outcome, convert_settlement_to_json, describe_details, describe_settlement,
+};
 use crate::output::{Exit, print_line, warn_on_error};
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::write_receipt;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("identity").required(true))]
 pub struct Arguments {
-    /// The account that signed the transaction
+    /// The account that signed the transaction; with an id, any account of the same member
     #[arg(long, visible_alias = "from", value_name = "ACCOUNT")]
-    payer: AccountId,
-    #[arg(long, value_name = "NUMBER")]
-    sequence: u64,
+    payer: Option<AccountId>,
+    #[arg(long, value_name = "NUMBER", group = "identity", requires = "payer")]
+    sequence: Option<u64>,
+    #[arg(long, value_name = "UUID", group = "identity")]
+    uetr: Option<Uetr>,
+    /// The TxId of a pacs.008 transaction, or the payment_id of a CSV row
+    #[arg(
+        long,
+        visible_alias = "transaction-id",
+        value_name = "TEXT",
+        group = "identity"
+    )]
+    reference: Option<Reference>,
+    /// The payer's member bank, to which the id belongs [default: every member]
+    #[arg(long, value_name = "BANK", conflicts_with = "payer")]
+    member: Option<AccountId>,
     /// Write the settlement receipt to this file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -29,27 +49,35 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
-    let Arguments {
-        payer, sequence, ..
-    } = arguments;
     let session = Session::open_config(&arguments.connection)?;
-    let settled = session.get_reader().get_settlement(payer, sequence).await?;
+    let claims = list_claims(&session, &arguments).await?;
+    let receipt = find_receipt(&session, &claims).await?;
     session.save_high_water_mark();
-    let (exit, text, object) = match settled.map(|settled| settled.receipt) {
+    let (exit, text, object) = match receipt {
         Some(receipt) => {
             if let Some(path) = &arguments.receipt {
                 write_receipt(path, &receipt)?;
             }
             (
                 classify_outcome(receipt.proof.outcome).1,
-                describe_settlement(&session.genesis, &receipt),
+                describe_settlement(&session.genesis, &receipt)
+                    + &describe_details(&receipt.transaction, "  "),
                 convert_settlement_to_json(&session.genesis, &receipt),
             )
         }
         None => (
             Exit::Unknown,
-            format!("unknown: no transaction of {payer} has used sequence {sequence} so far"),
-            json!({ "status": "unknown", "height": null, "sequence": sequence }),
+            match &claims[0] {
+                Claim::Sequence { payer, sequence } => {
+                    format!(
+                        "unknown: no transaction of {payer} has used sequence {sequence} so far"
+                    )
+                }
+                claim => {
+                    format!("unknown: no payment that this client may read has used {claim} so far")
+                }
+            },
+            json!({ "status": "unknown", "height": null, "sequence": arguments.sequence }),
         ),
     };
     warn_on_error(if arguments.json {
@@ -58,4 +86,58 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         print_line(text)
     });
     Ok(exit)
+}
+
+/// Returns the claims that the arguments may denote: at least one.
+async fn list_claims(session: &Session, arguments: &Arguments) -> Result<Vec<Claim>> {
+    if let Some((payer, sequence)) = arguments.payer.zip(arguments.sequence) {
+        return Ok(vec![Claim::Sequence { payer, sequence }]);
+    }
+    let reference = arguments.reference.clone().map(PaymentId::Reference);
+    let id = (arguments.uetr.map(PaymentId::Uetr).or(reference)).context("an id is required")?;
+    let members = match (arguments.member, arguments.payer) {
+        (Some(name), _) => {
+            let member = session.genesis.find_member(&name);
+            vec![member.with_context(|| format!("{name} is not a member bank"))?]
+        }
+        (_, Some(payer)) => match session.read_account(payer).await?.account.role {
+            Role::Customer { member, .. } => vec![member],
+            _ => bail!("{payer} is not a customer account"),
+        },
+        _ => Vec::from_iter(0..session.genesis.validators.len() as ValidatorIndex),
+    };
+    let create_claim = |member| Claim::Payment {
+        member,
+        id: id.clone(),
+    };
+    Ok(members.into_iter().map(create_claim).collect())
+}
+
+/// Returns the receipt of the one claim that is consumed. Claims that the credential may not read
+/// are left out, unless all are.
+async fn find_receipt(session: &Session, claims: &[Claim]) -> Result<Option<SettlementReceipt>> {
+    let client = session.get_reader();
+    let results =
+        join_all((claims.iter().cloned()).map(|claim| client.get_settlement_by_claim(claim))).await;
+    let is_denied =
+        |result: &Result<_, ReadError>| result.as_ref().is_err_and(ReadError::is_access_denied);
+    let are_all_denied = results.iter().all(is_denied);
+    let mut receipts = Vec::new();
+    for result in results
+        .into_iter()
+        .filter(|result| are_all_denied || !is_denied(result))
+    {
+        receipts.extend(result?.map(|settled| settled.receipt));
+    }
+    if receipts.len() > 1 {
+        let payers = receipts
+            .iter()
+            .map(|receipt| receipt.transaction.get_body().payer.to_string());
+        bail!(
+            "{} names payments at several members, by {}; pass --member or --payer",
+            claims[0],
+            Vec::from_iter(payers).join(", ")
+        );
+    }
+    Ok(receipts.pop())
 }

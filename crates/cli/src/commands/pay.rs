@@ -56,6 +56,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     };
     let currency = session.get_currency(&account)?;
     let instruction = Instruction {
+        details: None,
         payer: arguments.from,
         operation: Operation::Pay {
             payee: arguments.to,

@@ -5,26 +5,26 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use encoding_rs::Encoding;
+use vatrena_payment_file::{DecimalSeparator, MAX_FILE_BYTES, PaymentFile, ReadOptions};
+use vatrena_storage::read_bounded;
 
 use crate::output::{Exit, UsageError, print_diagnostic, print_line, warn_on_error};
-use crate::payment_file::{
-    DecimalSeparator, Payment, PaymentFile, Summary, create_plan, send_payments, write_csv_report,
-    write_status_report,
-};
+use crate::payment_file::{Entry, Summary, UnknownReservation, pay_rows, write_report};
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::check_writable;
 
-/// The report lists all rejections; standard error only this many.
-const MAX_PRINTED_REJECTIONS: usize = 20;
+/// The report lists all unpaid rows; standard error only this many.
+const MAX_PRINTED_ROWS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A pacs.008 message, or a CSV file with the columns payer, payee and amount, and optionally
-    /// currency, remittance and sequence
+    /// pacs.008 messages, or a CSV file with the columns payer, payee and amount, and optionally
+    /// currency, remittance and payment_id
     file: PathBuf,
     /// Names the file's payments, so that a rerun pays nobody twice; required for a CSV file without
-    /// a sequence column [default for pacs.008: its MsgId]
+    /// a payment_id, uetr or sequence column
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     batch_id: Option<String>,
     /// Write the status of each row: CSV for a CSV file, pacs.002 for pacs.008
@@ -34,16 +34,27 @@ pub struct Arguments {
     #[arg(long)]
     dry_run: bool,
     /// Decides CSV amounts such as 1,234 and 1.234, which are otherwise refused
-    #[arg(long, value_enum)]
+    #[arg(long, value_parser = PossibleValuesParser::new(["point", "comma"]).map(|name| parse_separator(&name)))]
     decimal_separator: Option<DecimalSeparator>,
-    /// The encoding of a file without a byte order mark, such as windows-1252
-    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
-    encoding: &'static Encoding,
+    /// A CSV column that has no bearing on the payments; may be repeated
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// The encoding of a file without a byte order mark, such as windows-1252 [default: that of the
+    /// XML declaration, or else utf-8]
+    #[arg(long, value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
     #[command(flatten)]
     connection: ConnectionArguments,
     /// Print the summary as JSON
     #[arg(long)]
     json: bool,
+}
+
+fn parse_separator(name: &str) -> DecimalSeparator {
+    match name {
+        "point" => DecimalSeparator::Point,
+        _ => DecimalSeparator::Comma,
+    }
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
@@ -54,28 +65,29 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Arc::new(Session::open_config(&arguments.connection)?);
     session.check_can_submit()?;
     let describe_file = || arguments.file.display().to_string();
-    let mut file = PaymentFile::read_file(
-        &arguments.file,
-        arguments.encoding,
-        arguments.decimal_separator,
-    )
-    .with_context(describe_file)?;
+    let options = ReadOptions {
+        encoding: arguments.encoding,
+        decimal_separator: arguments.decimal_separator,
+        ignored_columns: arguments.ignore_column.clone(),
+        today: jiff::ZonedDateTime::now().date(),
+    };
+    let bytes = read_bounded(&arguments.file, MAX_FILE_BYTES).with_context(describe_file)?;
+    let mut file = PaymentFile::parse(bytes, &options).with_context(describe_file)?;
     if let Some(path) = &arguments.report {
         check_report_path(path, &arguments.file)?;
     }
-    let message_id = file.message.as_ref().map(|message| message.id.clone());
-    let batch_id = arguments.batch_id.clone().or(message_id);
-    let mut plan = create_plan(&session, &mut file, batch_id.as_deref())
-        .await
-        .with_context(describe_file)?;
-    if !arguments.dry_run {
-        send_payments(&session, &mut plan).await?;
-    }
+    let batch_id = arguments.batch_id.as_deref();
+    let entries = match pay_rows(&session, &mut file, batch_id, arguments.dry_run).await {
+        Err(error) if error.is::<UnknownReservation>() => {
+            print_diagnostic(format_args!("unknown: {error}"));
+            return Ok(Exit::Unknown);
+        }
+        result => result.with_context(describe_file)?,
+    };
     session.save_high_water_mark();
 
-    let (genesis, payments) = (&session.genesis, &plan.payments);
-    let summary = Summary::count_payments(genesis, payments);
-    print_rejections(payments, summary.rejected);
+    let summary = Summary::count_entries(&session.genesis, &entries);
+    print_unpaid_rows(&entries, summary.rejected + summary.duplicate);
     let text = if arguments.json {
         serde_json::to_string(&summary)?
     } else {
@@ -84,10 +96,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     warn_on_error(print_line(text));
     if let Some(path) = &arguments.report {
         File::create(path)
-            .and_then(|output| match &file.message {
-                Some(message) => write_status_report(output, message, payments, &summary),
-                None => write_csv_report(output, genesis, payments),
-            })
+            .and_then(|output| write_report(output, &session.genesis, &file.messages, &entries))
             .with_context(|| {
                 format!(
                     "cannot write {}; rerun the command to get the report",
@@ -96,7 +105,14 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
             })?;
     }
     if arguments.dry_run {
-        return Ok(Exit::Success);
+        let is_valid = entries
+            .iter()
+            .all(|entry| entry.status.is_final() || entry.status.get_reason().is_none());
+        return Ok(if is_valid {
+            Exit::Success
+        } else {
+            Exit::Rejected
+        });
     }
     if summary.get_exit() == Exit::Unknown {
         print_diagnostic("rerun the same command to finish; no row is paid twice");
@@ -115,17 +131,20 @@ fn check_report_path(report_path: &Path, input_path: &Path) -> Result<()> {
     check_writable(report_path)
 }
 
-fn print_rejections(payments: &[Payment], rejected_count: usize) {
-    let rejections = payments
+fn print_unpaid_rows(entries: &[Entry], unpaid_count: usize) {
+    let reasons = entries
         .iter()
-        .filter_map(|payment| Some((payment.line, payment.get_rejection()?)));
-    for (line, reason) in rejections.take(MAX_PRINTED_REJECTIONS) {
-        print_diagnostic(format_args!("line {line}: rejected ({reason})"));
-    }
-    if rejected_count > MAX_PRINTED_REJECTIONS {
-        let omitted_count = rejected_count - MAX_PRINTED_REJECTIONS;
+        .filter_map(|entry| Some((entry, entry.status.get_reason()?)));
+    for (Entry { line, status, .. }, reason) in reasons.take(MAX_PRINTED_ROWS) {
         print_diagnostic(format_args!(
-            "{omitted_count} more rows were rejected; --report lists all"
+            "line {line}: {} ({reason})",
+            status.get_name()
+        ));
+    }
+    if unpaid_count > MAX_PRINTED_ROWS {
+        let omitted_count = unpaid_count - MAX_PRINTED_ROWS;
+        print_diagnostic(format_args!(
+            "{omitted_count} more rows are rejected or duplicates; --report lists all"
         ));
     }
 }

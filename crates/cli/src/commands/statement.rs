@@ -7,14 +7,18 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use vatrena_client::{Client, LogContent};
-use vatrena_types::{AccountId, Currency, Operation, Outcome, Transaction, format_amount};
+use vatrena_types::{
+    AccountId, Currency, Operation, Outcome, PaymentDetails, Transaction, format_amount,
+};
 
+use crate::describe::list_details;
 use crate::output::{
-    Exit, convert_stdout_error, create_progress_bar, escape_spreadsheet_cell, format_timestamp,
-    print_diagnostic, write_csv,
+    Exit, convert_stdout_error, create_progress_bar, escape_spreadsheet_cell, format_optional_cell,
+    format_timestamp, print_diagnostic, write_csv,
 };
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::check_writable;
@@ -28,6 +32,9 @@ pub struct Arguments {
     /// The last day, in UTC [default: today]
     #[arg(long, value_name = "YYYY-MM-DD")]
     until: Option<Date>,
+    /// Also list the account's own rejected payments, with an amount of 0
+    #[arg(long)]
+    include_rejected: bool,
     /// The file to write [default: standard output]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -35,7 +42,7 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-/// One debit or credit.
+/// One debit or credit, or a rejected payment.
 struct Entry {
     height: u64,
     timestamp_ms: u64,
@@ -43,9 +50,19 @@ struct Entry {
     counterparty: AccountId,
     /// Negative for a debit.
     amount: i128,
-    payer: AccountId,
-    sequence: u64,
-    remittance: Box<[u8]>,
+    outcome: Outcome,
+    transaction: Transaction,
+}
+
+impl Entry {
+    /// Returns the change of the balance.
+    fn get_movement(&self) -> i128 {
+        if self.outcome == Outcome::Settled {
+            self.amount
+        } else {
+            0
+        }
+    }
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -59,7 +76,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         Some(date) => find_first_height(client, convert_to_ms(date)?, last_height).await?,
         None => 1,
     };
-    let mut entries = read_entries(client, arguments.account, first_height, last_height).await?;
+    let mut entries = read_entries(client, &arguments, first_height, last_height).await?;
     let opening_balance = i128::from(proof.account.balance) - sum_amounts(&entries);
     if let Some(date) = arguments.until {
         let end_ms = convert_to_ms(date.tomorrow()?)?;
@@ -89,7 +106,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
 }
 
 fn sum_amounts(entries: &[Entry]) -> i128 {
-    entries.iter().map(|entry| entry.amount).sum()
+    entries.iter().map(Entry::get_movement).sum()
 }
 
 /// Returns the Unix time at which `date` starts in UTC.
@@ -118,7 +135,7 @@ async fn find_first_height(client: &Client, start_ms: u64, last_height: u64) -> 
 
 async fn read_entries(
     client: &Client,
-    account: AccountId,
+    arguments: &Arguments,
     first_height: u64,
     last_height: u64,
 ) -> Result<Vec<Entry>> {
@@ -128,25 +145,32 @@ async fn read_entries(
     while reader.get_next_height() <= last_height {
         let block = reader.read_block().await?;
         for (transaction, &outcome) in block.iter_transactions().zip(&block.outcomes) {
-            let (Outcome::Settled, Some((kind, debited, credited, amount))) =
-                (outcome, get_transfer(transaction))
-            else {
+            let Some((kind, debited, credited, amount)) = get_transfer(transaction) else {
                 continue;
             };
+            // A repetition, or a transaction that failed authorization, has no outcome of its own.
+            let is_listed_rejection = arguments.include_rejected
+                && outcome.consumes_sequence()
+                && transaction.get_body().payer == arguments.account;
+            if outcome != Outcome::Settled && !is_listed_rejection {
+                continue;
+            }
             let amount = i128::from(amount);
             for (party, counterparty, amount) in
                 [(debited, credited, -amount), (credited, debited, amount)]
             {
-                if party == account {
+                if party == arguments.account {
                     entries.push(Entry {
                         height: block.header.height,
                         timestamp_ms: block.header.timestamp_ms,
                         kind,
                         counterparty,
                         amount,
-                        payer: transaction.get_body().payer,
-                        sequence: transaction.get_body().sequence,
-                        remittance: transaction.get_remittance().into(),
+                        outcome,
+                        // A clone would keep the whole batch in memory.
+                        transaction: Transaction::decode(Bytes::copy_from_slice(
+                            transaction.get_bytes(),
+                        ))?,
                     });
                 }
             }
@@ -173,20 +197,40 @@ fn write_entries(
     mut balance: i128,
     entries: &[Entry],
 ) -> std::io::Result<()> {
-    let header = "time,height,type,counterparty,amount,balance,currency,signer,sequence,remittance";
+    let header = "time,height,type,counterparty,amount,balance,currency,signer,sequence,remittance,\
+                  outcome,uetr,reference,end_to_end_id,debtor_name,creditor_name,details";
     let records = entries.iter().map(|entry| {
-        balance += entry.amount;
+        balance += entry.get_movement();
+        let (transaction, no_details) = (&entry.transaction, PaymentDetails::default());
+        let (body, details) = (
+            transaction.get_body(),
+            transaction.get_details().unwrap_or(&no_details),
+        );
+        let sequence = transaction
+            .get_id_digests()
+            .is_empty()
+            .then_some(body.sequence);
+        let other_details = (list_details(transaction).into_iter())
+            .filter(|(name, _)| !["end_to_end_id", "debtor_name", "creditor_name"].contains(name))
+            .map(|(name, text)| format!("{name}: {text}"));
         [
             format_timestamp(entry.timestamp_ms),
             entry.height.to_string(),
             entry.kind.to_owned(),
             entry.counterparty.to_string(),
-            format_amount(entry.amount, currency.decimals),
+            format_amount(entry.get_movement(), currency.decimals),
             format_amount(balance, currency.decimals),
             currency.code.to_string(),
-            entry.payer.to_string(),
-            entry.sequence.to_string(),
-            escape_spreadsheet_cell(&String::from_utf8_lossy(&entry.remittance)),
+            body.payer.to_string(),
+            format_optional_cell(sequence),
+            escape_spreadsheet_cell(&String::from_utf8_lossy(transaction.get_remittance())),
+            entry.outcome.to_string(),
+            format_optional_cell(details.uetr),
+            format_optional_cell(details.reference.as_ref()),
+            escape_spreadsheet_cell(&details.end_to_end_id),
+            escape_spreadsheet_cell(&details.debtor_name),
+            escape_spreadsheet_cell(&details.creditor_name),
+            escape_spreadsheet_cell(&Vec::from_iter(other_details).join(" / ")),
         ]
     });
     write_csv(output, header, records)

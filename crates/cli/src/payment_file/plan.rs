@@ -1,291 +1,294 @@
-//! Checks the rows of a file against the ledger, before anything is sent.
+//! Resolves the rows of a file against the ledger's accounts and members.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use vatrena_client::ReadError;
+use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_types::{
-    Account, AccountId, AccountProof, CurrencyCode, MAX_TRANSACTION_BYTES, Operation, Outcome,
-    Role, SecretKey, SequenceSet, Transaction,
+    AccountId, AccountProof, Currency, MAX_TRANSACTION_BYTES, Role, RoutingId, SecretKey,
+    SequenceSet, ValidatorIndex, derive_settlement_account, encode,
 };
 
-use super::PaymentFile;
-use super::first_outcomes::find_first_outcomes;
-use super::problems::{Problems, quote_cell};
-use super::row::Row;
-use super::send::MAX_PAYMENTS_IN_FLIGHT;
-use super::sequences::{assign_sequences, derive_batch_start};
+use super::payment::{Entry, Payment, Status};
 use crate::output::create_progress_bar;
-use crate::session::{Instruction, Session};
+use crate::session::Session;
 
-pub(super) const MAX_READS_IN_FLIGHT: usize = 128;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Status {
-    NotSent,
-    /// Sent, without a verified outcome.
-    Unknown,
-    Final {
-        outcome: Outcome,
-        height: u64,
-        /// Whether an earlier run obtained the outcome.
-        is_repeated: bool,
-    },
-}
-
-/// A row that is ready to be signed.
-#[derive(Debug)]
-pub struct Payment {
-    pub line: u64,
-    pub payer: AccountId,
-    pub payee: AccountId,
-    pub currency: CurrencyCode,
-    pub amount: u64,
-    pub remittance: Box<str>,
-    pub sequence: u64,
-    pub status: Status,
-}
-
-impl Payment {
-    pub fn get_instruction(&self) -> Instruction<'_> {
-        let Self {
-            payer,
-            payee,
-            currency,
-            amount,
-            ..
-        } = *self;
-        let operation = Operation::Pay {
-            payee,
-            currency,
-            amount,
-        };
-        Instruction {
-            payer,
-            operation,
-            remittance: self.remittance.as_bytes(),
-        }
-    }
-
-    /// Returns the key that orders the rows of a batch. Changing it would renumber resumed files.
-    pub(super) fn get_content(&self) -> (&[u8], &[u8], u64, &str) {
-        (
-            self.payer.as_bytes(),
-            self.payee.as_bytes(),
-            self.amount,
-            &self.remittance,
-        )
-    }
-}
+pub const MAX_READS_IN_FLIGHT: usize = 128;
+/// Leaves room for the body and the signature, and for the identity that is added later.
+const MAX_PAYLOAD_BYTES: usize = MAX_TRANSACTION_BYTES - 1_024;
 
 pub struct Plan {
     /// In file order.
-    pub payments: Vec<Payment>,
-    pub(super) payers: HashMap<AccountId, Payer>,
+    pub entries: Vec<Entry>,
+    pub payers: HashMap<AccountId, Payer>,
+    /// Whether a row names an agent, but the network has no directory to check it against.
+    pub lacks_directory: bool,
 }
 
-pub(super) struct Payer {
-    pub(super) key: SecretKey,
-    account: Account,
-    pub(super) used_sequences: SequenceSet,
+pub struct Payer {
+    pub key: Result<SecretKey, Refusal>,
+    pub used_sequences: SequenceSet,
+    member: ValidatorIndex,
+    currency: Currency,
 }
 
-/// Turns the rows of `file` into payments, with the outcomes of those that an earlier run sent.
-///
-/// `batch_id` is required unless the rows have sequences. The error names every invalid row.
-pub async fn create_plan(
-    session: &Session,
-    file: &mut PaymentFile,
-    batch_id: Option<&str>,
-) -> Result<Plan> {
-    let (rows, mut problems) = (
-        std::mem::take(&mut file.rows),
-        std::mem::take(&mut file.problems),
-    );
-    let has_sequences = rows[0].sequence.is_some();
-    // In pacs.008, an unknown creditor is rejected in the status report and spares the other rows.
-    let checks_payees = file.message.is_none();
-    let mut plan = match resolve_rows(session, rows, checks_payees, &mut problems).await {
-        Ok(plan) => plan,
-        Err(error) => {
-            return Err(problems
-                .into_result()
-                .map_or_else(Into::into, |()| error.into()));
-        }
-    };
-    if has_sequences {
-        check_distinct_sequences(&plan.payments, &mut problems);
-    }
-    problems.into_result()?;
-
-    let advice = match (has_sequences, batch_id) {
-        (true, None) => "give each new payment an unused sequence".to_owned(),
-        (false, Some(batch_id)) => {
-            let first_sequence = derive_batch_start(batch_id);
-            assign_sequences(&mut plan.payments, first_sequence);
-            let advice = format!(
-                "batch id {batch_id:?} was already used for a file with other rows; \
-                 put only the unpaid rows in a file with a new batch id"
-            );
-            check_batch_length(&plan, first_sequence).context(advice.clone())?;
-            advice
-        }
-        (true, Some(_)) => bail!("the file has a sequence column, so --batch-id does not apply"),
-        (false, None) => bail!(
-            "nothing identifies these payments, so a rerun could pay them twice; \
-             pass --batch-id with a name for this file, such as payroll-2027-01, \
-             or add a sequence column"
-        ),
-    };
-    find_first_outcomes(session, &mut plan)
-        .await?
-        .into_result()
-        .context(advice)?;
-    Ok(plan)
+/// A row whose accounts have names.
+struct NamedRow {
+    payer: AccountId,
+    payee: AccountId,
+    agents: ResolvedAgents,
+    transfer: Transfer,
 }
 
-async fn resolve_rows(
-    session: &Session,
-    rows: Vec<Row>,
-    checks_payees: bool,
-    problems: &mut Problems,
-) -> Result<Plan, ReadError> {
-    let payer_names: BTreeSet<_> = rows.iter().map(|row| row.payer).collect();
-    let payee_names = rows.iter().map(|row| row.payee).filter(|_| checks_payees);
-    let names: BTreeSet<_> = payee_names.chain(payer_names.iter().copied()).collect();
-    let (client, progress_bar) = (
-        session.get_reader(),
-        create_progress_bar(names.len() as u64, "accounts"),
-    );
-    let read_account = async |name| {
-        let result = match payer_names.contains(&name) {
-            true => client.get_account_with_sequences(name).await,
-            false => client.get_account(name).await,
-        };
-        (name, result)
-    };
-    let mut reads = stream::iter(names)
-        .map(read_account)
-        .buffer_unordered(MAX_READS_IN_FLIGHT);
-    let (mut roles, mut payers, mut payer_errors) =
-        (HashMap::new(), HashMap::new(), HashMap::new());
-    while let Some((name, result)) = reads.next().await {
-        let proof = result?;
-        roles.extend(proof.as_ref().map(|proof| (name, proof.account.role)));
-        if payer_names.contains(&name) {
-            match load_payer(session, name, proof) {
-                Ok(payer) => _ = payers.insert(name, payer),
-                Err(error) => _ = payer_errors.insert(name, format!("{error:#}")),
+#[derive(Default)]
+struct Accounts {
+    payers: HashMap<AccountId, Payer>,
+    payer_refusals: HashMap<AccountId, Refusal>,
+    /// `None` for a payee that does not exist. One that the credential may not read has no entry.
+    payee_roles: HashMap<AccountId, Option<Role>>,
+}
+
+impl Plan {
+    /// Fails with every refusal, since a CSV file is paid whole or not at all.
+    pub fn check_all_rows_valid(&self) -> Result<(), Problems> {
+        let mut problems = Problems::default();
+        for Entry { line, status, .. } in &self.entries {
+            match status {
+                Status::Refused(refusals) => {
+                    (refusals.iter()).for_each(|refusal| problems.add_problem(*line, refusal));
+                }
+                Status::Duplicate(message) => problems.add_problem(*line, message),
+                _ => {}
             }
         }
-        progress_bar.inc(1);
+        problems.into_result()
     }
+}
+
+/// Turns `rows` into payments. Without `checks_payees`, the ledger rejects an unknown payee.
+pub async fn create_plan(
+    session: &Session,
+    mut rows: Vec<Row>,
+    checks_payees: bool,
+) -> Result<Plan> {
+    let has_agents =
+        (rows.iter().flat_map(|row| &row.transfer)).any(|transfer| transfer.agents.is_some());
+    let directory = match has_agents {
+        true => session.get_reader().get_directory().await?,
+        false => None,
+    };
+    let resolve_agents = |transfer: &Transfer| match (&transfer.agents, &directory) {
+        (Some(agents), Some(directory)) => agents.resolve_members(directory),
+        _ => Ok(ResolvedAgents::default()),
+    };
+
+    let (mut payer_names, mut payee_names) = (BTreeSet::new(), BTreeSet::new());
+    for Row {
+        transfer, refusals, ..
+    } in &mut rows
+    {
+        let Some(transfer) = transfer else { continue };
+        let agents = resolve_agents(transfer).map_err(|refusal| refusals.push(refusal));
+        if let Ok(agents) = agents
+            && refusals.is_empty()
+        {
+            refusals.extend(name_settlement_accounts(transfer, &agents).err());
+        }
+        payer_names.extend(transfer.payer);
+        payee_names.extend(transfer.payee.filter(|_| checks_payees));
+    }
+    let accounts = read_accounts(session, &payer_names, &payee_names).await?;
 
     let resolve_row = |row: Row| {
-        let line = row.line;
-        let payer = payers
-            .get(&row.payer)
-            .ok_or_else(|| &payer_errors[&row.payer]);
-        let payer = problems.check_result(line, payer)?;
-        let payment = problems.check_result(line, create_payment(session, row, payer))?;
-        if checks_payees {
-            problems.check_result(line, check_payee(&payment, roles.get(&payment.payee)))?;
+        let mut refusals = row.refusals;
+        let payment = row.transfer.and_then(|transfer| {
+            let row = NamedRow {
+                payer: transfer.payer?,
+                payee: transfer.payee?,
+                agents: resolve_agents(&transfer).unwrap_or_default(),
+                transfer,
+            };
+            let result = accounts.create_payment(session, row, &mut refusals);
+            result.map_err(|refusal| refusals.push(refusal)).ok()
+        });
+        Entry {
+            line: row.line,
+            payment,
+            status: match refusals.is_empty() {
+                true => Status::NotSent,
+                false => Status::Refused(refusals.into()),
+            },
         }
-        Some(payment)
     };
-    let payments = rows.into_iter().filter_map(resolve_row).collect();
-    Ok(Plan { payments, payers })
+    Ok(Plan {
+        entries: rows.into_iter().map(resolve_row).collect(),
+        payers: accounts.payers,
+        lacks_directory: has_agents && directory.is_none(),
+    })
+}
+
+/// Where a row names no account, the agent itself pays or is paid.
+fn name_settlement_accounts(
+    transfer: &mut Transfer,
+    agents: &ResolvedAgents,
+) -> Result<(), Refusal> {
+    let currency = transfer.currency;
+    let select_account = |account: Option<AccountId>, agent: &Option<(AccountId, RoutingId)>| {
+        account.or_else(|| derive_settlement_account(agent.as_ref()?.0, currency?))
+    };
+    transfer.payer = select_account(transfer.payer, &agents.debtor);
+    transfer.payee = select_account(transfer.payee, &agents.creditor);
+    match (transfer.payer, transfer.payee) {
+        (None, _) => Err(ReasonCode::InvalidDebtorAccount
+            .with_message("there is neither a DbtrAcct nor a DbtrAgt with a settlement account")),
+        (_, None) => Err(ReasonCode::InvalidCreditorAccount
+            .with_message("there is neither a CdtrAcct nor a CdtrAgt with a settlement account")),
+        _ => Ok(()),
+    }
+}
+
+async fn read_accounts(
+    session: &Session,
+    payer_names: &BTreeSet<AccountId>,
+    payee_names: &BTreeSet<AccountId>,
+) -> Result<Accounts> {
+    let client = session.get_reader();
+    let account_count = payer_names.union(payee_names).count();
+    let progress_bar = create_progress_bar(account_count as u64, "accounts");
+    let read_account = async |&name: &AccountId| match payer_names.contains(&name) {
+        true => (name, client.get_account_with_sequences(name).await),
+        false => (name, client.get_account(name).await),
+    };
+    let mut reads = stream::iter(payer_names.union(payee_names))
+        .map(read_account)
+        .buffer_unordered(MAX_READS_IN_FLIGHT);
+    let mut accounts = Accounts::default();
+    while let Some((name, result)) = reads.next().await {
+        progress_bar.inc(1);
+        let is_payer = payer_names.contains(&name);
+        let proof = match result {
+            // Another member's account. A payer whose key is here points to a wrong credential instead.
+            Err(error) if error.is_access_denied() && !is_payer => continue,
+            Err(error)
+                if error.is_access_denied() && session.keys.check_key_exists(name).is_err() =>
+            {
+                let message = format_args!("payer {name} is not an account of this member");
+                (accounts.payer_refusals)
+                    .insert(name, ReasonCode::InvalidDebtorAccount.with_message(message));
+                continue;
+            }
+            result => {
+                result.with_context(|| format!("cannot read account {name}; nothing was sent"))?
+            }
+        };
+        if payee_names.contains(&name) {
+            (accounts.payee_roles).insert(name, proof.as_ref().map(|proof| proof.account.role));
+        }
+        if is_payer {
+            match load_payer(session, name, proof) {
+                Ok(payer) => _ = accounts.payers.insert(name, payer),
+                Err(error) => {
+                    let refusal = ReasonCode::InvalidDebtorAccount.with_message(error);
+                    accounts.payer_refusals.insert(name, refusal);
+                }
+            }
+        }
+    }
+    Ok(accounts)
 }
 
 fn load_payer(session: &Session, name: AccountId, proof: Option<AccountProof>) -> Result<Payer> {
     let AccountProof {
         account, sequences, ..
     } = proof.with_context(|| format!("payer {name} does not exist"))?;
+    let Role::Customer { member, .. } = account.role else {
+        anyhow::bail!("payer {name} is not a customer account");
+    };
     Ok(Payer {
-        key: session.keys.load_key(name, account.key)?,
+        key: (session.keys.load_key(name, account.key)).map_err(|error| {
+            ReasonCode::TransactionForbidden.with_message(format_args!("{error:#}"))
+        }),
         used_sequences: sequences
             .with_context(|| format!("the proof of {name} has no sequences"))?,
-        account,
+        member,
+        currency: session.get_currency(&account)?.clone(),
     })
 }
 
-fn create_payment(session: &Session, row: Row, payer: &Payer) -> Result<Payment> {
-    let currency = session.get_currency(&payer.account)?;
-    if let Some(stated) = row
-        .currency
-        .filter(|stated| **stated != *currency.code.as_str())
-    {
-        bail!(
-            "currency is {}, but {} holds {}",
-            quote_cell(&stated),
-            row.payer,
-            currency.code
-        );
-    }
-    let amount = row.amount.to_minor_units(currency.decimals);
-    let payment = Payment {
-        line: row.line,
-        payer: row.payer,
-        payee: row.payee,
-        currency: currency.code,
-        amount: amount.map_err(|error| anyhow!("amount {} {error}", row.amount))?,
-        remittance: row.remittance,
-        sequence: row.sequence.unwrap_or_default(),
-        status: Status::NotSent,
-    };
-    let body = payment
-        .get_instruction()
-        .create_body(session.chain_id, &payer.key, 0);
-    let length = Transaction::compute_length(&body, payment.remittance.len());
-    ensure!(
-        length <= MAX_TRANSACTION_BYTES,
-        "with its remittance the payment has {length} bytes, the maximum is {MAX_TRANSACTION_BYTES}"
-    );
-    Ok(payment)
-}
-
-fn check_payee(payment: &Payment, role: Option<&Role>) -> Result<()> {
-    let (payee, expected) = (payment.payee, payment.currency);
-    match role {
-        None => bail!("payee {payee} does not exist"),
-        Some(&Role::Customer { currency, .. }) if currency == expected => Ok(()),
-        Some(_) => bail!("payee {payee} is not a customer account in {expected}"),
-    }
-}
-
-fn check_distinct_sequences(payments: &[Payment], problems: &mut Problems) {
-    let mut first_lines = HashMap::with_capacity(payments.len());
-    for &Payment {
-        line,
-        payer,
-        sequence,
-        ..
-    } in payments
-    {
-        if let Some(other_line) = first_lines.insert((payer, sequence), line) {
-            problems.add_problem(
-                line,
-                format_args!("sequence {sequence} of {payer} is also on line {other_line}"),
-            );
+impl Accounts {
+    /// Fails if the row describes no payment. A payment that must not be sent gets `refusals`.
+    fn create_payment(
+        &self,
+        session: &Session,
+        row: NamedRow,
+        refusals: &mut Vec<Refusal>,
+    ) -> Result<Payment, Refusal> {
+        let NamedRow {
+            payer: payer_name,
+            payee,
+            agents,
+            transfer,
+        } = row;
+        let payer = (self.payers.get(&payer_name))
+            .ok_or_else(|| self.payer_refusals[&payer_name].clone())?;
+        let currency = payer.currency.code;
+        if let Some(stated) = transfer.currency.filter(|&stated| stated != currency) {
+            let message = format_args!("currency is {stated}, but {payer_name} holds {currency}");
+            return Err(ReasonCode::NotAllowedCurrency.with_message(message));
         }
-    }
-}
+        let amount =
+            (transfer.amount.to_minor_units(payer.currency.decimals)).map_err(|error| {
+                ReasonCode::InvalidAmount
+                    .with_message(format_args!("amount {} {error}", transfer.amount))
+            })?;
 
-/// Fails if an earlier file with the same batch id had more rows. Deleting rows shifts the others
-/// onto lower sequences, where a paid one could be paid again.
-fn check_batch_length(plan: &Plan, first_sequence: u64) -> Result<()> {
-    let mut row_counts = BTreeMap::new();
-    for payment in &plan.payments {
-        *row_counts.entry(payment.payer).or_insert(0) += 1;
+        let mut refuse =
+            |code: ReasonCode, message: String| refusals.push(code.with_message(message));
+        let member_name = session.genesis.validators[usize::from(payer.member)].name;
+        if let Some((name, id)) = agents
+            .debtor
+            .as_ref()
+            .filter(|(name, _)| *name != member_name)
+        {
+            let message = format!(
+                "debtor agent {id} is {name}, but {payer_name} is an account at {member_name}"
+            );
+            refuse(ReasonCode::IncorrectBankIdentifier, message);
+        }
+        match self.payee_roles.get(&payee) {
+            None => {}
+            Some(Some(Role::Customer { currency: held, .. })) if *held == currency => {}
+            Some(None) => refuse(
+                ReasonCode::InvalidCreditorAccount,
+                format!("payee {payee} does not exist"),
+            ),
+            Some(Some(_)) => refuse(
+                ReasonCode::InvalidCreditorAccount,
+                format!("payee {payee} is not a customer account in {currency}"),
+            ),
+        }
+        let mut details = transfer.details.unwrap_or_default();
+        details.member = payer.member;
+        details.debtor_agent = agents.debtor.map(|(_, id)| id);
+        details.creditor_agent = agents.creditor.map(|(_, id)| id);
+        let payload_bytes = encode(&details).len() + transfer.remittance.len();
+        if payload_bytes > MAX_PAYLOAD_BYTES {
+            let message = format!(
+                "the texts of the payment have {payload_bytes} bytes, the maximum is {MAX_PAYLOAD_BYTES}"
+            );
+            refuse(ReasonCode::InvalidFormat, message);
+        }
+        refusals.extend(payer.key.as_ref().err().cloned());
+        Ok(Payment {
+            payer: payer_name,
+            payee,
+            currency,
+            amount,
+            remittance: transfer.remittance,
+            sequence: transfer.sequence,
+            details,
+            is_reference_reusable: false,
+        })
     }
-    for (payer, row_count) in row_counts {
-        let end = first_sequence + row_count;
-        let mut ranges = plan.payers[&payer].used_sequences.iter_ranges();
-        ensure!(
-            !ranges.any(|range| range.last >= end && range.first < end + MAX_PAYMENTS_IN_FLIGHT as u64),
-            "it had more than {row_count} rows from {payer}; nothing was sent"
-        );
-    }
-    Ok(())
 }

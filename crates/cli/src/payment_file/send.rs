@@ -5,66 +5,56 @@ use std::sync::Arc;
 use anyhow::Result;
 use tokio::task::JoinSet;
 use vatrena_node::signals::StopSignals;
-use vatrena_types::Outcome;
+use vatrena_types::{SecretKey, encode};
 
-use super::plan::{Plan, Status};
+use super::payment::{FirstOutcome, Payment, Status};
+use super::plan::Plan;
 use crate::output::{create_progress_bar, print_diagnostic};
-use crate::session::{Instruction, Resolution, Session};
+use crate::session::{Resolution, Session};
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may
 /// leave a gap.
-pub(super) const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
-const MAX_REMITTANCE_BYTES_IN_FLIGHT: usize = 4 << 20;
+const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
+const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
 
-/// Sends every payment that has no outcome yet, and records what became of it.
+/// Sends every payment that has no status yet, and records what became of it.
 ///
 /// After a payment without an outcome nothing more is started, as each would wait for its own
 /// timeout. SIGINT or SIGTERM ends the waiting too.
 pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()> {
-    let Plan { payments, payers } = plan;
-    let mut queue: Vec<_> = (0..payments.len())
-        .filter(|&index| payments[index].status == Status::NotSent)
-        .collect();
+    let Plan {
+        entries, payers, ..
+    } = plan;
+    let mut queue = Vec::new();
+    for entry in entries
+        .iter_mut()
+        .filter(|entry| entry.status == Status::NotSent)
+    {
+        if let Some(payment) = &entry.payment {
+            let key = payers[&payment.payer].key.as_ref().map_err(Clone::clone)?;
+            queue.push((entry.line, payment, key, &mut entry.status));
+        }
+    }
     // Ascending sequences keep each payer's used sequences in few ranges.
-    queue.sort_by_key(|&index| payments[index].sequence);
+    queue.sort_by_key(|(_, payment, ..)| payment.sequence);
     let progress_bar = create_progress_bar(queue.len() as u64, "payments");
-    let mut queue = queue.into_iter();
+    let mut indexes = 0..queue.len();
     let mut signals = StopSignals::install_handlers()?;
     let (mut tasks, mut bytes_in_flight, mut stop_cause) = (JoinSet::new(), 0, None);
     loop {
         while stop_cause.is_none()
             && tasks.len() < MAX_PAYMENTS_IN_FLIGHT
-            && bytes_in_flight < MAX_REMITTANCE_BYTES_IN_FLIGHT
-            && let Some(index) = queue.next()
+            && bytes_in_flight < MAX_PAYLOAD_BYTES_IN_FLIGHT
+            && let Some(index) = indexes.next()
         {
-            let payment = &mut payments[index];
-            payment.status = Status::Unknown;
-            bytes_in_flight += payment.remittance.len();
-            let Instruction {
-                payer,
-                operation,
-                remittance,
-            } = payment.get_instruction();
-            let (remittance, sequence) = (remittance.to_vec(), payment.sequence);
-            let (session, key) = (session.clone(), payers[&payer].key.clone());
-            tasks.spawn(async move {
-                let instruction = Instruction {
-                    payer,
-                    operation,
-                    remittance: &remittance,
-                };
-                let resolution = session
-                    .submit_instruction(instruction, sequence, &key)
-                    .await;
-                (
-                    index,
-                    resolution
-                        .map_err(|error| error.to_string())
-                        .and_then(convert_resolution),
-                )
-            });
+            let (_, payment, key, status) = &mut queue[index];
+            **status = Status::Unknown;
+            let payload_bytes = payment.remittance.len() + encode(&payment.details).len();
+            bytes_in_flight += payload_bytes;
+            let result = send_payment(session.clone(), payment.clone(), key.clone());
+            tasks.spawn(async move { (index, payload_bytes, result.await) });
         }
-        let (index, result) = tokio::select! {
+        let (index, payload_bytes, result) = tokio::select! {
             joined = tasks.join_next() => match joined {
                 Some(joined) => joined?,
                 None => break,
@@ -74,12 +64,13 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
                 break;
             }
         };
-        let payment = &mut payments[index];
-        bytes_in_flight -= payment.remittance.len();
+        let (line, .., status) = &mut queue[index];
+        bytes_in_flight -= payload_bytes;
         match result {
-            Ok(status) => payment.status = status,
-            Err(cause) => {
-                _ = stop_cause.get_or_insert_with(|| format!("line {}: {cause}", payment.line))
+            Ok(final_status) => **status = final_status,
+            Err((provisional_status, cause)) => {
+                **status = provisional_status;
+                stop_cause.get_or_insert_with(|| format!("line {line}: {cause}"));
             }
         }
         progress_bar.inc(1);
@@ -91,21 +82,43 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
     Ok(())
 }
 
-/// Returns the final status of a payment, or why it has none.
-fn convert_resolution(resolution: Resolution) -> Result<Status, String> {
-    let (outcome, is_repeated, receipt) = match resolution {
-        Resolution::Executed(receipt) => (receipt.proof.outcome, false, receipt),
-        Resolution::Repeated(receipt) => (receipt.proof.outcome, true, receipt),
-        Resolution::SequenceUsed(receipt) => (Outcome::SequenceUsed, false, receipt),
-        // The sequence is still unused, so a rerun may settle the row: that is not a rejection.
-        Resolution::Expired(reason) => {
-            return Err(format!("the payment expired without effect ({reason})"));
+/// Returns the final status of `payment`, or its provisional status and why it has no other.
+async fn send_payment(
+    session: Arc<Session>,
+    mut payment: Payment,
+    key: SecretKey,
+) -> Result<Status, (Status, String)> {
+    loop {
+        let (instruction, sequence) = (payment.get_instruction(), payment.sequence.unwrap_or(0));
+        let resolution = session
+            .submit_instruction(instruction, sequence, &key)
+            .await;
+        match resolution.map_err(|error| (Status::Unknown, error.to_string()))? {
+            Resolution::Executed(receipt) => {
+                return Ok(Status::Final {
+                    outcome: receipt.proof.outcome,
+                    height: receipt.proof.header.height,
+                    is_repeated: false,
+                });
+            }
+            Resolution::SequenceUsed(receipt)
+                if payment.has_reused_reference(&receipt.transaction) =>
+            {
+                payment.demote_reference();
+            }
+            Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
+                return Ok(payment
+                    .classify_outcome(&session.genesis, &FirstOutcome::from_receipt(&receipt)));
+            }
+            // The identity is still unused, so a rerun may settle the row: that is not a rejection.
+            Resolution::Expired(reason) => {
+                return Err((
+                    Status::Unknown,
+                    format!("the payment expired without effect ({reason})"),
+                ));
+            }
+            Resolution::NotSent(cause) => return Err((Status::NotSent, cause)),
+            Resolution::Unknown(cause) => return Err((Status::Unknown, cause)),
         }
-        Resolution::NotSent(cause) | Resolution::Unknown(cause) => return Err(cause),
-    };
-    Ok(Status::Final {
-        outcome,
-        height: receipt.proof.header.height,
-        is_repeated,
-    })
+    }
 }

@@ -3,7 +3,7 @@
   <FIToFICstmrCdtTrf>
     <GrpHdr>
       <MsgId>MSG-2027-001</MsgId>
-      <CreDtTm>2027-01-04T09:30:00Z</CreDtTm>
+      <CreDtTm>2024-01-04T09:30:00Z</CreDtTm>
       <NbOfTxs>2</NbOfTxs>
       <CtrlSum>1207.05</CtrlSum>
       <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>
@@ -14,8 +14,8 @@
       <ChrgBr>SLEV</ChrgBr>
       <Dbtr><Nm>Alice</Nm></Dbtr>
       <DbtrAcct><Id><Othr><Id>alice</Id></Othr></Id></DbtrAcct>
-      <DbtrAgt><FinInstnId><BICFI>AAAADEFFXXX</BICFI></FinInstnId></DbtrAgt>
-      <CdtrAgt><FinInstnId><BICFI>BBBBFRPPXXX</BICFI></FinInstnId></CdtrAgt>
+      <DbtrAgt><FinInstnId><BICFI>BANKAAAAXXX</BICFI></FinInstnId></DbtrAgt>
+      <CdtrAgt><FinInstnId><BICFI>BANKBBBBXXX</BICFI></FinInstnId></CdtrAgt>
       <Cdtr><Nm>Bob</Nm></Cdtr>
       <CdtrAcct><Id><Othr><Id>bob</Id></Othr></Id></CdtrAcct>
       <RmtInf><Ustrd>Müller &amp; S&#246;hne</Ustrd></RmtInf>
@@ -26,8 +26,8 @@
       <ChrgBr>SLEV</ChrgBr>
       <Dbtr><Nm>Bob</Nm></Dbtr>
       <DbtrAcct><Id><Othr><Id>bob</Id></Othr></Id></DbtrAcct>
-      <DbtrAgt><FinInstnId><BICFI>BBBBFRPPXXX</BICFI></FinInstnId></DbtrAgt>
-      <CdtrAgt><FinInstnId><BICFI>AAAADEFFXXX</BICFI></FinInstnId></CdtrAgt>
+      <DbtrAgt><FinInstnId><BICFI>BANKBBBBXXX</BICFI></FinInstnId></DbtrAgt>
+      <CdtrAgt><FinInstnId><BICFI>BANKAAAAXXX</BICFI></FinInstnId></CdtrAgt>
       <Cdtr><Nm>Alice</Nm></Cdtr>
       <CdtrAcct><Id><Othr><Id>alice</Id></Othr></Id></CdtrAcct>
     </CdtTrfTxInf>

@@ -4,11 +4,10 @@
 //! `1 234,5` each have one; `1,234` has two, and is refused unless the user states the decimal
 //! separator.
 
-use clap::ValueEnum;
 use vatrena_types::format_amount;
 
 /// The character between the integer and the fractional digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecimalSeparator {
     /// 1,234.50
     Point,
@@ -115,7 +114,7 @@ impl Decimal {
     }
 
     /// Returns the value in units of 10^-18, for control sums over several currencies.
-    pub fn to_control_units(self) -> Option<u128> {
+    pub(crate) fn to_control_units(self) -> Option<u128> {
         let shift = u32::try_from(18 - self.scale).ok()?;
         self.digits.checked_mul(10u128.checked_pow(shift)?)
     }
@@ -131,7 +130,7 @@ impl std::fmt::Display for Decimal {
 }
 
 /// Splits a leading or trailing currency code or symbol from an amount.
-pub fn split_currency(text: &str) -> (&str, Option<&str>) {
+pub(crate) fn split_currency(text: &str) -> (&str, Option<&str>) {
     for (symbol, code) in CURRENCY_SYMBOLS {
         if let Some(number) = text.strip_prefix(symbol).or(text.strip_suffix(symbol)) {
             return (number.trim(), Some(code));

@@ -1,0 +1,270 @@
+//! What identifies a row, such that no edit of the file makes a paid row a new payment.
+//!
+//! A row without an id has only its content, and an edit of that is indistinguishable from a new
+//! row. So the batch id is first reserved on the ledger for one set of rows, and a run whose rows
+//! differ from that set sends nothing.
+//!
+//! Every value that is derived here is stored on the ledger. Changing a derivation would pay a
+//! repeated file twice.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, anyhow, bail};
+use vatrena_payment_file::Message;
+use vatrena_types::{
+    Claim, Digest, Operation, PaymentDetails, PaymentId, Reference, SettlementReceipt, encode,
+};
+
+use super::payment::{Entry, Payment, SOURCE_ATTRIBUTE, Status};
+use super::plan::Plan;
+use crate::output::format_timestamp;
+use crate::session::{Instruction, Resolution, Session};
+
+/// The 128 bits of a digest that a derived reference or source has.
+const DIGEST_DIGITS: usize = 32;
+
+pub enum Scheme<'a> {
+    /// pacs.008: the `UETR` and the `TxId`.
+    Messages(&'a [Message]),
+    SequenceColumn,
+    IdColumn,
+    /// The content of a row, within the rows for which this batch id is reserved.
+    Batch(&'a str),
+}
+
+/// The binding of a batch id to what it names.
+pub struct Reservation<'a> {
+    batch_id: &'a str,
+    /// The digest of the rows, or the kind of column that identifies them.
+    subject: String,
+    /// Whether no row can have an outcome before the reservation.
+    precedes_payments: bool,
+}
+
+/// Marks each row whose identity another row of the file has. A valid row goes before a refused one.
+pub fn mark_repeated_ids(entries: &mut [Entry]) {
+    let mut first_lines = HashMap::new();
+    let (valid, refused): (Vec<_>, Vec<_>) =
+        (entries.iter_mut()).partition(|entry| entry.status == Status::NotSent);
+    for entry in valid.into_iter().chain(refused) {
+        let Some(claim) = entry
+            .payment
+            .as_ref()
+            .and_then(|payment| payment.iter_claims().next())
+        else {
+            continue;
+        };
+        match first_lines.get(&claim) {
+            Some(line) => {
+                entry.status = Status::Duplicate(format!("{claim} is also on line {line}").into())
+            }
+            None => _ = first_lines.insert(claim, entry.line),
+        }
+    }
+}
+
+impl<'a> Scheme<'a> {
+    pub fn select(
+        entries: &[Entry],
+        messages: &'a [Message],
+        batch_id: Option<&'a str>,
+    ) -> Result<Self> {
+        let first_claim = entries[0]
+            .payment
+            .as_ref()
+            .and_then(|payment| payment.iter_claims().next());
+        Ok(match (first_claim, batch_id) {
+            _ if !messages.is_empty() => Self::Messages(messages),
+            (Some(Claim::Sequence { .. }), _) => Self::SequenceColumn,
+            (Some(Claim::Payment { .. }), _) => Self::IdColumn,
+            (None, Some(batch_id)) => Self::Batch(batch_id),
+            (None, None) => bail!(
+                "nothing identifies these payments, so a rerun could pay them twice; \
+                 pass --batch-id with a name for this file, such as payroll-2027-01, \
+                 or add a payment_id column with ids that no other file uses"
+            ),
+        })
+    }
+
+    /// Completes the details of each payment. Returns what must be reserved before any is sent.
+    pub fn assign_identities(
+        &self,
+        entries: &mut [Entry],
+        batch_id: Option<&'a str>,
+    ) -> Option<Reservation<'a>> {
+        let column_name = match *self {
+            Self::Messages(messages) => {
+                let sources = messages.iter().flat_map(|message| {
+                    let created_at = message.created_at.map(|time| format!(" {time}"));
+                    let source =
+                        format!("message {}{}", message.id, created_at.unwrap_or_default());
+                    std::iter::repeat_n(source, message.transfers.len())
+                });
+                for (entry, source) in entries.iter_mut().zip(sources) {
+                    if let Some(payment) = &mut entry.payment {
+                        payment.is_reference_reusable = true;
+                        add_source(payment, source);
+                    }
+                }
+                return None;
+            }
+            Self::Batch(batch_id) => {
+                let subject = format!("rows {}", hash_rows(entries));
+                assign_references(entries, batch_id);
+                return Some(Reservation {
+                    batch_id,
+                    subject,
+                    precedes_payments: true,
+                });
+            }
+            Self::SequenceColumn => "sequence",
+            Self::IdColumn => "id",
+        };
+        let source = match batch_id {
+            Some(batch_id) => derive_batch_reference(batch_id).to_string(),
+            None => format!("file-{}", abbreviate_digest(hash_rows(entries))),
+        };
+        iter_payments(entries).for_each(|payment| add_source(payment, source.clone()));
+        Some(Reservation {
+            batch_id: batch_id?,
+            subject: format!("rows with their own {column_name}"),
+            precedes_payments: false,
+        })
+    }
+}
+
+fn iter_payments(entries: &mut [Entry]) -> impl Iterator<Item = &mut Payment> {
+    entries.iter_mut().flat_map(|entry| &mut entry.payment)
+}
+
+fn add_source(payment: &mut Payment, source: String) {
+    payment.details.attributes.reserve_exact(1);
+    (payment.details.attributes).push((SOURCE_ATTRIBUTE.to_owned(), source));
+}
+
+fn hash_payment(payment: &Payment) -> Digest {
+    let instruction = payment.get_instruction();
+    let content = (
+        payment.payer,
+        instruction.operation,
+        payment.sequence,
+        &payment.details,
+        instruction.remittance,
+    );
+    Digest::hash_value("vatrena/2/payment-file/row", &content)
+}
+
+/// Hashes the payments of a file, whatever their order and their spelling.
+fn hash_rows(entries: &mut [Entry]) -> Digest {
+    let mut digests: Vec<_> = iter_payments(entries)
+        .map(|payment| hash_payment(payment).0)
+        .collect();
+    digests.sort_unstable();
+    Digest::hash_value("vatrena/2/payment-file/rows", &digests)
+}
+
+/// Equal rows are distinct payments, and interchangeable, so they are numbered.
+fn assign_references(entries: &mut [Entry], batch_id: &str) {
+    let mut row_counts = HashMap::new();
+    for payment in iter_payments(entries) {
+        let digest = hash_payment(payment);
+        let row_count: &mut u64 = row_counts.entry(digest).or_default();
+        *row_count += 1;
+        payment.details.reference = Some(derive_reference(
+            "row",
+            &encode(&(batch_id, digest, *row_count)),
+        ));
+    }
+}
+
+fn derive_batch_reference(batch_id: &str) -> Reference {
+    derive_reference("batch", batch_id.as_bytes())
+}
+
+fn derive_reference(kind: &str, content: &[u8]) -> Reference {
+    let digest = Digest::hash_value("vatrena/2/payment-file/reference", &(kind, content));
+    (format!("{kind}-{}", abbreviate_digest(digest)).parse()).expect("the reference is short ASCII")
+}
+
+fn abbreviate_digest(digest: Digest) -> String {
+    digest.to_string()[..DIGEST_DIGITS].to_owned()
+}
+
+impl Reservation<'_> {
+    /// Reserves the batch id at the member of each payer, and fails if it names something else. A dry
+    /// run only looks. Returns whether rows may have outcomes already.
+    pub async fn reserve_batch_id(
+        &self,
+        session: &Session,
+        plan: &Plan,
+        is_dry_run: bool,
+    ) -> Result<bool> {
+        let payments = plan.entries.iter().flat_map(|entry| &entry.payment);
+        let signers: BTreeMap<_, _> = payments
+            .map(|payment| (payment.details.member, payment.payer))
+            .collect();
+        let (reference, mut was_reserved) = (derive_batch_reference(self.batch_id), false);
+        for (member, payer) in signers {
+            let first_receipt = if is_dry_run {
+                let id = PaymentId::Reference(reference.clone());
+                let claim = Claim::Payment { member, id };
+                let settled = session.get_reader().get_settlement_by_claim(claim).await?;
+                settled.map(|settled| settled.receipt)
+            } else {
+                let details = PaymentDetails {
+                    member,
+                    reference: Some(reference.clone()),
+                    ..PaymentDetails::default()
+                };
+                let instruction = Instruction {
+                    payer,
+                    operation: Operation::ReserveId,
+                    details: Some(&details),
+                    remittance: self.subject.as_bytes(),
+                };
+                let key = plan.payers[&payer].key.as_ref().map_err(Clone::clone)?;
+                match session.submit_instruction(instruction, 0, key).await? {
+                    Resolution::Executed(_) => None,
+                    Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
+                        Some(receipt)
+                    }
+                    Resolution::Expired(reason) => return Err(describe_failure(reason)),
+                    Resolution::NotSent(cause) | Resolution::Unknown(cause) => {
+                        return Err(describe_failure(cause));
+                    }
+                }
+            };
+            if let Some(receipt) = first_receipt {
+                self.check_subject(&receipt)?;
+                was_reserved = true;
+            }
+        }
+        Ok(was_reserved || !self.precedes_payments)
+    }
+
+    fn check_subject(&self, receipt: &SettlementReceipt) -> Result<()> {
+        let body = receipt.transaction.get_body();
+        if (body.operation, receipt.transaction.get_remittance())
+            == (Operation::ReserveId, self.subject.as_bytes())
+        {
+            return Ok(());
+        }
+        bail!(
+            "batch id {:?} was already used for a file with other rows, by {} at {}; nothing was sent\n\
+             rerun that file to finish it and to see its outcomes; \
+             a new batch id is only for payments that were not in it",
+            self.batch_id,
+            body.payer,
+            format_timestamp(receipt.proof.header.timestamp_ms),
+        )
+    }
+}
+
+/// The reservation has no outcome, so neither have the rows.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot reserve the batch id: {0}; this run paid nothing, so run the same command again")]
+pub struct UnknownReservation(String);
+
+fn describe_failure(cause: impl ToString) -> anyhow::Error {
+    anyhow!(UnknownReservation(cause.to_string()))
+}

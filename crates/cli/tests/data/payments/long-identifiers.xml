@@ -1,0 +1,7 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf><GrpHdr><MsgId>MMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMMM</MsgId><CreDtTm>2024-01-07T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>EEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEEE</EndToEndId><TxId>TX-1</TxId><UETR>8A562C67-CA16-48BA-B074-65581BE6F011</UETR></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">100.00</IntrBkSttlmAmt><IntrBkSttlmDt>2024-01-07</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr>
+<Dbtr><Nm>Test Debtor</Nm></Dbtr><DbtrAcct><Id><Othr><Id>acme</Id></Othr></Id></DbtrAcct><DbtrAgt><FinInstnId><BICFI>BANKAAAAXXX</BICFI></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><BICFI>BANKBBBBXXX</BICFI></FinInstnId></CdtrAgt><Cdtr><Nm>Test Creditor</Nm></Cdtr><CdtrAcct><Id><Othr><Id>emma</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>
+</FIToFICstmrCdtTrf></Document>

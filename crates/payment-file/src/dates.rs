@@ -1,0 +1,43 @@
+//! Execution dates. A payment settles when it is sent, so one that is not yet due is refused.
+
+use jiff::civil::Date;
+
+use crate::problems::quote_cell;
+
+/// Fails unless every reading of `text` is a date up to `today`. `03/04/2027` has two readings.
+pub fn check_is_due(name: &str, text: &str, today: Date) -> Result<(), String> {
+    let readings = parse_readings(text);
+    let text = quote_cell(text);
+    match readings.iter().filter(|&&date| date > today).count() {
+        _ if readings.is_empty() => Err(format!("{name} {text} is not a date such as 2027-03-31")),
+        0 => Ok(()),
+        count if count == readings.len() => Err(format!(
+            "{name} {text} is after today, {today}, and a payment settles when it is sent"
+        )),
+        _ => Err(format!(
+            "{name} {text} is ambiguous and may be after today; write it as YYYY-MM-DD"
+        )),
+    }
+}
+
+fn parse_readings(text: &str) -> Vec<Date> {
+    // A spreadsheet appends midnight to a date, and XML Schema allows a time zone.
+    let text = (["T00:00:00", " 00:00:00", " 00:00", " 0:00", "Z"].iter())
+        .fold(text, |text, suffix| text.trim_end_matches(suffix));
+    let text = match text.split_at_checked(10) {
+        Some((date, offset)) if offset.starts_with(['+', '-']) && offset.len() == 6 => date,
+        _ => text,
+    };
+    let part_lengths: Vec<_> = text.splitn(4, ['-', '.', '/']).map(str::len).collect();
+    let formats: &[&str] = match part_lengths[..] {
+        [8] => &["%Y%m%d"],
+        [4, _, _] => &["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d"],
+        [_, _, 4] => &[
+            "%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y", "%d-%b-%Y",
+        ],
+        [_, _, 2] => &["%d.%m.%y", "%d/%m/%y", "%m/%d/%y", "%y/%m/%d", "%d-%b-%y"],
+        _ => &["%d %B %Y", "%d %b %Y", "%B %d, %Y", "%b %d, %Y"],
+    };
+    let readings = formats.iter().map(|format| Date::strptime(format, text));
+    readings.flatten().collect()
+}

@@ -1,0 +1,107 @@
+//! Reads payments from CSV and ISO 20022 pacs.008, and writes pacs.002 status reports.
+//!
+//! Every column and every element is used, forwarded to the payee's bank, known to have no bearing
+//! on the payment, or refused by name. `docs/payment-files.md` lists which. The crate does no IO
+//! and knows nothing of a ledger's state.
+
+mod agents;
+mod amount;
+mod csv_columns;
+mod csv_reader;
+mod dates;
+mod pacs002;
+mod pacs008;
+mod problems;
+mod row;
+
+use anyhow::{Context, Result, bail, ensure};
+use encoding_rs::{Encoding, UTF_8};
+use jiff::civil::Date;
+use quick_xml::events::Event;
+
+pub use agents::{Agents, ResolvedAgents};
+pub use amount::{AmountError, Decimal, DecimalSeparator};
+pub use pacs002::{TransferStatus, write_status_report};
+pub use pacs008::{Message, TransferIds};
+pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
+pub use row::{Row, Transfer};
+
+use problems::LineCounter;
+
+/// With the limits on rows, this keeps a run within 2 GiB of memory.
+pub const MAX_FILE_BYTES: u64 = 256 << 20;
+
+/// The first bytes of an .xlsx or .ods file, and of an .xls file.
+const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
+
+pub struct ReadOptions {
+    /// Overrides an XML declaration, but not a byte order mark. Default: UTF-8.
+    pub encoding: Option<&'static Encoding>,
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// The names of CSV columns that have no bearing on the payments.
+    pub ignored_columns: Vec<String>,
+    /// A payment that is due after this date is refused.
+    pub today: Date,
+}
+
+pub struct PaymentFile {
+    /// In file order, and never empty.
+    pub rows: Vec<Row>,
+    /// The pacs.008 messages, whose transactions are the rows in order. Empty for a CSV file.
+    pub messages: Vec<Message>,
+}
+
+impl PaymentFile {
+    /// Parses a CSV file or pacs.008 messages. An error concerns the whole file; a row carries its own.
+    pub fn parse(bytes: Vec<u8>, options: &ReadOptions) -> Result<Self> {
+        let text = decode_text(bytes, options.encoding)?;
+        let (messages, rows) = if text.trim_start().starts_with('<') {
+            pacs008::read_messages(&text, options.today)?
+        } else {
+            (Vec::new(), csv_reader::read_rows(&text, options)?)
+        };
+        ensure!(!rows.is_empty(), "the file has no payments");
+        Ok(Self { rows, messages })
+    }
+}
+
+/// Returns the text of a file, with `\n` line ends.
+fn decode_text(bytes: Vec<u8>, encoding: Option<&'static Encoding>) -> Result<String> {
+    ensure!(!bytes.is_empty(), "the file is empty");
+    ensure!(
+        !WORKBOOK_SIGNATURES
+            .iter()
+            .any(|signature| bytes.starts_with(signature)),
+        "the file is a workbook or an archive; save the sheet as CSV"
+    );
+    let encoding = encoding.map_or_else(|| read_declared_encoding(&bytes), Ok)?;
+    let (text, encoding, has_errors) = encoding.decode(&bytes);
+    if has_errors {
+        let offset = text.find(char::REPLACEMENT_CHARACTER).unwrap_or_default();
+        bail!(
+            "line {} is not valid {}; save the file as UTF-8, \
+             or name its encoding, such as --encoding windows-1252",
+            LineCounter::new(&text).get_line(offset),
+            encoding.name(),
+        );
+    }
+    ensure!(
+        text.len() as u64 <= MAX_FILE_BYTES,
+        "in UTF-8 the file has more than {MAX_FILE_BYTES} bytes"
+    );
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+}
+
+/// Returns the encoding that an XML declaration names, or else UTF-8.
+fn read_declared_encoding(bytes: &[u8]) -> Result<&'static Encoding> {
+    if bytes.starts_with(b"<?xml")
+        && let Ok(Event::Decl(declaration)) = quick_xml::Reader::from_reader(bytes).read_event()
+        && let Some(label) = declaration.encoding().transpose()?
+    {
+        let encoding = Encoding::for_label_no_replacement(label.as_bytes());
+        // A declaration that is legible as ASCII is not in UTF-16, whatever it states.
+        return (encoding.map(Encoding::output_encoding))
+            .with_context(|| format!("line 1: unknown encoding {}", quote_cell(&label)));
+    }
+    Ok(UTF_8)
+}

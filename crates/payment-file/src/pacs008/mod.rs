@@ -1,0 +1,178 @@
+//! Reads payments from ISO 20022 pacs.008 (FI to FI customer credit transfer) messages.
+//!
+//! A file is any number of messages of any version, inside any envelope. Whatever else the envelope
+//! holds must be a known header: a return or a cancellation beside the messages refuses the file.
+
+mod message;
+mod transaction;
+mod xml;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use jiff::Timestamp;
+use jiff::civil::Date;
+
+use crate::problems::quote_cell;
+use crate::row::{Row, RowList};
+use xml::{Element, UnexpectedText, XmlReader};
+
+const MESSAGE_ELEMENT: &str = "FIToFICstmrCdtTrf";
+
+/// Routing and authentication data of STEP2, Swift Alliance, SOAP, Fedwire and XML Signature.
+const TRANSPORT_HEADERS: &[&str] = &[
+    "SndgInst",
+    "RcvgInst",
+    "FileRef",
+    "SrvcId",
+    "FType",
+    "FDtTm",
+    "RoutingInd",
+    "FileBusDt",
+    "FileCycleNo",
+    "Revision",
+    "Header",
+    "LAU",
+    "FedwireFundsTechnicalHeader",
+    "Signature",
+];
+
+/// What a pacs.002 report repeats of a message.
+#[derive(Debug)]
+pub struct Message {
+    pub id: String,
+    /// The message definition, such as `pacs.008.001.08`.
+    pub name: String,
+    /// The earliest instant that `CreDtTm` can denote.
+    pub created_at: Option<Timestamp>,
+    /// One entry for each transaction, in file order.
+    pub transfers: Vec<TransferIds>,
+}
+
+/// The identifiers of a transaction, as the file has them.
+#[derive(Debug, Default)]
+pub struct TransferIds {
+    pub instruction_id: Option<Box<str>>,
+    pub end_to_end_id: Option<Box<str>>,
+    pub transaction_id: Option<Box<str>>,
+    pub uetr: Option<Box<str>>,
+}
+
+/// The path of an element outside the messages that is no part of a known envelope.
+#[derive(Debug, thiserror::Error)]
+#[error("element {} is neither a pacs.008 message nor a known header; nothing was sent", quote_cell(.0))]
+struct ForeignElement(String);
+
+struct FileReader<'a> {
+    xml: XmlReader<'a>,
+    today: Date,
+    messages: Vec<Message>,
+    rows: RowList,
+    /// STEP2's `NumCTBlk`, summed over the envelopes.
+    stated_message_count: Option<usize>,
+}
+
+pub(crate) fn read_messages(text: &str, today: Date) -> Result<(Vec<Message>, Vec<Row>)> {
+    let mut reader = FileReader {
+        xml: XmlReader::new(text),
+        today,
+        messages: Vec::new(),
+        rows: RowList::default(),
+        stated_message_count: None,
+    };
+    (reader.read_envelope()).with_context(|| format!("line {}", reader.xml.get_line()))?;
+    let message_count = reader.messages.len();
+    if let Some(count) = reader
+        .stated_message_count
+        .filter(|&count| count != message_count)
+    {
+        bail!("NumCTBlk is {count}, but the file has {message_count} messages");
+    }
+    Ok((reader.messages, reader.rows.rows))
+}
+
+impl FileReader<'_> {
+    /// Reads the children of an element that is outside every message.
+    fn read_envelope(&mut self) -> Result<()> {
+        while let Some(element) = self.xml.read_child()? {
+            match element.name.as_str() {
+                MESSAGE_ELEMENT | "pacs.008.001.01" => {
+                    let message = message::read_message(&mut self.xml, self.today, &mut self.rows);
+                    // Only the text is kept, so that no wrapper takes the error for one of its own.
+                    self.messages
+                        .push(message.map_err(|error| anyhow!("{error:#}"))?);
+                }
+                "AppHdr" => self.check_application_header(&element)?,
+                "TstCode" => ensure!(
+                    self.xml.skip_element()? == "P",
+                    "TstCode is not P, so this is a test file, which must move no money"
+                ),
+                "NumCTBlk" => {
+                    let count: u32 =
+                        (self.xml.skip_element()?.parse()).context("NumCTBlk is not a count")?;
+                    *self.stated_message_count.get_or_insert(0) += count as usize;
+                }
+                name if name.starts_with("Num") && name.ends_with("Blk") => ensure!(
+                    self.xml.skip_element()?.parse() == Ok(0),
+                    "{} announces returns, recalls or other bulks that are not credit transfers; \
+                     only pacs.008 is supported, and nothing was sent",
+                    quote_cell(name)
+                ),
+                name if TRANSPORT_HEADERS.contains(&name) => self.check_transport_header(name)?,
+                _ => self.read_wrapper(&element)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads an element of unknown name, which must contain a message. The error has the path from the
+    /// outermost element without one.
+    fn read_wrapper(&mut self, element: &Element) -> Result<()> {
+        let is_other_document = element.name == "Document"
+            && element.namespace.contains(":xsd:")
+            && !element.namespace.contains("pacs.008");
+        ensure!(
+            !is_other_document,
+            "the file is not a pacs.008 message: it has a document of namespace {}",
+            quote_cell(&element.namespace)
+        );
+        let message_count = self.messages.len();
+        let result = self.read_envelope();
+        if self.messages.len() > message_count {
+            return result;
+        }
+        let inner_path = match result {
+            Ok(()) => String::new(),
+            Err(error) if error.is::<UnexpectedText>() => String::new(),
+            Err(error) => format!("/{}", error.downcast::<ForeignElement>()?.0),
+        };
+        Err(ForeignElement(format!("{}{inner_path}", element.name)).into())
+    }
+
+    /// Refuses a copy that was sent for information, and a test message.
+    fn check_application_header(&mut self, header: &Element) -> Result<()> {
+        for leaf in self.xml.read_leaves(header)?.0 {
+            match (leaf.path.as_str(), leaf.text.as_str()) {
+                ("CpyDplct", code @ ("COPY" | "CODU")) => {
+                    bail!("AppHdr/CpyDplct is {code}: a copy for information must move no money")
+                }
+                ("BizSvc", "TEST") => {
+                    bail!("AppHdr/BizSvc is TEST: a test message must move no money")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Skips a header, unless a message is hidden in it.
+    fn check_transport_header(&mut self, name: &str) -> Result<()> {
+        let mut text = String::new();
+        while let Some(element) = self.xml.read_content(&mut text)? {
+            match element.name.as_str() {
+                "AppHdr" => self.check_application_header(&element)?,
+                "GrpHdr" | "Assgnmt" => bail!("there is a message inside {name}"),
+                _ => self.check_transport_header(name)?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,314 @@
+//! One `CdtTrfTxInf`. Paths are relative to it, and cover versions 2 to 13 of the message.
+
+use jiff::civil::Date;
+use vatrena_types::{AccountId, CurrencyCode, PaymentDetails, RoutingId};
+
+use super::TransferIds;
+use super::xml::{Leaf, Leaves};
+use crate::agents::Agents;
+use crate::amount::{Decimal, DecimalSeparator};
+use crate::dates::check_is_due;
+use crate::problems::ReasonCode::{
+    IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDate,
+    InvalidDebtorAccount, InvalidFormat, NotAllowedCurrency,
+};
+use crate::problems::{ReasonCode, Refusals, quote_cell};
+use crate::row::{
+    Row, Transfer, normalize_text, parse_account, parse_currency, parse_reference, parse_uetr,
+};
+
+/// What senders put in a mandatory identifier that they do not have.
+const NOT_PROVIDED: &str = "NOTPROVIDED";
+/// The group header's `PmtTpInf` is copied into every transaction.
+const MAX_PAYMENT_TYPE_BYTES: usize = 1_024;
+
+/// Elements that the creditor's bank needs, and that change nothing about the settlement.
+const FORWARDED_ELEMENTS: &[&str] = &[
+    "RmtInf",
+    "RltdRmtInf",
+    "Purp",
+    "Dbtr",
+    "Cdtr",
+    "UltmtDbtr",
+    "UltmtCdtr",
+    "InitgPty",
+    "DbtrAcct/Id/Othr",
+    "DbtrAcct/Tp",
+    "DbtrAcct/Nm",
+    "DbtrAcct/Prxy",
+    "CdtrAcct/Id/Othr",
+    "CdtrAcct/Tp",
+    "CdtrAcct/Nm",
+    "CdtrAcct/Prxy",
+    "InstdAmt",
+    "XchgRate",
+    "AgrdRate",
+    "ChrgBr",
+    "ChrgsInf",
+    "InstrForCdtrAgt",
+    "InstrForNxtAgt",
+    "RgltryRptg",
+    "Tax",
+    "MndtRltdInf",
+    "SplmtryData",
+    "PrvsInstgAgt",
+    "PrvsInstgAgtAcct",
+    "PrvsInstgAgt1",
+    "PrvsInstgAgt1Acct",
+    "PrvsInstgAgt2",
+    "PrvsInstgAgt2Acct",
+    "PrvsInstgAgt3",
+    "PrvsInstgAgt3Acct",
+];
+
+/// Elements about earlier processing, or about priority. A payment settles when it is sent.
+const IGNORED_ELEMENTS: &[&str] = &[
+    "PmtId/ClrSysRef",
+    "SttlmPrty",
+    "SttlmTmIndctn",
+    "AccptncDtTm",
+    "PoolgAdjstmntDt",
+    "AddtlDtTm/AccptncDtTm",
+    "AddtlDtTm/PoolgAdjstmntDt",
+    "PmtSgntr",
+];
+
+/// What either the group header or a transaction may state.
+pub struct SharedFields {
+    instructing_agent: Vec<RoutingId>,
+    instructed_agent: Vec<RoutingId>,
+    payment_type: Vec<(String, String)>,
+}
+
+impl SharedFields {
+    pub fn take_fields(leaves: &mut Leaves, today: Date, refusals: &mut Refusals) -> Self {
+        if let Some(date) = leaves.take_text("IntrBkSttlmDt", refusals) {
+            refusals.check_result(InvalidDate, check_is_due("IntrBkSttlmDt", &date, today));
+        }
+        let mut payment_type = convert_to_attributes(leaves.take_subtrees(&["PmtTpInf"]));
+        let sizes = payment_type
+            .iter()
+            .map(|(path, text)| path.len() + text.len());
+        if sizes.sum::<usize>() > MAX_PAYMENT_TYPE_BYTES {
+            payment_type.clear();
+            let message = format_args!("PmtTpInf has more than {MAX_PAYMENT_TYPE_BYTES} bytes");
+            refusals.add_refusal(InvalidFormat, message);
+        }
+        Self {
+            instructing_agent: take_agent(leaves, "InstgAgt", refusals),
+            instructed_agent: take_agent(leaves, "InstdAgt", refusals),
+            payment_type,
+        }
+    }
+}
+
+pub fn parse_transaction(
+    line: u64,
+    mut leaves: Leaves,
+    group_fields: &SharedFields,
+    today: Date,
+) -> (Row, TransferIds) {
+    let mut all_refusals = Refusals::default();
+    let refusals = &mut all_refusals;
+    let mut take_id = |path| leaves.take_text(path, refusals).map(Box::from);
+    let ids = TransferIds {
+        instruction_id: take_id("PmtId/InstrId"),
+        end_to_end_id: take_id("PmtId/EndToEndId"),
+        transaction_id: take_id("PmtId/TxId"),
+        uetr: take_id("PmtId/UETR"),
+    };
+    let mut details = parse_ids(&ids, refusals);
+    let remittance = compose_remittance(&details.end_to_end_id, &leaves);
+    let (amount, currency) = take_amount(&mut leaves, refusals);
+    let payer = take_account(
+        &mut leaves,
+        "DbtrAcct",
+        InvalidDebtorAccount,
+        currency,
+        refusals,
+    );
+    let payee = take_account(
+        &mut leaves,
+        "CdtrAcct",
+        InvalidCreditorAccount,
+        currency,
+        refusals,
+    );
+    let fields = SharedFields::take_fields(&mut leaves, today, refusals);
+    let agents = Agents {
+        debtor: take_agent(&mut leaves, "DbtrAgt", refusals),
+        creditor: take_agent(&mut leaves, "CdtrAgt", refusals),
+        instructing: [
+            &fields.instructing_agent[..],
+            &group_fields.instructing_agent,
+        ]
+        .concat(),
+        instructed: [&fields.instructed_agent[..], &group_fields.instructed_agent].concat(),
+    };
+    let mut take_name =
+        |path| normalize_text(&leaves.take_text(path, refusals).unwrap_or_default());
+    (details.debtor_name, details.creditor_name) = (take_name("Dbtr/Nm"), take_name("Cdtr/Nm"));
+
+    leaves.0.retain(|leaf| leaf.path != "RmtInf/Ustrd");
+    let forwarded = convert_to_attributes(leaves.take_subtrees(FORWARDED_ELEMENTS));
+    details.attributes = [
+        &group_fields.payment_type[..],
+        &fields.payment_type,
+        &forwarded,
+    ]
+    .concat();
+    leaves.take_subtrees(IGNORED_ELEMENTS);
+    leaves.refuse_remainder("CdtTrfTxInf", refusals);
+
+    let transfer = amount.map(|amount| Transfer {
+        payer,
+        payee,
+        amount,
+        currency,
+        remittance: remittance.into(),
+        sequence: None,
+        details: Some(Box::new(details)),
+        agents: agents.into_option(),
+    });
+    let refusals = all_refusals.0;
+    (
+        Row {
+            line,
+            transfer,
+            refusals,
+        },
+        ids,
+    )
+}
+
+/// ISO 20022 requires a `UETR` or a `TxId`. Without both, the next most specific id stands in.
+fn parse_ids(ids: &TransferIds, refusals: &mut Refusals) -> PaymentDetails {
+    fn get_provided(id: &Option<Box<str>>) -> Option<&str> {
+        id.as_deref().filter(|&id| id != NOT_PROVIDED)
+    }
+    let (uetr, end_to_end_id) = (get_provided(&ids.uetr), get_provided(&ids.end_to_end_id));
+    let substitute = get_provided(&ids.instruction_id).or(end_to_end_id);
+    let reference = get_provided(&ids.transaction_id).or(substitute.filter(|_| uetr.is_none()));
+    if uetr.or(reference).is_none() {
+        refusals.add_refusal(
+            InvalidFormat,
+            "nothing identifies the payment: PmtId has no UETR and no TxId",
+        );
+    }
+    PaymentDetails {
+        uetr: uetr.and_then(|text| refusals.check_result(InvalidFormat, parse_uetr(text))),
+        reference: reference
+            .and_then(|text| refusals.check_result(InvalidFormat, parse_reference("TxId", text))),
+        end_to_end_id: normalize_text(end_to_end_id.unwrap_or_default()),
+        ..PaymentDetails::default()
+    }
+}
+
+/// Joins the texts for the creditor. `/ROC/` marks the end-to-end id in Swift remittance text.
+///
+/// Version 0.1.0 composed the same text, by which its payments are recognized.
+fn compose_remittance(end_to_end_id: &str, leaves: &Leaves) -> String {
+    let marked_id = format!("/ROC/{end_to_end_id}");
+    let texts = (leaves.0.iter())
+        .filter(|leaf| {
+            matches!(
+                leaf.path.as_str(),
+                "RmtInf/Ustrd" | "RmtInf/Strd/CdtrRefInf/Ref"
+            )
+        })
+        .map(|leaf| leaf.text.as_str());
+    let marked_id = Some(marked_id.as_str()).filter(|_| !end_to_end_id.is_empty());
+    normalize_text(&Vec::from_iter(marked_id.into_iter().chain(texts)).join(" "))
+}
+
+pub fn parse_amount(leaf: &Leaf) -> Result<Decimal, String> {
+    let text = quote_cell(&leaf.text);
+    if (leaf.text).contains(|character: char| !character.is_ascii_digit() && character != '.') {
+        return Err(format!("amount {text} is not like 1234.50"));
+    }
+    // XML Schema allows a point without decimals.
+    let number = leaf
+        .text
+        .strip_suffix('.')
+        .filter(|rest| !rest.contains('.'));
+    Decimal::parse(number.unwrap_or(&leaf.text), Some(DecimalSeparator::Point))
+        .map_err(|error| format!("amount {text} {error}"))
+}
+
+fn take_amount(
+    leaves: &mut Leaves,
+    refusals: &mut Refusals,
+) -> (Option<Decimal>, Option<CurrencyCode>) {
+    let Some(leaf) = leaves.take_leaf("IntrBkSttlmAmt", &[""], refusals) else {
+        refusals.add_refusal(InvalidAmount, "IntrBkSttlmAmt is missing");
+        return (None, None);
+    };
+    let currency = (leaf.currency.as_deref()).ok_or_else(|| "IntrBkSttlmAmt has no Ccy".to_owned());
+    (
+        refusals.check_result(InvalidAmount, parse_amount(&leaf)),
+        refusals.check_result(NotAllowedCurrency, currency.and_then(parse_currency)),
+    )
+}
+
+/// Returns `None` if the account is absent, or after a refusal.
+fn take_account(
+    leaves: &mut Leaves,
+    name: &str,
+    code: ReasonCode,
+    currency: Option<CurrencyCode>,
+    refusals: &mut Refusals,
+) -> Option<AccountId> {
+    if !leaves.0.iter().any(|leaf| leaf.is_within(name)) {
+        return None;
+    }
+    if let Some(leaf) = leaves.take_leaf(name, &["/Ccy"], refusals)
+        && currency.is_some_and(|code| !code.as_str().eq_ignore_ascii_case(&leaf.text))
+    {
+        let message = format!(
+            "{name}/Ccy is {}, which is not the currency of the amount",
+            quote_cell(&leaf.text)
+        );
+        refusals.add_refusal(NotAllowedCurrency, message);
+    }
+    let leaf = leaves.take_leaf(name, &["/Id/IBAN", "/Id/Othr/Id"], refusals);
+    let leaf = leaf.ok_or_else(|| format!("{name} has neither Id/IBAN nor Id/Othr/Id"));
+    refusals.check_result(code, leaf.and_then(|leaf| parse_account(name, &leaf.text)))
+}
+
+/// Returns the ids of an agent. Its name, address and branch only describe the same bank.
+fn take_agent(leaves: &mut Leaves, name: &str, refusals: &mut Refusals) -> Vec<RoutingId> {
+    let mut agent = Leaves(leaves.take_subtrees(&[name]));
+    let id_paths: [&[&str]; 3] = [
+        &["/FinInstnId/BICFI", "/FinInstnId/BIC"],
+        &["/FinInstnId/ClrSysMmbId/MmbId"],
+        &["/FinInstnId/Othr/Id"],
+    ];
+    let id_leaves = id_paths.map(|suffixes| agent.take_leaf(name, suffixes, refusals));
+    let mut ids = Vec::new();
+    let mut is_named =
+        id_leaves.iter().all(Option::is_none) && agent.0.iter().any(|leaf| !leaf.text.is_empty());
+    for leaf in id_leaves
+        .iter()
+        .flatten()
+        .filter(|leaf| leaf.text != NOT_PROVIDED)
+    {
+        is_named = true;
+        ids.extend(leaf.text.parse::<RoutingId>().ok());
+    }
+    if is_named && ids.is_empty() {
+        let message = format_args!("{name} has no valid BIC or clearing system member id");
+        refusals.add_refusal(IncorrectBankIdentifier, message);
+    }
+    ids.shrink_to_fit();
+    ids
+}
+
+/// An amount becomes text such as `12.50 USD`.
+fn convert_to_attributes(leaves: Vec<Leaf>) -> Vec<(String, String)> {
+    let leaves = leaves.into_iter().filter(|leaf| !leaf.text.is_empty());
+    let convert_leaf = |leaf: Leaf| match leaf.currency {
+        Some(currency) => (leaf.path, format!("{} {currency}", leaf.text)),
+        None => (leaf.path, normalize_text(&leaf.text)),
+    };
+    leaves.map(convert_leaf).collect()
+}

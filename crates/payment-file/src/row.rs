@@ -1,0 +1,146 @@
+//! One payment instruction, independent of the file format.
+
+use anyhow::{Result, ensure};
+use unicode_normalization::UnicodeNormalization;
+use vatrena_types::{AccountId, CurrencyCode, PaymentDetails, Reference, Uetr};
+
+use crate::agents::Agents;
+use crate::amount::Decimal;
+use crate::problems::{Refusal, quote_cell};
+
+const MAX_ROW_COUNT: usize = 1_000_000;
+/// Bounds what short markup can expand to. See [`Row::estimate_memory_bytes`].
+const MAX_ROW_MEMORY_BYTES: usize = 768 << 20;
+/// The size of a string's header and of its allocation's padding.
+const STRING_OVERHEAD_BYTES: usize = 48;
+
+/// A CSV record or a pacs.008 transaction.
+#[derive(Debug)]
+pub struct Row {
+    pub line: u64,
+    /// `None` if the row is illegible.
+    pub transfer: Option<Transfer>,
+    /// The row may be paid only if there are none.
+    pub refusals: Vec<Refusal>,
+}
+
+/// What a row asks for. It is not yet checked against the ledger's accounts.
+#[derive(Debug)]
+pub struct Transfer {
+    /// In a row without refusals, `None` stands for the debtor agent's own account.
+    pub payer: Option<AccountId>,
+    /// In a row without refusals, `None` stands for the creditor agent's own account.
+    pub payee: Option<AccountId>,
+    pub amount: Decimal,
+    pub currency: Option<CurrencyCode>,
+    pub remittance: Box<str>,
+    pub sequence: Option<u64>,
+    /// The ids, the names and the attributes. The member and the agents depend on the ledger.
+    pub details: Option<Box<PaymentDetails>>,
+    pub agents: Option<Box<Agents>>,
+}
+
+impl Row {
+    fn estimate_memory_bytes(&self) -> usize {
+        let measure_text = |text: &str| STRING_OVERHEAD_BYTES + text.len();
+        let refusals = self.refusals.iter();
+        let mut size_bytes = size_of::<Self>();
+        size_bytes += refusals.fold(0, |sum, refusal| sum + measure_text(&refusal.message));
+        let Some(transfer) = &self.transfer else {
+            return size_bytes;
+        };
+        size_bytes += transfer.remittance.len();
+        if let Some(details) = &transfer.details {
+            size_bytes += size_of::<PaymentDetails>() + vatrena_types::encode(details).len();
+            size_bytes += 2 * details.attributes.len() * STRING_OVERHEAD_BYTES;
+        }
+        size_bytes
+            + transfer
+                .agents
+                .as_ref()
+                .map_or(0, |_| 2 * size_of::<Agents>())
+    }
+}
+
+/// The rows of a file, bounded in count and in memory.
+#[derive(Default)]
+pub(crate) struct RowList {
+    pub rows: Vec<Row>,
+    memory_bytes: usize,
+}
+
+impl RowList {
+    pub fn push_row(&mut self, mut row: Row) -> Result<()> {
+        row.refusals.shrink_to_fit();
+        self.memory_bytes += row.estimate_memory_bytes();
+        ensure!(
+            self.rows.len() < MAX_ROW_COUNT,
+            "the file has more than {MAX_ROW_COUNT} rows"
+        );
+        ensure!(
+            self.memory_bytes <= MAX_ROW_MEMORY_BYTES,
+            "the rows up to line {} need more than {MAX_ROW_MEMORY_BYTES} bytes of memory",
+            row.line
+        );
+        self.rows.push(row);
+        Ok(())
+    }
+}
+
+/// Parses an account name. An IBAN may be in its printed form: in groups, and in any letter case.
+pub(crate) fn parse_account(name: &str, text: &str) -> Result<AccountId, String> {
+    if text.is_empty() {
+        return Err(format!("{name} is empty"));
+    }
+    (normalize_iban(text).as_deref().unwrap_or(text).parse()).map_err(|_| {
+        let text = quote_cell(text);
+        format!("{name} {text} is neither an account name nor an IBAN with valid check digits")
+    })
+}
+
+/// Returns the electronic form of `text`, if that is an IBAN with valid check digits (ISO 13616).
+fn normalize_iban(text: &str) -> Option<String> {
+    let iban = text.replace(char::is_whitespace, "").to_ascii_uppercase();
+    let [
+        b'A'..=b'Z',
+        b'A'..=b'Z',
+        b'0'..=b'9',
+        b'0'..=b'9',
+        bban @ ..,
+    ] = iban.as_bytes()
+    else {
+        return None;
+    };
+    let remainder =
+        (bban.iter().chain(&iban.as_bytes()[..4])).try_fold(0, |remainder, &byte| {
+            let value = char::from(byte).to_digit(36)?;
+            Some((remainder * if value < 10 { 10 } else { 100 } + value) % 97)
+        })?;
+    ((11..=30).contains(&bban.len()) && remainder == 1).then_some(iban)
+}
+
+pub(crate) fn parse_currency(text: &str) -> Result<CurrencyCode, String> {
+    (text.to_ascii_uppercase().parse())
+        .map_err(|_| format!("currency {} is not an ISO 4217 code", quote_cell(text)))
+}
+
+pub(crate) fn parse_uetr(text: &str) -> Result<Uetr, String> {
+    text.parse()
+        .map_err(|_| format!("UETR {} is not a UUID", quote_cell(text)))
+}
+
+pub(crate) fn parse_reference(name: &str, text: &str) -> Result<Reference, String> {
+    normalize_text(text).parse().map_err(|_| {
+        let (text, max_bytes) = (quote_cell(text), Reference::MAX_BYTES);
+        format!("{name} {text} is not 1 to {max_bytes} bytes without control characters")
+    })
+}
+
+/// Applies NFC, so that a file re-saved on another platform describes the same payments.
+pub(crate) fn normalize_text(text: &str) -> String {
+    if text.is_ascii() {
+        text.to_owned()
+    } else {
+        text.nfc().collect()
+    }
+}

@@ -1,0 +1,186 @@
+//! CSV as spreadsheets save it.
+
+use proptest::prelude::*;
+use vatrena_payment_file::{PaymentFile, ReadOptions, Row};
+
+fn parse_rows(text: &str) -> Result<Vec<Row>, String> {
+    let options = ReadOptions {
+        encoding: None,
+        decimal_separator: None,
+        ignored_columns: vec!["Team Name".to_owned()],
+        today: jiff::civil::date(2027, 3, 4),
+    };
+    let file = PaymentFile::parse(text.into(), &options);
+    Ok(file.map_err(|error| format!("{error:#}"))?.rows)
+}
+
+/// Returns each row as `line payer payee cents remittance`, or as its refusals.
+fn describe_rows(text: &str) -> Vec<String> {
+    let describe_row = |row: Row| match row.transfer {
+        Some(transfer) if row.refusals.is_empty() => {
+            let cents = transfer.amount.to_minor_units(2).unwrap_or_default();
+            let (payer, payee) = (transfer.payer.unwrap(), transfer.payee.unwrap());
+            format!(
+                "{} {payer} {payee} {cents} {}",
+                row.line, transfer.remittance
+            )
+        }
+        _ => {
+            let messages = Vec::from_iter(row.refusals.iter().map(|refusal| &*refusal.message));
+            format!("line {}: {}", row.line, messages.join("; "))
+        }
+    };
+    parse_rows(text).map_or_else(
+        |error| vec![error],
+        |rows| rows.into_iter().map(describe_row).collect(),
+    )
+}
+
+#[test]
+fn reads_a_spreadsheet_export() {
+    let text = "sep=;\r\nPayroll, March\r\n\r\n Amount ;To;FROM;Memo;Note;team_name;Unused;\r\n\r\n\
+                1.234,50 €;bob;alice;\"two\nlines\";x;y;;\r\n;;;;;\r\n  \r\n7;alice;bob;Cafe\u{301};;;;";
+    assert_eq!(
+        describe_rows(text),
+        [
+            "6 alice bob 123450 two\nlines",
+            "10 bob alice 700 Caf\u{e9}"
+        ]
+    );
+}
+
+#[test]
+fn normalizes_only_valid_ibans() {
+    let text = "from,to,amount\na,de89 3704 0044 0532 0130 00,1\na,de89payroll,1\na,DE88 3704 0044 0532 0130 00,1";
+    let rows = describe_rows(text);
+    assert_eq!(
+        rows[..2],
+        ["2 a DE89370400440532013000 100 ", "3 a de89payroll 100 "]
+    );
+    assert!(rows[2].contains("valid check digits"), "{rows:?}");
+}
+
+#[test]
+fn forwards_details_whatever_the_column_order() {
+    let get_details = |text| {
+        parse_rows(text)
+            .unwrap()
+            .remove(0)
+            .transfer
+            .unwrap()
+            .details
+            .unwrap()
+    };
+    let details = get_details(
+        "from,to,amount,Payment ID,Invoice,Description,Payee Name\na,b,1,P-1,17,Rent,Bob",
+    );
+    assert_eq!(details.reference.as_ref().unwrap().as_str(), "P-1");
+    assert_eq!(
+        (details.creditor_name.as_str(), details.attributes.len()),
+        ("Bob", 2)
+    );
+    assert_eq!(
+        details,
+        get_details("description,payee_name,invoice,txid,from,to,amount\nRent,Bob,17,P-1,a,b,1")
+    );
+}
+
+#[test]
+fn accepts_a_date_only_if_every_reading_is_due() {
+    for (date, expected) in [
+        ("2027-03-04", "2 a b"),
+        ("04.03.2027", "2 a b"),
+        ("2/3/2027", "2 a b"),
+        ("2027-03-04 00:00:00", "2 a b"),
+        ("\"March 4, 2027\"", "2 a b"),
+        ("", "2 a b"),
+        ("2027-03-05", "is after today"),
+        ("3/31/2027", "is after today"),
+        ("20270305", "is after today"),
+        ("04/03/2027", "is ambiguous"),
+        ("46450", "is not a date"),
+    ] {
+        let rows = describe_rows(&format!("from,to,amount,Value Date\na,b,1,{date}"));
+        assert!(rows[0].contains(expected), "{date}: {rows:?}");
+    }
+}
+
+#[test]
+fn names_the_cause_of_each_refusal() {
+    let long_row = format!("from,to,amount\na,b,1\n\n{}", ",".repeat(2 << 20));
+    for (text, expected) in [
+        (
+            "from,to,amount,memo\nalice,bob,12,50,\n",
+            "line 2: expected 4 fields",
+        ),
+        (
+            "from,to,amount,\nalice,bob,12,50\n",
+            "line 2: \"50\" is in a column without a name",
+        ),
+        (
+            "from,,to,amount\na,JPY,b,1\n",
+            "\"JPY\" is in a column without a name",
+        ),
+        (
+            "from,to,amount,Währung\na,b,1,JPY\n",
+            "--ignore-column \"Währung\"",
+        ),
+        (
+            "from,to,amount,memo\na,b,1,\"x\na,b,2,y\n",
+            "line 2: a quoted field",
+        ),
+        ("from,to,amount,Amount\n", "have the same meaning"),
+        (
+            "from,to,amount,currency\na,b,$1,EUR\n",
+            "in both USD and EUR",
+        ),
+        (
+            "from,to,Amount (JPY),ccy\na,b,1,EUR\n",
+            "in both JPY and EUR",
+        ),
+        (
+            "from,to,amount,sequence\na,,\"1,200\",x\n",
+            "payee is empty; amount \"1,200\" is ambiguous",
+        ),
+        (
+            "from,to,amount,sequence\na,b,1,\n",
+            "sequence \"\" is not an integer",
+        ),
+        ("from,to,amount,payment_id\na,b,1,\n", "payment id \"\""),
+        (
+            "from,to,amount,payment_id\na,b,1,0012\n",
+            "a spreadsheet changes",
+        ),
+        (
+            "from,to,amount,payment_id\na,b,1,1.23457E+11\n",
+            "a spreadsheet changes",
+        ),
+        ("from,to,amount,uetr\na,b,1,17\n", "is not a UUID"),
+        (
+            "a,b,1\nfrom,to,amount\na,c,2\n",
+            "line 1 is a payment above the header",
+        ),
+        ("alice,bob,1\n", "is a header"),
+        ("from,to,amount\n", "no payments"),
+        (&long_row, "line 4 has more than"),
+    ] {
+        let rows = describe_rows(text);
+        assert!(rows[0].contains(expected), "{expected}: {rows:?}");
+    }
+}
+
+#[test]
+fn refuses_more_than_a_million_rows() {
+    let text = format!("from,to,amount\n{}", "a,b,1\n".repeat(1_000_001));
+    assert_eq!(
+        describe_rows(&text),
+        ["the file has more than 1000000 rows"]
+    );
+}
+
+proptest! {
+    #[test]
+    fn never_panics(body in "[ab1,.\"\n é\u{feff}/-]{0,60}") {
+        describe_rows(&format!("from,to,amount,date\n{body}"));
+    }
+}
