@@ -2,6 +2,8 @@
 //!
 //! The encoding is `header || owner's signature`, then each transaction prefixed with its length.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -112,6 +114,8 @@ pub struct Batch {
     signed_header: SignedBatchHeader,
     bytes: Bytes,
     transactions: Vec<Transaction>,
+    /// Kept by the owner, which needs it again for the commit proofs.
+    tree: Option<MerkleTree>,
 }
 
 impl Batch {
@@ -140,11 +144,12 @@ impl Batch {
             size_bytes <= MAX_BATCH_BYTES,
             "batch of {size_bytes} bytes is too large"
         );
+        let tree = MerkleTree::new(Transaction::hash_leaves(&transactions));
         let header = BatchHeader {
             lane: signer.get_index(),
             height,
             parent,
-            transactions_root: merkle::compute_root(Transaction::hash_leaves(&transactions)),
+            transactions_root: tree.get_root(),
             transaction_count: transactions.len() as u32,
             size_bytes: size_bytes as u32,
         };
@@ -173,6 +178,7 @@ impl Batch {
             signed_header,
             bytes,
             transactions,
+            tree: Some(tree),
         }
     }
 
@@ -206,6 +212,7 @@ impl Batch {
             signed_header,
             bytes,
             transactions,
+            tree: None,
         })
     }
 
@@ -231,11 +238,25 @@ impl Batch {
 
     /// Returns the heap memory that the batch occupies.
     pub fn get_memory_bytes(&self) -> usize {
-        self.bytes.len() + size_of::<Self>() + size_of_val(&self.transactions[..])
+        let node_count = if self.tree.is_some() {
+            2 * self.transactions.len()
+        } else {
+            0
+        };
+        self.bytes.len()
+            + size_of::<Self>()
+            + size_of_val(&self.transactions[..])
+            + node_count * size_of::<Digest>()
     }
 
-    /// Builds the tree from which commit proofs take their paths.
-    pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(Transaction::hash_leaves(&self.transactions))
+    /// Returns the tree from which commit proofs take their paths. It hashes the transactions only if
+    /// the batch was decoded.
+    pub fn build_tree(&self) -> Cow<'_, MerkleTree> {
+        match &self.tree {
+            Some(tree) => Cow::Borrowed(tree),
+            None => Cow::Owned(MerkleTree::new(Transaction::hash_leaves(
+                &self.transactions,
+            ))),
+        }
     }
 }
