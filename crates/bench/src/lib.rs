@@ -15,7 +15,6 @@ mod identity;
 pub mod load;
 pub mod plan;
 pub mod plot;
-pub mod ports;
 mod random;
 pub mod report;
 pub mod result;

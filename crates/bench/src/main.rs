@@ -9,11 +9,12 @@ use vatrena_bench::generate::generate_network;
 use vatrena_bench::host::{HostOptions, run_host};
 use vatrena_bench::plan::{HostEntry, Plan, RunDirectory, parse_host_list};
 use vatrena_bench::plot::{ChartKind, draw_chart};
-use vatrena_bench::ports::PortReservation;
 use vatrena_bench::report::{Report, merge_results};
 use vatrena_bench::result::HostResult;
 use vatrena_bench::workload::{Overrides, Workload};
 use vatrena_bench::{load, system, validator};
+use vatrena_node::setup::PortBlock;
+use vatrena_runtime::ports::PortReservation;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -189,7 +190,9 @@ fn run_on_one_host(arguments: RunArguments) -> Result<ExitCode> {
     let base_port = match arguments.base_port {
         Some(base_port) => base_port,
         None => {
-            reservation = PortReservation::reserve_ports(workload.validators)?;
+            reservation =
+                PortReservation::reserve_ports(workload.validators as u16 * PortBlock::PORT_COUNT)
+                    .context("cannot choose ports; pass --base-port")?;
             reservation.base_port
         }
     };

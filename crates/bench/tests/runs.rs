@@ -5,8 +5,9 @@ use std::process::{Command, Output};
 use std::sync::Mutex;
 use std::time::SystemTime;
 
-use vatrena_bench::ports::PortReservation;
 use vatrena_bench::report::Report;
+use vatrena_node::setup::PortBlock;
+use vatrena_runtime::ports::PortReservation;
 
 /// One network at a time, so that two cores suffice.
 static NETWORK_LOCK: Mutex<()> = Mutex::new(());
@@ -166,7 +167,7 @@ fn hosts_run_their_shares_and_their_results_merge() {
     );
     let fault = "[[fault]]\nat_s = 1\nduration_s = 0.5\nkind = 'wipe_disk'\nvalidators = [2]";
     fixture.write_file("small.toml", &format!("{SMALL_WORKLOAD}\n{fault}"));
-    let reservation = PortReservation::reserve_ports(3).unwrap();
+    let reservation = PortReservation::reserve_ports(3 * PortBlock::PORT_COUNT).unwrap();
     let base_port = reservation.base_port;
     for name in names {
         fixture.run_command(&format!("generate small.toml --hosts hosts --name {name} --dir {name} --base-port {base_port}"), 0);

@@ -5,7 +5,7 @@ mod harness;
 use std::time::{Duration, Instant};
 
 use harness::cluster::Cluster;
-use harness::{PORTS_PER_NODE, Signal, find_free_ports, wait_until};
+use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
 
 /// Creates a follower, and admits it at each of its stopped `upstreams`.
 fn add_follower(cluster: &Cluster, name: &str, base_port: u16, upstreams: &[&str]) {
@@ -36,7 +36,7 @@ fn add_follower(cluster: &Cluster, name: &str, base_port: u16, upstreams: &[&str
 #[test]
 fn followers_feed_each_other_and_survive_the_loss_of_an_upstream() {
     let mut cluster = Cluster::create_stopped(3);
-    let base_port = find_free_ports(3 * PORTS_PER_NODE);
+    let base_port = reserve_ports(3 * PORTS_PER_NODE);
     add_follower(
         &cluster,
         "parent",
@@ -94,7 +94,7 @@ fn validator_traffic_does_not_grow_with_200_followers() {
     const ROOT_COUNT: usize = 4;
     const FOLLOWER_COUNT: usize = 200;
     let mut cluster = Cluster::create_stopped(ROOT_COUNT as u16);
-    let base_port = find_free_ports(FOLLOWER_COUNT as u16 * PORTS_PER_NODE);
+    let base_port = reserve_ports(FOLLOWER_COUNT as u16 * PORTS_PER_NODE);
     let (validators, followers) = (
         cluster.list_validators(),
         (0..FOLLOWER_COUNT)

@@ -6,12 +6,12 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use harness::{PORTS_PER_NODE, Process, Signal, find_free_ports, run_command};
+use harness::{PORTS_PER_NODE, Process, Signal, reserve_ports, run_command};
 
 const MEMBERS: [&str; 4] = ["bank-a", "bank-b", "bank-c", "bank-d"];
 
 fn initialize_members(directory: &Path) {
-    let base_port = find_free_ports(4 * PORTS_PER_NODE);
+    let base_port = reserve_ports(4 * PORTS_PER_NODE);
     for (name, index) in MEMBERS.into_iter().zip(0..) {
         let (port, issue) = (
             base_port + index * PORTS_PER_NODE,

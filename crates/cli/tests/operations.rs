@@ -5,12 +5,12 @@ mod harness;
 use std::path::Path;
 use std::time::Duration;
 
-use harness::{Devnet, PORTS_PER_NODE, Signal, find_free_ports, run_command, wait_until};
+use harness::{Devnet, PORTS_PER_NODE, Signal, reserve_ports, run_command, wait_until};
 
 const DESCRIPTORS: &str = "bank-a/descriptor.toml bank-b/descriptor.toml";
 
 fn initialize_members(directory: &Path) {
-    let base_port = find_free_ports(2 * PORTS_PER_NODE);
+    let base_port = reserve_ports(2 * PORTS_PER_NODE);
     for (name, port) in [
         ("bank-a", base_port),
         ("bank-b", base_port + PORTS_PER_NODE),

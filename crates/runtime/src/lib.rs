@@ -9,6 +9,8 @@
 
 mod gauge;
 pub mod latency;
+#[cfg(target_os = "linux")]
+pub mod ports;
 mod queue;
 pub mod stages;
 mod supervisor;

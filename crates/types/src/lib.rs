@@ -25,6 +25,7 @@ mod short_hash;
 mod signature_batch;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
 mod validator_set;

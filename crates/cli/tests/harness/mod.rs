@@ -6,43 +6,17 @@
 pub mod cluster;
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
 pub use rustix::process::Signal;
+pub use vatrena_testkit::{reserve_ports, wait_until};
 
 pub const PORTS_PER_NODE: u16 = 4;
-
-/// Bounds a hung test. It asserts nothing about speed.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Polls `is_done` until it returns true.
-#[track_caller]
-pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    while !is_done() {
-        assert!(
-            Instant::now() < deadline,
-            "timeout while waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
-/// Returns the first of `port_count` consecutive free ports below the ephemeral range.
-pub fn find_free_ports(port_count: u16) -> u16 {
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    // Aligned slots, so that two tests that run at once overlap only if they draw the same one.
-    std::iter::repeat_with(|| 24_000 + 20 * rand::random_range(0..400))
-        .find(|&base| (base..base + port_count).all(is_free))
-        .unwrap()
-}
 
 pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).unwrap();
@@ -256,29 +230,25 @@ impl Drop for Devnet {
     }
 }
 
-/// Starts the network on free ports, and again if another process took one of them meanwhile.
+/// Starts the network on free ports.
 fn spawn_devnet(directory: &Path, validator_count: u16) -> (Process, u16) {
-    loop {
-        let base_port = find_free_ports(validator_count * PORTS_PER_NODE);
-        let arguments =
-            format!("devnet --dir . --validators {validator_count} --base-port {base_port}");
-        let mut process = Process::spawn_command(directory, &arguments);
-        let is_ready = |process: &Process| {
-            process
-                .read_output()
-                .lines()
-                .any(|line| line.starts_with("ready"))
-        };
-        wait_until("the devnet is ready", || {
-            is_ready(&process) || !process.is_running()
-        });
-        if is_ready(&process) {
-            return (process, base_port);
-        }
-        let output = process.read_output();
-        assert!(
-            output.contains("Address already in use"),
-            "the devnet exited: {output}"
-        );
-    }
+    let base_port = reserve_ports(validator_count * PORTS_PER_NODE);
+    let arguments =
+        format!("devnet --dir . --validators {validator_count} --base-port {base_port}");
+    let mut process = Process::spawn_command(directory, &arguments);
+    let is_ready = |process: &Process| {
+        process
+            .read_output()
+            .lines()
+            .any(|line| line.starts_with("ready"))
+    };
+    wait_until("the devnet is ready", || {
+        is_ready(&process) || !process.is_running()
+    });
+    assert!(
+        is_ready(&process),
+        "the devnet exited: {}",
+        process.read_output()
+    );
+    (process, base_port)
 }

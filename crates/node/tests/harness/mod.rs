@@ -27,7 +27,9 @@ pub fn write_node_directories(
     let mut reserved_ports = Vec::new();
     let mut configs = Vec::new();
     for validator in &mut genesis.validators {
-        let listeners = [(); 4].map(|()| TcpListener::bind((host, 0)).unwrap());
+        let base_port = vatrena_testkit::reserve_ports(4);
+        let listeners =
+            [0, 1, 2, 3].map(|offset| TcpListener::bind((host, base_port + offset)).unwrap());
         let [control_listen, bulk_listen, api_listen, operator_listen] =
             (listeners.each_ref()).map(|listener| listener.local_addr().unwrap());
         validator.control_address = control_listen.to_string();
