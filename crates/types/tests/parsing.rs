@@ -107,6 +107,7 @@ fn genesis_errors_name_the_field() {
         ("member-1", "member-0", "account member-0 twice"),
         (&second_key, &first_key, "validator key"),
         (&second_key, &"0".repeat(64), "small order"),
+        (&second_key, &format!("02{}", "0".repeat(62)), "not a point"),
         (&second_key, "12", "expected 64 hexadecimal digits"),
     ] {
         let error = Genesis::parse_toml(&text.replace(original, replacement))
@@ -114,6 +115,61 @@ fn genesis_errors_name_the_field() {
             .to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn genesis_addresses_have_a_host_and_a_port() {
+    let is_valid = |address: &str| {
+        let mut genesis = TestNetwork::new(1).genesis;
+        let validator = &mut genesis.validators[0];
+        (validator.control_address, validator.bulk_address) = ("a:1".into(), "a:2".into());
+        validator.api_address = address.to_owned();
+        genesis.check_addresses().is_ok()
+    };
+    for address in [
+        "bank.example:7402",
+        "node_1:1",
+        "192.0.2.1:65535",
+        "[2001:db8::1]:7402",
+    ] {
+        assert!(is_valid(address), "{address}");
+    }
+    for address in [
+        "",
+        "bank",
+        ":7402",
+        "bank:0",
+        "bank:65536",
+        "bank:http",
+        "a b:1",
+        "a..b:1",
+        "https://bank:1",
+        "192.0.2.256:1",
+        "2001:db8::1:7402",
+        "[bank]:1",
+    ] {
+        assert!(!is_valid(address), "{address}");
+    }
+}
+
+#[test]
+fn the_chain_id_covers_the_directory_which_version_1_cannot_have() {
+    let mut genesis = TestNetwork::new(2).genesis;
+    let (chain_id, text) = (genesis.compute_chain_id(), genesis.format_toml());
+    let add_profiles = |first_id: &str| {
+        let profiles = [("member-0", first_id), ("member-1", "BANKBBBB")]
+            .map(|(name, id)| format!("[[member]]\nname = {name:?}\nrouting_ids = [{id:?}]\n"));
+        Genesis::parse_toml(&(text.clone() + &profiles.concat()))
+    };
+    let error = add_profiles("bankbbbbxxx").unwrap_err().to_string();
+    assert!(
+        error.contains("both member-0 and member-1 the routing id BANKBBBB"),
+        "{error}"
+    );
+    genesis = add_profiles("BANKAAAA").unwrap();
+    assert_ne!(genesis.compute_chain_id(), chain_id);
+    genesis.version = 1;
+    assert!(genesis.validate_fields().is_err());
 }
 
 #[test]

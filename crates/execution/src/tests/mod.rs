@@ -1,6 +1,7 @@
 //! Scenarios for the execution threads of several nodes.
 
 pub mod cluster;
+mod payment_ids;
 
 use std::{collections::BTreeMap, fs, sync::Arc};
 

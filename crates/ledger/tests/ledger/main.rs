@@ -1,6 +1,8 @@
 //! Tests of the ledger through its public interface.
 
 mod accounts_file;
+mod directory;
+mod payment_ids;
 mod properties;
 mod rules;
 
@@ -11,8 +13,8 @@ use vatrena_ledger::{AccountState, Execution, Ledger, UsedIds};
 use vatrena_types::testing::TestNetwork;
 use vatrena_types::testing::{derive_key, parse_account};
 use vatrena_types::{
-    Currency, CurrencyCode, Digest, Genesis, Operation, PublicKey, SecretKey, Transaction,
-    TransactionBody,
+    Currency, CurrencyCode, Digest, Genesis, MemberProfile, Operation, PublicKey, SecretKey,
+    Transaction, TransactionBody,
 };
 
 /// (name, member, currency, balance, credit limit) of the opening accounts.
@@ -51,7 +53,26 @@ fn create_genesis() -> Genesis {
     for validator in &mut genesis.validators {
         validator.admin_key = derive_public_key(validator.name.as_str());
     }
+    genesis.members = vec![
+        create_profile("member-0", &["BANKAAAA"], &[]),
+        create_profile(
+            "member-1",
+            &["BANKBBBB", "021000021", "02100002"],
+            &["DE??37040044"],
+        ),
+    ];
     genesis
+}
+
+fn create_profile(name: &str, routing_ids: &[&str], account_prefixes: &[&str]) -> MemberProfile {
+    MemberProfile {
+        routing_ids: routing_ids.iter().map(|id| id.parse().unwrap()).collect(),
+        account_prefixes: account_prefixes
+            .iter()
+            .map(|prefix| prefix.parse().unwrap())
+            .collect(),
+        ..MemberProfile::new(parse_account(name))
+    }
 }
 
 fn create_ledger() -> Ledger {

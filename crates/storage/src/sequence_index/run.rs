@@ -132,7 +132,7 @@ impl Run {
     }
 
     #[inline]
-    fn may_contain_id(&self, key: Key) -> Result<bool, IndexError> {
+    pub(super) fn may_contain_id(&self, key: Key) -> Result<bool, IndexError> {
         if self.footer.id_count == 0 {
             return Ok(false);
         }

@@ -2,7 +2,9 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 
-use super::*;
+use vatrena_types::{PaymentDetails, PaymentId, Uetr, testing::TestNetwork};
+
+use super::{page::PAGE_BYTES, *};
 
 const ENTRIES_PER_BLOCK: u32 = 500;
 
@@ -134,6 +136,117 @@ fn corrupt_page_or_footer_becomes_a_gap() {
         assert_eq!(index.find_gap(), None);
         assert_indexed(&index, 1..=3);
     }
+}
+
+fn create_uetr(number: u32) -> Uetr {
+    Uetr(u128::from(number).to_le_bytes())
+}
+
+/// Returns the entries of the UETRs `numbers`.
+fn create_id_entries(height: u64, numbers: std::ops::Range<u32>) -> Vec<Entry> {
+    let create_entry = |ordinal| Entry {
+        key: Key::from_id(PaymentId::Uetr(create_uetr(ordinal)).compute_digest(0)),
+        position: Position { height, ordinal },
+    };
+    numbers.map(create_entry).collect()
+}
+
+/// Returns whether the UETR `number` was used below `height`.
+fn is_id_used(index: &SequenceIndex, number: u32, height: u64) -> Option<bool> {
+    let details = PaymentDetails {
+        uetr: Some(create_uetr(number)),
+        ..PaymentDetails::default()
+    };
+    let payment = TestNetwork::new(1).sign_detailed_payment("alice", "bob", 1, &details);
+    let used_ids = index.find_used_ids(&[payment], height).unwrap()?;
+    Some(!used_ids.is_empty())
+}
+
+#[test]
+fn finds_ids_through_resident_and_stored_filters() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = SequenceIndex::open(directory.path().to_owned(), 10).unwrap();
+    let create_block =
+        |height: u64| create_id_entries(height, 400 * height as u32..400 * (height as u32 + 1));
+    for height in 1..=9 {
+        index
+            .add_run(
+                height..=height,
+                [create_block(height), create_entries(height)].concat(),
+            )
+            .unwrap();
+    }
+    assert!(index.merge_runs(|| false).unwrap());
+    index.insert_block(10, &create_block(10));
+    assert_indexed(&index, 1..=9);
+    for entry in (1..=10).flat_map(create_block) {
+        assert_eq!(
+            index.find_position(entry.key).unwrap(),
+            Lookup::Found(entry.position)
+        );
+    }
+    let runs = index.contents.lock().runs.clone();
+    let absent_entries = create_id_entries(0, 10_000..30_000);
+    for run in &runs {
+        let passed = absent_entries
+            .iter()
+            .filter(|entry| run.may_contain_id(entry.key).unwrap());
+        assert!(passed.count() < absent_entries.len() / 100);
+        assert!(
+            absent_entries
+                .iter()
+                .all(|entry| run.find_position(entry.key).unwrap().is_none())
+        );
+    }
+    // A replay of block 5 must not see the ids of that block or of later ones.
+    assert_eq!(
+        [1999, 2000, 3600].map(|number| is_id_used(&index, number, 5)),
+        [true, false, false].map(Some)
+    );
+    assert_eq!(
+        [3600, 4000, 4400].map(|number| is_id_used(&index, number, 11)),
+        [true, true, false].map(Some)
+    );
+}
+
+#[test]
+fn a_lost_filter_bit_never_makes_a_used_id_look_unused() {
+    for id_count in [100, 1000] {
+        let directory = tempfile::tempdir().unwrap();
+        let open_index = || SequenceIndex::open(directory.path().to_owned(), 2).unwrap();
+        open_index()
+            .add_run(1..=1, create_id_entries(1, 0..id_count))
+            .unwrap();
+        let path = &list_paths(directory.path())[0];
+        let mut bytes = fs::read(path).unwrap();
+        bytes[..PAGE_BYTES].fill(0);
+        fs::write(path, bytes).unwrap();
+
+        let index = open_index();
+        assert_eq!(is_id_used(&index, 7, 2), None);
+        assert_eq!(index.find_gap(), Some(1..=1));
+        index
+            .add_run(1..=1, create_id_entries(1, 0..id_count))
+            .unwrap();
+        assert_eq!(is_id_used(&index, 7, 2), Some(true));
+    }
+}
+
+#[test]
+fn a_gap_around_the_replayed_height_shrinks_to_the_executed_blocks() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = SequenceIndex::open(directory.path().to_owned(), 10).unwrap();
+    index.add_run(1..=2, Vec::new()).unwrap();
+    index.add_run(8..=9, create_id_entries(8, 0..1)).unwrap();
+    assert_eq!(is_id_used(&index, 0, 3), Some(false));
+    assert_eq!(is_id_used(&index, 0, 5), None);
+    assert_eq!(index.find_gap(), Some(3..=4));
+    index.add_run(3..=4, Vec::new()).unwrap();
+    index.insert_block(5, &create_id_entries(5, 1..2));
+    assert_eq!(
+        [0, 1].map(|number| is_id_used(&index, number, 6)),
+        [Some(false), Some(true)]
+    );
 }
 
 fn generate_integer() -> impl Strategy<Value = u64> {

@@ -1,0 +1,98 @@
+//! Payment ids across restarts and damaged index files.
+
+use std::fs;
+
+use vatrena_types::{Claim, Outcome, PaymentDetails, PaymentId, Transaction};
+
+use super::{
+    cluster::{Cluster, OPENING_BALANCE, list_files},
+    prove_account,
+};
+
+fn sign_payment(cluster: &Cluster, number: u64, amount: u64) -> Transaction {
+    let details = PaymentDetails {
+        reference: Some(format!("TX-{number}").parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    cluster
+        .network
+        .sign_detailed_payment("alice", "bob", amount, &details)
+}
+
+/// Appends 20 blocks. Each pays 1 under a new id, and tries to pay 2 under that and every earlier id.
+fn append_blocks(cluster: &mut Cluster) {
+    for height in cluster.get_height() + 1..=cluster.get_height() + 20 {
+        let edited = (1..=height).map(|number| sign_payment(cluster, number, 2));
+        let batches = vec![
+            (0, vec![sign_payment(cluster, height, 1)]),
+            (0, edited.collect()),
+        ];
+        cluster.append_block(batches);
+    }
+}
+
+/// Runs the only validator, whose results no other would correct, and checks them.
+fn run_and_check(cluster: &mut Cluster) {
+    cluster.start_nodes([0]);
+    cluster.run_until_complete();
+    let (height, settlements) = (cluster.get_height(), &cluster.get_node(0).settlements);
+    let balance = prove_account(cluster, 0, "bob").unwrap().account.balance;
+    assert_eq!(balance as u64, OPENING_BALANCE + height);
+    for number in 1..=height {
+        let receipt = settlements
+            .find_first_settlement(&sign_payment(cluster, number, 2))
+            .unwrap()
+            .unwrap();
+        receipt.verify_receipt(&cluster.network.committee).unwrap();
+        assert_eq!(receipt.transaction, sign_payment(cluster, number, 1));
+        assert_eq!(
+            (receipt.proof.outcome, receipt.proof.header.height),
+            (Outcome::Settled, number)
+        );
+    }
+    let other_member = Claim::Payment {
+        member: 1,
+        id: PaymentId::Reference("TX-1".parse().unwrap()),
+    };
+    assert!(
+        settlements
+            .find_settlement(&other_member)
+            .unwrap()
+            .is_none()
+    );
+    cluster.run_until(|cluster| cluster.get_node(0).snapshot_height.get() > 0);
+    cluster.stop_nodes().unwrap();
+}
+
+#[test]
+fn an_id_stays_used_whatever_derived_files_are_lost() {
+    for (deletes_snapshots, damaged_run_index) in [
+        (false, 0),
+        (false, 1),
+        (true, 0),
+        (true, 1),
+        (true, usize::MAX),
+    ] {
+        let mut cluster = Cluster::new(1);
+        cluster.snapshot_interval_blocks = 20;
+        // Each start writes a run for the blocks between the last run and the snapshot.
+        for _ in 0..4 {
+            append_blocks(&mut cluster);
+            run_and_check(&mut cluster);
+        }
+        let data_directory = cluster.get_directory(0).get_data_directory();
+        let run_paths = list_files(&data_directory.join("sequence-index"));
+        assert!(run_paths.len() >= 2, "{run_paths:?}");
+        if let Some(path) = run_paths.get(damaged_run_index) {
+            // The first page holds the filter, which is checked at start-up; the second is read on demand.
+            let mut contents = fs::read(path).unwrap();
+            contents[4096 * damaged_run_index + 10] ^= 1;
+            fs::write(path, contents).unwrap();
+        }
+        if deletes_snapshots {
+            fs::remove_dir_all(data_directory.join("snapshots")).unwrap();
+        }
+        append_blocks(&mut cluster);
+        run_and_check(&mut cluster);
+    }
+}

@@ -1,0 +1,258 @@
+//! The directory of members: its adoption, the ownership of account names, and the limits on state.
+
+use vatrena_ledger::{Ledger, MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT, StateTree, UsedIds};
+use vatrena_types::Outcome::*;
+use vatrena_types::testing::{TestNetwork, get_euro, parse_account};
+use vatrena_types::{
+    Directory, MemberProfile, Operation, Outcome, PaymentDetails, Transaction, decode, encode,
+};
+
+use crate::{
+    SIGNING_KEY, create_body, create_profile, derive_public_key, execute_body, get_account,
+};
+
+/// A network of four members that began without a directory.
+struct OldNetwork {
+    ledger: Ledger,
+    next_sequence: u64,
+}
+
+impl OldNetwork {
+    fn new() -> Self {
+        let mut genesis = TestNetwork::new(4).genesis;
+        genesis.version = 1;
+        for validator in &mut genesis.validators {
+            validator.admin_key = derive_public_key(validator.name.as_str());
+        }
+        Self {
+            ledger: Ledger::create_genesis(&genesis, None).unwrap(),
+            next_sequence: 0,
+        }
+    }
+
+    fn execute_operation(
+        &mut self,
+        signer: &str,
+        operation: Operation,
+        remittance: &[u8],
+    ) -> Outcome {
+        self.next_sequence += 1;
+        let body = create_body(signer, self.next_sequence, operation);
+        let transaction = Transaction::sign_body(body, remittance, &SIGNING_KEY).unwrap();
+        self.ledger
+            .execute_transaction(&transaction, 1, &mut UsedIds::default())
+            .outcome
+    }
+
+    fn approve_directory(&mut self, signer: &str, directory: &Directory) -> Outcome {
+        self.execute_operation(signer, Operation::ApproveDirectory, &encode(directory))
+    }
+
+    fn adopt_profiles(&mut self, members: Vec<MemberProfile>) {
+        let directory = Directory { members };
+        for signer in ["member-1", "member-2", "member-3"] {
+            assert_eq!(self.approve_directory(signer, &directory), Settled);
+        }
+    }
+
+    fn open_account(&mut self, member: &str, name: &str) -> Outcome {
+        let operation = Operation::OpenAccount {
+            account: parse_account(name),
+            currency: get_euro(),
+            key: derive_public_key(name),
+        };
+        self.execute_operation(member, operation, &[])
+    }
+
+    /// The accounts are empty, so an authorized payment is rejected for its funds.
+    fn use_sequence(&mut self, payer: &str, sequence: u64) -> Outcome {
+        let operation = Operation::Pay {
+            payee: parse_account(payer),
+            currency: get_euro(),
+            amount: 1,
+        };
+        execute_body(
+            &mut self.ledger,
+            &create_body(payer, sequence, operation),
+            1,
+        )
+        .outcome
+    }
+
+    fn restore_snapshot(&mut self) {
+        self.ledger =
+            Ledger::from_accounts(decode(&encode(self.ledger.get_accounts())).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_quorum_of_equal_approvals_adopts_a_directory() {
+    let mut network = OldNetwork::new();
+    let mut tree = StateTree::new(network.ledger.get_accounts());
+    let [first, second] = ["BANKAAAA", "BANKBBBB"].map(|bic| Directory {
+        members: vec![create_profile("member-2", &[bic], &[])],
+    });
+    let find_routing_id =
+        |ledger: &Ledger| Some(ledger.get_directory()?.members[2].routing_ids[0].to_string());
+    for (signer, directory, expected) in [
+        ("member-0", &first, None),
+        ("member-0", &first, None),
+        ("member-1", &first, None),
+        ("member-2", &second, None),
+        ("member-1", &second, None),
+        ("member-3", &first, None),
+        ("member-2", &first, Some("BANKAAAA")),
+        // The adoption has cleared the approval of member-1.
+        ("member-0", &second, Some("BANKAAAA")),
+        ("member-3", &second, Some("BANKAAAA")),
+        ("member-1", &second, Some("BANKBBBB")),
+    ] {
+        assert_eq!(network.approve_directory(signer, directory), Settled);
+        tree.update_accounts(&network.ledger.take_changes());
+        assert_eq!(tree, StateTree::new(network.ledger.get_accounts()));
+        network.restore_snapshot();
+        assert_eq!(
+            find_routing_id(&network.ledger).as_deref(),
+            expected,
+            "after {signer}"
+        );
+    }
+    assert_eq!(network.open_account("member-0", "alice"), Settled);
+    assert_eq!(network.approve_directory("alice", &first), NotPermitted);
+}
+
+#[test]
+fn an_invalid_directory_is_never_adopted() {
+    let create_pair = |first: (&[&str], &[&str]), second: (&[&str], &[&str])| {
+        vec![
+            create_profile("member-0", first.0, first.1),
+            create_profile("member-1", second.0, second.1),
+        ]
+    };
+    for members in [
+        vec![create_profile("stranger", &[], &[])],
+        vec![create_profile("member-0", &[], &[]); 2],
+        create_pair((&["BANKAAAAXXX"], &[]), (&["BANKAAAA"], &[])),
+        create_pair((&["BANKAAAA123"], &[]), (&["BANKAAAA"], &[])),
+        create_pair((&["BANKAAAA"], &[]), (&["BANKAAAA123"], &[])),
+        create_pair((&[], &["DE??3704"]), (&[], &["de89370400"])),
+        create_pair((&[], &["DE89370400"]), (&[], &["D?"])),
+    ] {
+        let (mut network, directory) = (OldNetwork::new(), Directory { members });
+        let outcomes = ["member-0", "member-1", "member-2"]
+            .map(|signer| network.approve_directory(signer, &directory));
+        assert_eq!(
+            outcomes,
+            [Settled, Settled, InvalidDirectory],
+            "{directory:?}"
+        );
+        assert_eq!(network.ledger.get_directory(), None);
+    }
+    assert_eq!(
+        OldNetwork::new().execute_operation("member-0", Operation::ApproveDirectory, b"text"),
+        InvalidDirectory
+    );
+}
+
+#[test]
+fn a_member_opens_only_its_own_account_numbers() {
+    let mut network = OldNetwork::new();
+    assert_eq!(
+        network.open_account("member-0", "FR1420041010050500013M02606"),
+        Settled
+    );
+    network.adopt_profiles(vec![create_profile(
+        "member-1",
+        &[],
+        &["DE??37040044", "555"],
+    )]);
+    for (name, expected) in [
+        ("DE89370400440532013000", [ForeignAccount, Settled]),
+        ("de02370400440000000001", [ForeignAccount, Settled]),
+        ("55512345", [ForeignAccount, Settled]),
+        ("member-1.EUR", [ForeignAccount, Settled]),
+        ("member-2.EUR", [ForeignAccount, ForeignAccount]),
+        ("GB29NWBK60161331926819", [ForeignAccount, ForeignAccount]),
+        ("55", [Settled, AccountExists]),
+        ("erin", [Settled, AccountExists]),
+    ] {
+        assert_eq!(
+            ["member-0", "member-1"].map(|member| network.open_account(member, name)),
+            expected,
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn the_state_of_a_member_is_bounded() {
+    let mut network = OldNetwork::new();
+    let create_limited = |max_accounts| MemberProfile {
+        max_accounts,
+        ..create_profile("member-0", &[], &[])
+    };
+    network.adopt_profiles(vec![create_limited(2)]);
+    assert_eq!(
+        ["alice", "bob", "carol"].map(|name| network.open_account("member-0", name)),
+        [Settled, Settled, MemberLimit]
+    );
+    assert_eq!(network.open_account("member-1", "dave"), Settled);
+
+    // The first account takes the whole pool, and the second keeps its own ranges.
+    let count_ranges = |network: &mut OldNetwork, payer| {
+        for index in 1..100 {
+            network.use_sequence(payer, 3 * index);
+        }
+        get_account(&network.ledger, payer)
+            .sequences
+            .get_range_count()
+    };
+    assert_eq!(count_ranges(&mut network, "alice"), 3 * RANGES_PER_ACCOUNT);
+    network.restore_snapshot();
+    assert_eq!(count_ranges(&mut network, "bob"), RANGES_PER_ACCOUNT);
+    assert_eq!(count_ranges(&mut network, "dave"), 99);
+
+    // Extending a range is free, and joining two returns one to the pool.
+    let outcomes = [1000, 4, 1000, 5, 1000, 2000]
+        .map(|sequence| network.use_sequence("alice", sequence) == SequenceLimit);
+    assert_eq!(outcomes, [true, false, true, false, false, true]);
+    let details = PaymentDetails {
+        reference: Some("R".parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    let body = create_body("alice", 0, Operation::ReserveId);
+    let with_id = Transaction::sign_with_details(body, Some(&details), &[], &SIGNING_KEY).unwrap();
+    assert!(
+        network
+            .ledger
+            .authorize_transaction(&with_id, 1, &UsedIds::default())
+            .is_ok()
+    );
+
+    network.adopt_profiles(vec![create_limited(3)]);
+    assert_eq!(network.open_account("member-0", "carol"), Settled);
+    assert_eq!(network.use_sequence("alice", 2000), InsufficientFunds);
+}
+
+#[test]
+fn a_member_revokes_a_bounded_number_of_its_own_credentials() {
+    let mut network = OldNetwork::new();
+    let max_count = MAX_REVOKED_CREDENTIALS as u64;
+    for serial in (0..=max_count).chain([0]) {
+        let outcome =
+            network.execute_operation("member-1", Operation::RevokeCredential { serial }, &[]);
+        assert_eq!(
+            outcome,
+            if serial < max_count {
+                Settled
+            } else {
+                MemberLimit
+            }
+        );
+    }
+    network.restore_snapshot();
+    let revoked = [(1, 0), (1, max_count), (0, 0)]
+        .map(|(member, serial)| network.ledger.is_credential_revoked(member, serial));
+    assert_eq!(revoked, [true, false, false]);
+    assert_eq!(network.ledger.get_directory(), None);
+}

@@ -1,0 +1,209 @@
+//! Payment ids and agents.
+
+use std::collections::HashSet;
+
+use proptest::prelude::*;
+use proptest::sample::select;
+use vatrena_ledger::{Ledger, UsedIds};
+use vatrena_types::Outcome::*;
+use vatrena_types::testing::parse_account;
+use vatrena_types::{Operation, Outcome, PaymentDetails, Transaction, TransactionBody, Uetr};
+
+use crate::{
+    SIGNING_KEY, create_body, create_ledger, derive_public_key, get_account, parse_currency,
+};
+
+fn create_payment(payer: &str, payee: &str, amount: u64) -> TransactionBody {
+    let operation = Operation::Pay {
+        payee: parse_account(payee),
+        currency: parse_currency("EUR"),
+        amount,
+    };
+    create_body(payer, 0, operation)
+}
+
+fn create_details(member: u16, uetr: Option<u8>, reference: Option<&str>) -> PaymentDetails {
+    PaymentDetails {
+        member,
+        uetr: uetr.map(|byte| Uetr([byte; 16])),
+        reference: reference.map(|text| text.parse().unwrap()),
+        ..PaymentDetails::default()
+    }
+}
+
+fn sign_body(body: TransactionBody, details: &PaymentDetails) -> Transaction {
+    Transaction::sign_with_details(body, Some(details), &[], &SIGNING_KEY).unwrap()
+}
+
+/// Executes the steps as one batch with timestamp 10.
+fn run_scenario(steps: &[(TransactionBody, &PaymentDetails, Outcome)]) -> Ledger {
+    let mut ledger = create_ledger();
+    let transactions: Vec<_> = steps
+        .iter()
+        .map(|(body, details, _)| sign_body(*body, details))
+        .collect();
+    let executions = ledger.execute_batch(&transactions, 10, &mut UsedIds::default());
+    for (index, (execution, (.., expected))) in executions.iter().zip(steps).enumerate() {
+        assert_eq!(execution.outcome, *expected, "step {index}");
+    }
+    ledger
+}
+
+#[test]
+fn no_edit_of_a_payment_settles_again() {
+    let (payment, details) = (
+        create_payment("alice", "bob", 10),
+        create_details(0, Some(1), Some("TX-1")),
+    );
+    let ledger = run_scenario(&[
+        (
+            create_payment("alice", "carol", 20),
+            &create_details(0, None, Some("funding")),
+            Settled,
+        ),
+        (payment, &details, Settled),
+        (payment, &details, IdUsed),
+        (
+            TransactionBody {
+                expires_at_ms: 99,
+                ..payment
+            },
+            &details,
+            IdUsed,
+        ),
+        (create_payment("alice", "bob", 11), &details, IdUsed),
+        (create_payment("alice", "carol", 10), &details, IdUsed),
+        (create_payment("carol", "bob", 10), &details, IdUsed),
+        (payment, &create_details(0, Some(1), None), IdUsed),
+        (payment, &create_details(0, Some(1), Some("TX-2")), IdUsed),
+        (payment, &create_details(0, Some(2), Some("TX-1")), IdUsed),
+        // The refused copies consumed neither of their other ids.
+        (payment, &create_details(0, Some(2), Some("TX-2")), Settled),
+    ]);
+    assert_eq!(get_account(&ledger, "bob").balance, 70);
+    assert!(get_account(&ledger, "alice").sequences.is_empty());
+}
+
+#[test]
+fn only_a_customer_of_the_member_consumes_its_ids() {
+    let (payment, details) = (
+        create_payment("alice", "bob", 1),
+        create_details(0, Some(1), None),
+    );
+    run_scenario(&[
+        (create_payment("bob", "alice", 1), &details, WrongMember),
+        (
+            create_body("member-0", 0, Operation::ReserveId),
+            &details,
+            WrongMember,
+        ),
+        (create_payment("nobody", "alice", 1), &details, UnknownPayer),
+        (
+            TransactionBody {
+                key: derive_public_key("bob"),
+                ..payment
+            },
+            &details,
+            WrongKey,
+        ),
+        (
+            TransactionBody {
+                expires_at_ms: 9,
+                ..payment
+            },
+            &details,
+            Expired,
+        ),
+        (
+            create_payment("bob", "alice", 1),
+            &create_details(1, Some(1), None),
+            Settled,
+        ),
+        (payment, &details, Settled),
+    ]);
+}
+
+#[test]
+fn a_rejection_or_a_reservation_is_final() {
+    let (rejected, reserved) = (
+        create_details(0, Some(1), None),
+        create_details(0, None, Some("batch")),
+    );
+    let ledger = run_scenario(&[
+        (
+            create_payment("alice", "bob", 101),
+            &rejected,
+            InsufficientFunds,
+        ),
+        (create_payment("alice", "bob", 1), &rejected, IdUsed),
+        (
+            create_body("carol", 0, Operation::ReserveId),
+            &reserved,
+            Settled,
+        ),
+        (create_payment("alice", "bob", 1), &reserved, IdUsed),
+    ]);
+    assert_eq!(ledger.get_accounts(), create_ledger().get_accounts());
+}
+
+#[test]
+fn agents_are_those_of_the_payer_and_the_payee() {
+    let mut ledger = create_ledger();
+    for (sequence, (debtor_agent, creditor_agent, expected)) in (0..).zip([
+        ("BANKAAAAXXX", "BANKBBBBXXX", Settled),
+        ("bankaaaa123", "021000021", Settled),
+        ("BANKBBBB", "BANKBBBB", WrongDebtorAgent),
+        ("BANKAAAA", "BANKAAAA", WrongCreditorAgent),
+        ("BANKAAAA", "NOTAMEMBXXX", WrongCreditorAgent),
+        ("BANKAAAA", "02100002112", WrongCreditorAgent),
+    ]) {
+        let details = PaymentDetails {
+            debtor_agent: Some(debtor_agent.parse().unwrap()),
+            creditor_agent: Some(creditor_agent.parse().unwrap()),
+            ..PaymentDetails::default()
+        };
+        let transaction = sign_body(
+            TransactionBody {
+                sequence,
+                ..create_payment("alice", "bob", 1)
+            },
+            &details,
+        );
+        let outcomes = [(); 2].map(|()| {
+            ledger
+                .execute_transaction(&transaction, 1, &mut UsedIds::default())
+                .outcome
+        });
+        assert_eq!(
+            outcomes,
+            [expected, SequenceUsed],
+            "{debtor_agent} to {creditor_agent}"
+        );
+    }
+    assert_eq!(get_account(&ledger, "bob").balance, 52);
+}
+
+proptest! {
+    #[test]
+    fn each_id_is_consumed_by_the_first_transaction_that_has_no_used_id(
+        steps in prop::collection::vec(
+            (select(&[("alice", 0), ("carol", 0), ("bob", 1)][..]), 0..8u8, select(&["a", "b", "c", "d"][..]), 0..3, 0..40u64),
+            0..60,
+        ),
+    ) {
+        let (mut ledger, mut used_ids, mut consumed) = (create_ledger(), UsedIds::default(), HashSet::new());
+        for ((payer, member), uetr, reference, kind, amount) in steps {
+            let details = create_details(member, (kind != 0).then_some(uetr), (kind != 1).then_some(reference));
+            let transaction = sign_body(create_payment(payer, "carol", amount), &details);
+            let before = ledger.clone();
+            let outcome = ledger.execute_transaction(&transaction, 1, &mut used_ids).outcome;
+            if transaction.get_claims().any(|claim| consumed.contains(&claim)) {
+                prop_assert_eq!(outcome, IdUsed);
+                prop_assert_eq!(ledger.get_accounts(), before.get_accounts());
+            } else {
+                prop_assert!(outcome.consumes_sequence());
+                consumed.extend(transaction.get_claims());
+            }
+        }
+    }
+}
