@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_types::{
-    Currency, GENESIS_VERSION, Genesis, Parameters, PublicKey, SecretKey, Signature, Validator,
-    encode,
+    Currency, GENESIS_VERSION, Genesis, MemberProfile, Parameters, PublicKey, SecretKey, Signature,
+    Validator, encode,
 };
 
-const DESCRIPTOR_VERSION: u32 = 1;
+/// Version 1 has no profile.
+const DESCRIPTOR_VERSION: u32 = 2;
 const DOMAIN: &str = "vatrena/1/descriptor";
 
 /// What one member contributes to the genesis file.
@@ -23,6 +24,9 @@ pub struct Descriptor {
     /// By the validator key, the administrative key and each issuer key, in that order.
     signatures: Vec<Signature>,
     pub validator: Validator,
+    /// The routing ids, the account prefixes and the limit that this member asks for.
+    #[serde(rename = "member")]
+    profile: Option<MemberProfile>,
     /// The currencies that this member issues.
     #[serde(rename = "currency", default, skip_serializing_if = "Vec::is_empty")]
     pub currencies: Vec<Currency>,
@@ -32,6 +36,7 @@ impl Descriptor {
     /// Signs with `keys`: the validator key, the administrative key and each issuer key.
     pub fn sign_fields(
         validator: Validator,
+        profile: MemberProfile,
         currencies: Vec<Currency>,
         keys: &[SecretKey],
     ) -> Self {
@@ -39,6 +44,7 @@ impl Descriptor {
             version: DESCRIPTOR_VERSION,
             signatures: Vec::new(),
             validator,
+            profile: Some(profile),
             currencies,
         };
         let message = descriptor.encode_signed_fields();
@@ -57,11 +63,20 @@ impl Descriptor {
         parse_file().with_context(|| format!("cannot use descriptor {}", path.display()))
     }
 
+    pub fn get_profile(&self) -> MemberProfile {
+        (self.profile.clone()).unwrap_or_else(|| MemberProfile::new(self.validator.name))
+    }
+
     fn verify_signatures(&self) -> Result<()> {
         let version = self.version;
         ensure!(
-            version == DESCRIPTOR_VERSION,
-            "version is {version}, expected {DESCRIPTOR_VERSION}"
+            (1..=DESCRIPTOR_VERSION).contains(&version),
+            "version is {version}, expected 1 or {DESCRIPTOR_VERSION}"
+        );
+        let name = self.validator.name;
+        ensure!(
+            self.get_profile().name == name,
+            "its profile is not that of {name}"
         );
         let issuer_keys = self.currencies.iter().map(|currency| currency.issuer_key);
         let mut keys: Vec<PublicKey> = vec![self.validator.key, self.validator.admin_key];
@@ -88,12 +103,10 @@ impl Descriptor {
     fn encode_signed_fields(&self) -> Vec<u8> {
         let validator = &self.validator;
         // The encoding of a validator omits its addresses.
-        let addresses = [
-            &validator.control_address,
-            &validator.bulk_address,
-            &validator.api_address,
-        ];
-        encode(&(self.version, validator, addresses, &self.currencies))
+        let addresses = validator.get_addresses();
+        let mut message = encode(&(self.version, validator, addresses, &self.currencies));
+        message.extend(self.profile.iter().flat_map(encode));
+        message
     }
 }
 
@@ -121,6 +134,7 @@ pub fn assemble_genesis(
         members: Vec::new(),
     };
     for descriptor in descriptors {
+        genesis.members.push(descriptor.get_profile());
         genesis.validators.push(descriptor.validator);
         genesis.currencies.extend(descriptor.currencies);
     }
@@ -129,13 +143,10 @@ pub fn assemble_genesis(
         "no member issues a currency; one must run `vatrena member init` with --issue"
     );
     genesis.validate_fields()?;
+    genesis.check_addresses()?;
     let mut addresses = std::collections::BTreeSet::new();
     for validator in &genesis.validators {
-        for address in [
-            &validator.control_address,
-            &validator.bulk_address,
-            &validator.api_address,
-        ] {
+        for address in validator.get_addresses() {
             ensure!(
                 addresses.insert(address),
                 "{} uses address {address}, which is already taken",
@@ -155,13 +166,17 @@ mod tests {
     fn create_descriptor() -> Descriptor {
         let mut genesis = TestNetwork::new(1).genesis;
         let keys = ["validator-0", "member-0", "issuer-eur"].map(derive_key);
-        Descriptor::sign_fields(genesis.validators.remove(0), genesis.currencies, &keys)
+        let validator = genesis.validators.remove(0);
+        let profile = MemberProfile::new(validator.name);
+        Descriptor::sign_fields(validator, profile, genesis.currencies, &keys)
     }
 
     #[test]
-    fn signatures_cover_addresses_and_currencies() {
+    fn signatures_cover_addresses_profile_and_currencies() {
         create_descriptor().verify_signatures().unwrap();
-        let changes: [fn(&mut Descriptor); 4] = [
+        let changes: [fn(&mut Descriptor); 6] = [
+            |descriptor| descriptor.profile = None,
+            |descriptor| descriptor.profile.as_mut().unwrap().max_accounts += 1,
             |descriptor| descriptor.validator.bulk_address.push('1'),
             |descriptor| descriptor.currencies[0].decimals = 3,
             |descriptor| descriptor.currencies.clear(),

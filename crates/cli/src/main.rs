@@ -69,7 +69,7 @@ enum Command {
     /// Generate and show keys
     #[command(subcommand)]
     Key(commands::key::Command),
-    /// Set up a member bank's validator
+    /// Set up a member bank's validator, and maintain the directory of members
     #[command(subcommand)]
     Member(commands::member::Command),
     /// Assemble and show the genesis file

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use vatrena_client::{ClientGroup, ClientOptions};
 use vatrena_node::config::{NodeConfig, read_genesis};
 use vatrena_node::key_file::read_secret_key;
-use vatrena_types::{Operation, Receipt, Transaction, TransactionBody};
+use vatrena_types::{Directory, Operation, Receipt, Transaction, TransactionBody};
 
 const VALIDATOR_COUNT: u16 = 3;
 const ARCHIVE_NAME: &str = "test-network.tar.gz";
@@ -106,6 +106,53 @@ fn old_network_resumes_without_rebuilding_anything() {
             .run_command(&format!("audit --genesis genesis.toml validator-{index}"))
             .assert_exit(0);
     }
+}
+
+#[test]
+fn old_network_adopts_a_directory_and_keeps_its_chain_id() {
+    let mut devnet = Devnet::start_in(extract_network(), VALIDATOR_COUNT);
+    let send_payment = |devnet: &Devnet, reference: &str| {
+        devnet.run_command(&format!("pay --from alice --to bob --amount 1 --reference {reference} --creditor-agent BANKBBBBXXX"))
+    };
+    let template = devnet
+        .run_command("member directory")
+        .assert_exit(0)
+        .assert_contains("no directory yet")
+        .stdout;
+    let mut directory: Directory = toml::from_str(&template).unwrap();
+    directory.members[1].routing_ids = vec!["BANKBBBB".parse().unwrap()];
+    devnet.write_file("directory.toml", toml::to_string(&directory).unwrap());
+    directory.members.pop();
+    devnet.write_file("partial.toml", toml::to_string(&directory).unwrap());
+    devnet
+        .run_command("member approve partial.toml")
+        .assert_exit(1)
+        .assert_contains("it lacks member-2");
+
+    let approve_as = |member| {
+        devnet
+            .run_command(&format!("member approve directory.toml --member {member}"))
+            .assert_exit(0)
+    };
+    approve_as("member-1").assert_contains("when 2 of the 3 members");
+    send_payment(&devnet, "early")
+        .assert_exit(3)
+        .assert_contains("wrong_creditor_agent");
+    approve_as("member-2").assert_contains("is in force");
+    send_payment(&devnet, "TX-1").assert_exit(0);
+
+    devnet.restart_network();
+    send_payment(&devnet, "TX-1")
+        .assert_exit(0)
+        .assert_contains("first attempt");
+    send_payment(&devnet, "TX-2").assert_exit(0);
+    assert_eq!(devnet.read_balance("bob"), "1000015.50");
+    assert!(devnet.process.stop_with(Signal::TERM).success());
+    let old_genesis = fs::read_to_string(get_fixture_directory().join("genesis.toml")).unwrap();
+    devnet.write_file("old.toml", old_genesis);
+    devnet
+        .run_command("audit --genesis old.toml validator-0")
+        .assert_exit(0);
 }
 
 #[test]

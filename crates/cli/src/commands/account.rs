@@ -37,7 +37,7 @@ pub struct OpenArguments {
     /// The account's currency [default: the only one of the network]
     #[arg(long, value_name = "CODE")]
     currency: Option<CurrencyCode>,
-    /// The member bank [default: the first one whose key is in the key directory]
+    /// The member bank [default: of those whose key is in the key directory, the name's owner or the first]
     #[arg(long, value_name = "NAME")]
     member: Option<AccountId>,
     /// The holder's public key [default: generate a key in the key directory]
@@ -70,6 +70,8 @@ fn parse_public_key(text: &str) -> Result<PublicKey> {
     let key: PublicKey = text.parse()?;
     if key.has_small_order() {
         bail!("the key has small order, so anyone can sign for it");
+    } else if !key.is_on_curve() {
+        bail!("the key is not a point of the Ed25519 curve, so nobody can sign for it");
     }
     Ok(key)
 }
@@ -118,7 +120,17 @@ async fn open_account(arguments: OpenArguments) -> Result<Exit> {
             "the network has several currencies; pass --currency".into()
         )),
     };
-    let member = session.select_member(arguments.member)?;
+    let directory = session.get_reader().get_directory().await?;
+    let owner = (directory.as_ref())
+        .and_then(|directory| Some(directory.find_owner(&target.account)?.name))
+        .filter(|&owner| session.keys.check_key_exists(owner).is_ok());
+    let member = session.select_member(arguments.member.or(owner))?;
+    // The ledger decides; its outcome has no text.
+    if let Some(Err(error)) =
+        directory.map(|directory| directory.check_ownership(member, target.account))
+    {
+        print_diagnostic(format_args!("{error}; see `vatrena member directory`"));
+    }
     let key = match arguments.public_key {
         Some(key) => key,
         None => session.keys.prepare_first_key(target.account)?,

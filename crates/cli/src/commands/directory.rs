@@ -48,7 +48,9 @@ pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
     if exit == Exit::Success {
         let committee = session.genesis.build_committee();
         match session.get_reader().get_directory().await {
-            Ok(current) if current == Some(directory) => print_diagnostic("the directory is in force"),
+            Ok(current) if current == Some(directory) => {
+                print_diagnostic("the directory is in force")
+            }
             _ => print_diagnostic(format_args!(
                 "the directory takes effect when {} of the {} members have approved it",
                 committee.get_quorum(),
@@ -66,7 +68,10 @@ fn read_directory(path: &Path, genesis: &Genesis) -> Result<Directory> {
     directory.validate_profiles(&member_names)?;
     for name in &member_names {
         ensure!(
-            directory.members.iter().any(|profile| profile.name == *name),
+            directory
+                .members
+                .iter()
+                .any(|profile| profile.name == *name),
             "it lacks {name}; a directory replaces the previous one, so it must list every member"
         );
     }

@@ -66,6 +66,21 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
             address.escape_debug()
         ))?;
     }
+    for profile in &genesis.members {
+        let routing_ids: Vec<_> = profile.routing_ids.iter().map(|id| id.as_str()).collect();
+        let prefixes: Vec<_> = profile
+            .account_prefixes
+            .iter()
+            .map(|prefix| prefix.as_str())
+            .collect();
+        print_line(format_args!(
+            "member {}: routing ids [{}], account prefixes [{}], at most {} accounts",
+            profile.name,
+            routing_ids.join(", "),
+            prefixes.join(", "),
+            profile.max_accounts
+        ))?;
+    }
     for currency in &genesis.currencies {
         let (code, decimals, issuer) = (currency.code, currency.decimals, currency.issuer);
         print_line(format_args!(

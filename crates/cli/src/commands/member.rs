@@ -7,12 +7,17 @@ use anyhow::{Context, Result, ensure};
 use vatrena_node::config::{NodeDirectory, read_genesis};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::PortBlock;
-use vatrena_types::{AccountId, Currency, CurrencyCode, Digest, SecretKey};
+use vatrena_types::{
+    AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, MemberProfile,
+    RoutingId, SecretKey, is_valid_host,
+};
 
+use super::directory;
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::descriptor::Descriptor;
 use crate::local_network::DEFAULT_BASE_PORT;
 use crate::output::{Exit, print_line};
+use crate::session::ConnectionArguments;
 
 const DESCRIPTOR_NAME: &str = "descriptor.toml";
 
@@ -22,6 +27,10 @@ pub enum Command {
     Init(InitArguments),
     /// Check a genesis file against the member's descriptor and the agreed chain id, and install it
     Join(JoinArguments),
+    /// Print the verified directory: each member's routing ids, account prefixes and limit
+    Directory(ConnectionArguments),
+    /// Approve a new directory, which takes effect when a majority of the members has approved it
+    Approve(directory::ApproveArguments),
 }
 
 #[derive(clap::Args)]
@@ -41,6 +50,15 @@ pub struct InitArguments {
     /// A currency that this member issues, and its number of decimals, such as EUR:2
     #[arg(long, value_name = "CODE:DECIMALS", value_parser = parse_currency)]
     issue: Vec<(CurrencyCode, u8)>,
+    /// A BIC or a clearing number by which payment messages name this member
+    #[arg(long, visible_alias = "bic", value_name = "ID")]
+    routing_id: Vec<RoutingId>,
+    /// The start of this member's account numbers, with ? for any character, such as DE??37040044
+    #[arg(long, value_name = "PREFIX")]
+    account_prefix: Vec<AccountPrefix>,
+    /// The number of customer accounts that this member may open
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_ACCOUNTS)]
+    max_accounts: u32,
 }
 
 #[derive(clap::Args)]
@@ -68,9 +86,8 @@ fn parse_host(text: &str) -> Result<Host> {
         Ok(IpAddr::V6(address)) if address.is_loopback() => (format!("[{text}]"), address.into()),
         Ok(IpAddr::V6(_)) => (format!("[{text}]"), Ipv6Addr::UNSPECIFIED.into()),
         _ => {
-            let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
             ensure!(
-                !text.is_empty() && text.bytes().all(is_host_byte),
+                is_valid_host(text),
                 "expected a DNS name or an IP address without a port"
             );
             (text.to_owned(), Ipv4Addr::UNSPECIFIED.into())
@@ -93,6 +110,12 @@ pub fn run_command(command: Command) -> Result<Exit> {
     match command {
         Command::Init(arguments) => initialize_member(arguments)?,
         Command::Join(arguments) => join_network(arguments)?,
+        Command::Directory(arguments) => {
+            return crate::run_async(directory::print_directory(arguments));
+        }
+        Command::Approve(arguments) => {
+            return crate::run_async(directory::approve_directory(arguments));
+        }
     }
     Ok(Exit::Success)
 }
@@ -146,7 +169,13 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         ..ClientConfig::default()
     };
     client_config.write_file(&dir.join(CLIENT_CONFIG_NAME))?;
-    let descriptor = Descriptor::sign_fields(validator, currencies, &keys);
+    let profile = MemberProfile {
+        name: *name,
+        routing_ids: arguments.routing_id,
+        account_prefixes: arguments.account_prefix,
+        max_accounts: arguments.max_accounts,
+    };
+    let descriptor = Descriptor::sign_fields(validator, profile, currencies, &keys);
     let descriptor_path = dir.join(DESCRIPTOR_NAME);
     write_file(&descriptor_path, toml::to_string(&descriptor)?.as_bytes())?;
     print_line(format_args!("validator key {}", public_keys.0))?;
@@ -170,6 +199,13 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         genesis.validators.contains(&descriptor.validator),
         "{genesis_name} does not list {name} with the keys and addresses of its descriptor"
     );
+    if let Some(directory) = genesis.get_directory() {
+        let profiles = directory.complete_profiles(&[name]).members;
+        ensure!(
+            profiles == [descriptor.get_profile()],
+            "{genesis_name} does not give {name} the routing ids, account prefixes and max_accounts of its descriptor"
+        );
+    }
     for currency in &descriptor.currencies {
         ensure!(
             genesis.currencies.contains(currency),

@@ -7,6 +7,7 @@ pub mod balance;
 pub mod credential;
 pub mod demo;
 pub mod devnet;
+mod directory;
 pub mod evidence;
 pub mod follower;
 pub mod genesis;

@@ -60,8 +60,6 @@ fn run_and_check(cluster: &mut Cluster) {
             .unwrap()
             .is_none()
     );
-    cluster.run_until(|cluster| cluster.get_node(0).snapshot_height.get() > 0);
-    cluster.stop_nodes().unwrap();
 }
 
 #[test]
@@ -79,6 +77,10 @@ fn an_id_stays_used_whatever_derived_files_are_lost() {
         for _ in 0..4 {
             append_blocks(&mut cluster);
             run_and_check(&mut cluster);
+            cluster.run_until(|cluster| {
+                cluster.get_node(0).snapshot_height.get() == cluster.get_height()
+            });
+            cluster.stop_nodes().unwrap();
         }
         let data_directory = cluster.get_directory(0).get_data_directory();
         let run_paths = list_files(&data_directory.join("sequence-index"));
@@ -94,5 +96,6 @@ fn an_id_stays_used_whatever_derived_files_are_lost() {
         }
         append_blocks(&mut cluster);
         run_and_check(&mut cluster);
+        cluster.stop_nodes().unwrap();
     }
 }

@@ -1,0 +1,111 @@
+//! `vatrena pay` with ids, agents and deadlines, and the ownership of account numbers.
+
+mod harness;
+
+use harness::{Devnet, Signal};
+
+const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
+
+#[test]
+fn a_payment_id_settles_once_under_races_edits_and_restarts() {
+    let mut devnet = Devnet::start(3);
+    let format_payment = |payer: &str, amount: &str| {
+        format!(
+            "pay --from {payer} --to bob --amount {amount} --uetr {UETR} --reference TX-1 --debtor-name Acme --json"
+        )
+    };
+    let outputs = std::thread::scope(|scope| {
+        let send_payment = || devnet.run_command(&format_payment("alice", "10"));
+        let threads = [(); 4].map(|()| scope.spawn(send_payment));
+        threads.map(|thread| thread.join().unwrap().assert_exit(0).parse_json())
+    });
+    assert!(
+        outputs
+            .iter()
+            .all(|output| output["id"] == outputs[0]["id"])
+    );
+    assert_eq!(outputs[0]["debtor_name"], "Acme");
+
+    devnet.restart_network();
+    for arguments in [
+        format_payment("alice", "11"),
+        format_payment("member-0.EUR", "10"),
+        "pay --from alice --to bob --amount 10 --reference TX-1 --json --receipt first".to_owned(),
+    ] {
+        let conflict = devnet.run_command(&arguments).assert_exit(3).parse_json();
+        assert_eq!(conflict["reason"], "id_used");
+        assert_eq!(conflict["used_by"]["id"], outputs[0]["id"]);
+    }
+    devnet
+        .run_command("verify --genesis genesis.toml first")
+        .assert_exit(0)
+        .assert_contains(UETR);
+    devnet
+        .run_command(
+            "pay --from alice --to bob --amount 1 --reference TX-2 --creditor-agent BANKCCCCXXX",
+        )
+        .assert_exit(3)
+        .assert_contains("wrong_creditor_agent");
+    // Another member has ids of its own.
+    devnet
+        .run_command(&format_payment("member-2.EUR", "5"))
+        .assert_exit(0);
+    devnet
+        .run_command("pay --from alice --to bob --amount 1 --reference TX-3 --sequence 1")
+        .assert_exit(2);
+    assert_eq!(devnet.read_balance("bob"), "1000015.00");
+
+    assert!(devnet.process.stop_with(Signal::TERM).success());
+    devnet
+        .run_command("audit --genesis genesis.toml validator-0")
+        .assert_exit(0);
+}
+
+#[test]
+fn the_outcome_is_final_after_the_deadline() {
+    let devnet = Devnet::start(3);
+    let format_payment = |reference: &str, deadline: &str| {
+        format!(
+            "pay --from alice --to bob --amount 1 --reference {reference} --deadline {deadline}"
+        )
+    };
+    let past = "2020-01-01T00:00:00Z";
+    devnet
+        .run_command(&format_payment("timely", "10m"))
+        .assert_exit(0);
+    devnet
+        .run_command(&format_payment("timely", past))
+        .assert_exit(0)
+        .assert_contains("first attempt");
+    devnet
+        .run_command(&format_payment("late", past))
+        .assert_exit(3)
+        .assert_contains("expired");
+    devnet
+        .run_command(&format_payment("late", "tomorrow"))
+        .assert_exit(2);
+    assert_eq!(devnet.read_balance("bob"), "1000001.00");
+}
+
+#[test]
+fn a_member_cannot_take_the_account_numbers_of_another() {
+    let devnet = Devnet::start(2);
+    for (account, reason) in [
+        ("DE89370400440532013000", "belongs to member-1"),
+        ("member-1.USD", "belongs to member-1"),
+        (
+            "GB29NWBK60161331926819",
+            "none of the account prefixes of member-0",
+        ),
+    ] {
+        devnet
+            .run_command(&format!("account open {account} --member member-0"))
+            .assert_exit(3)
+            .assert_contains("foreign_account")
+            .assert_contains(reason);
+    }
+    devnet
+        .run_command("account open DE89370400440532013000")
+        .assert_exit(0)
+        .assert_contains("member-1 opens");
+}
