@@ -210,16 +210,33 @@ impl Session {
         sequence: u64,
         key: &SecretKey,
     ) -> Result<Resolution> {
-        let expires_at =
+        self.submit_with_deadline(instruction, sequence, key, None)
+            .await
+    }
+
+    /// With `deadline_ms`, a Unix time, the transaction expires then, and the wait lasts until its
+    /// outcome is final.
+    pub async fn submit_with_deadline(
+        &self,
+        instruction: Instruction<'_>,
+        sequence: u64,
+        key: &SecretKey,
+        deadline_ms: Option<u64>,
+    ) -> Result<Resolution> {
+        let default_expiry =
             (SystemTime::now() + self.timeout + EXPIRY_MARGIN).duration_since(UNIX_EPOCH)?;
         let body = TransactionBody {
-            expires_at_ms: expires_at.as_millis().try_into()?,
+            expires_at_ms: deadline_ms.unwrap_or(default_expiry.as_millis().try_into()?),
             ..instruction.create_body(self.chain_id, key, sequence)
         };
         let transaction =
             Transaction::sign_with_details(body, instruction.details, instruction.remittance, key)?;
         let mut submission = self.client.submit(transaction);
-        Ok(match submission.wait_for_settlement().await {
+        let result = match deadline_ms {
+            Some(_) => submission.wait_for_final_outcome().await,
+            None => submission.wait_for_settlement().await,
+        };
+        Ok(match result {
             Ok(settled) => {
                 let receipt = settled.receipt.clone();
                 if !settled.is_other_transaction {

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use vatrena_node::signals::StopSignals;
-use vatrena_types::{Genesis, Outcome, Receipt, SecretKey, SettlementReceipt};
+use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SecretKey, SettlementReceipt};
 
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, print_line, warn_on_error};
@@ -18,12 +19,55 @@ pub struct TransactionArguments {
     /// The idempotency key: each sequence of an account takes effect at most once [default: a new one]
     #[arg(long, value_name = "NUMBER")]
     pub sequence: Option<u64>,
+    /// The latest time at which it may take effect, such as 30s or 2027-01-08T17:00:00+01:00; the command
+    /// then waits for the final outcome
+    #[arg(long, value_name = "TIME", value_parser = parse_deadline)]
+    pub deadline: Option<u64>,
     /// Write the settlement receipt to this file
     #[arg(long, value_name = "FILE")]
     pub receipt: Option<PathBuf>,
     /// Print the outcome as JSON
     #[arg(long)]
     pub json: bool,
+}
+
+/// Parses a time with its offset, or a duration from now, as Unix milliseconds.
+fn parse_deadline(text: &str) -> Result<u64> {
+    let time = match text.parse::<SignedDuration>() {
+        Ok(duration) => Timestamp::now().checked_add(duration)?,
+        Err(_) => text
+            .parse()
+            .context("expected a duration such as 30s, or a time with its UTC offset")?,
+    };
+    u64::try_from(time.as_millisecond()).context("the time is before 1970")
+}
+
+/// What makes a repetition of the command harmless.
+struct IdempotencyKey {
+    /// `None` if the instruction has a payment id.
+    sequence: Option<u64>,
+    /// For example `sequence 7`.
+    description: String,
+    /// For example `--sequence 7`.
+    arguments: String,
+}
+
+impl IdempotencyKey {
+    fn new(ids: &[PaymentId], sequence: u64) -> Self {
+        if ids.is_empty() {
+            return Self {
+                sequence: Some(sequence),
+                description: format!("sequence {sequence}"),
+                arguments: format!("--sequence {sequence}"),
+            };
+        }
+        let ids: Vec<_> = ids.iter().map(PaymentId::to_string).collect();
+        Self {
+            sequence: None,
+            description: ids.join(" or "),
+            arguments: ids.join(" and "),
+        }
+    }
 }
 
 /// Sends `instruction`, prints its outcome and returns the matching exit code.
@@ -37,13 +81,23 @@ pub async fn send_instruction(
         check_writable(path)?;
     }
     let mut signals = StopSignals::install_handlers()?;
+    let ids: Vec<_> = instruction
+        .details
+        .iter()
+        .flat_map(|details| details.iter_ids())
+        .collect();
+    let fixed_sequence = if ids.is_empty() {
+        arguments.sequence
+    } else {
+        Some(0)
+    };
     let (sequence, resolution) = loop {
-        let sequence = match arguments.sequence {
+        let sequence = match fixed_sequence {
             Some(sequence) => sequence,
             None => session.state_file.reserve_sequence(instruction.payer)?,
         };
         let resolution = tokio::select! {
-            resolution = session.submit_instruction(instruction, sequence, key) => resolution?,
+            resolution = session.submit_with_deadline(instruction, sequence, key, arguments.deadline) => resolution?,
             () = signals.wait_for_signal() => Resolution::Unknown("interrupted".to_owned()),
         };
         // A generated sequence stands for a new transaction, even if an equal one has used it.
@@ -51,7 +105,7 @@ pub async fn send_instruction(
             resolution,
             Resolution::Repeated(_) | Resolution::SequenceUsed(_)
         );
-        if arguments.sequence.is_some() || !is_taken {
+        if fixed_sequence.is_some() || !is_taken {
             break (sequence, resolution);
         }
         session.state_file.reset_sequences(instruction.payer)?;
@@ -64,7 +118,11 @@ pub async fn send_instruction(
     {
         warn_on_error(write_receipt(path, receipt));
     }
-    let (exit, text, object) = describe_resolution(&session.genesis, sequence, &resolution);
+    let (exit, text, object) = describe_resolution(
+        &session.genesis,
+        IdempotencyKey::new(&ids, sequence),
+        &resolution,
+    );
     warn_on_error(if arguments.json {
         print_line(object)
     } else {
@@ -75,9 +133,14 @@ pub async fn send_instruction(
 
 fn describe_resolution(
     genesis: &Genesis,
-    sequence: u64,
+    key: IdempotencyKey,
     resolution: &Resolution,
 ) -> (Exit, String, Value) {
+    let IdempotencyKey {
+        sequence,
+        description,
+        arguments,
+    } = key;
     match resolution {
         Resolution::Executed(receipt) | Resolution::Repeated(receipt) => {
             let is_repeated = matches!(resolution, Resolution::Repeated(_));
@@ -90,9 +153,9 @@ fn describe_resolution(
             (classify_outcome(receipt.proof.outcome).1, text, object)
         }
         Resolution::SequenceUsed(receipt) => {
-            let reason = Outcome::SequenceUsed;
+            let reason = sequence.map_or(Outcome::IdUsed, |_| Outcome::SequenceUsed);
             let text = format!(
-                "rejected ({reason}): a different transaction has used sequence {sequence}\n  {}",
+                "rejected ({reason}): a different transaction has used {description}\n  {}",
                 describe_settlement(genesis, receipt)
             );
             let object = json!({
@@ -106,23 +169,19 @@ fn describe_resolution(
         }
         Resolution::Expired(reason) => (
             Exit::Rejected,
-            format!(
-                "rejected ({reason}): the transaction expired without using sequence {sequence}"
-            ),
+            format!("rejected ({reason}): the transaction expired without using {description}"),
             json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),
         ),
         Resolution::NotSent(cause) => (
             Exit::Error,
-            format!(
-                "{cause}\nthis attempt has no effect; repeat the command with --sequence {sequence}"
-            ),
+            format!("{cause}\nthis attempt has no effect; repeat the command with {arguments}"),
             json!({ "status": "not_sent", "error": cause, "height": null, "sequence": sequence }),
         ),
         Resolution::Unknown(cause) => (
             Exit::Unknown,
             format!(
                 "unknown: {cause}\nthe transaction may still take effect; \
-                 repeat the command with --sequence {sequence} to learn its outcome"
+                 repeat the command with {arguments} to learn its outcome"
             ),
             json!({ "status": "unknown", "error": cause, "height": null, "sequence": sequence }),
         ),

@@ -17,6 +17,7 @@ fn endless_files_are_refused() {
         "audit --genesis /dev/zero validator-0",
         "balance alice --config /dev/zero",
         "pay-file /dev/zero",
+        "member approve /dev/zero",
     ] {
         let output = devnet.run_command(arguments);
         output.assert_exit(1).assert_contains("it has more than");

@@ -18,7 +18,8 @@ fn initialize_members(directory: &Path) {
             if index == 0 { "--issue EUR:2" } else { "" },
         );
         let arguments = format!(
-            "member init --dir {name} --name {name} --host 127.0.0.1 --base-port {port} {issue}"
+            "member init --dir {name} --name {name} --host 127.0.0.1 --base-port {port} {issue} \
+             --bic BANKDE0{index} --account-prefix DE??1000000{index}"
         );
         run_command(directory, &arguments).assert_exit(0);
     }
@@ -129,6 +130,37 @@ fn the_genesis_file_is_deterministic_and_checked() {
         &format!("{join} {other_chain_id}"),
         1,
         "does not list bank-d",
+    );
+
+    for (original, replacement, expected) in [
+        (
+            "BANKDE03",
+            "BANKDE02",
+            "both bank-c and bank-d the routing id",
+        ),
+        ("DE??10000003", "DE??1", "accounts that start with"),
+        ("127.0.0.1:", "127.0.0.1;", "expected HOST:PORT"),
+    ] {
+        fs::write(
+            directory.join("genesis.toml"),
+            genesis.replace(original, replacement),
+        )
+        .unwrap();
+        assert_error("genesis show genesis.toml", 1, expected);
+    }
+    fs::write(
+        directory.join("genesis.toml"),
+        genesis.replace("BANKDE03", "BANKDE09"),
+    )
+    .unwrap();
+    let shown = run_command(directory, "genesis show genesis.toml")
+        .assert_exit(0)
+        .stdout;
+    let changed_chain_id = shown.split_whitespace().last().unwrap();
+    assert_error(
+        &format!("{join} {changed_chain_id}"),
+        1,
+        "does not give bank-d the routing ids",
     );
 
     let changed = read_file("bank-c/descriptor.toml").replace("127.0.0.1", "127.0.0.2");

@@ -68,9 +68,11 @@ async fn make_payment(network: &LocalNetwork) -> Result<()> {
         to: bob,
         amount: "12.50".to_owned(),
         remittance: String::new(),
+        details: pay::DetailArguments::default(),
         transaction: TransactionArguments {
             connection: create_connection(),
             sequence: Some(1),
+            deadline: None,
             receipt: Some(receipt_path.clone()),
             json: false,
         },

@@ -171,8 +171,8 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
     client_config.write_file(&dir.join(CLIENT_CONFIG_NAME))?;
     let profile = MemberProfile {
         name: *name,
-        routing_ids: arguments.routing_id,
-        account_prefixes: arguments.account_prefix,
+        routing_ids: arguments.routing_id.clone(),
+        account_prefixes: arguments.account_prefix.clone(),
         max_accounts: arguments.max_accounts,
     };
     let descriptor = Descriptor::sign_fields(validator, profile, currencies, &keys);

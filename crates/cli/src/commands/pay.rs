@@ -1,9 +1,11 @@
 //! `vatrena pay`: one payment.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde_json::json;
 use vatrena_client::ReadError;
-use vatrena_types::{AccountId, Operation};
+use vatrena_types::{
+    Account, AccountId, Operation, PaymentDetails, Reference, Role, RoutingId, Uetr,
+};
 
 use crate::output::{Exit, print_line, warn_on_error};
 use crate::session::{Instruction, Session, check_amount_syntax, parse_amount_argument};
@@ -29,7 +31,48 @@ pub struct Arguments {
     )]
     pub remittance: String,
     #[command(flatten)]
+    pub details: DetailArguments,
+    #[command(flatten)]
     pub transaction: TransactionArguments,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+pub struct DetailArguments {
+    /// The payment's own id, instead of a sequence; it takes effect at most once in the payer's bank
+    #[arg(long, value_name = "TEXT", conflicts_with = "sequence")]
+    reference: Option<Reference>,
+    /// The payment's UETR, instead of a sequence; it takes effect at most once in the payer's bank
+    #[arg(long, value_name = "UUID", conflicts_with = "sequence")]
+    uetr: Option<Uetr>,
+    /// The BIC or routing id of the payee's bank; the ledger rejects the payment if it is another bank
+    #[arg(long, value_name = "ID")]
+    creditor_agent: Option<RoutingId>,
+    /// The debtor's id of the payment, for the payee
+    #[arg(long, value_name = "TEXT")]
+    end_to_end_id: Option<String>,
+    /// The debtor's name, for the payee
+    #[arg(long, value_name = "TEXT")]
+    debtor_name: Option<String>,
+}
+
+impl DetailArguments {
+    fn create_details(self, payer: &Account) -> Result<Option<PaymentDetails>> {
+        if self == Self::default() {
+            return Ok(None);
+        }
+        let Role::Customer { member, .. } = payer.role else {
+            bail!("{} is not a customer account", payer.id);
+        };
+        Ok(Some(PaymentDetails {
+            member,
+            uetr: self.uetr,
+            reference: self.reference,
+            creditor_agent: self.creditor_agent,
+            end_to_end_id: self.end_to_end_id.unwrap_or_default(),
+            debtor_name: self.debtor_name.unwrap_or_default(),
+            ..PaymentDetails::default()
+        }))
+    }
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
@@ -40,7 +83,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                 .downcast_ref()
                 .is_some_and(|error: &ReadError| !error.is_access_denied()) =>
         {
-            // Nothing was sent now, but an earlier attempt with this sequence may have been.
+            // Nothing was sent now, but an earlier attempt with this sequence or id may have been.
             let cause = format!("cannot read account {}: {error}", arguments.from);
             let sequence = arguments.transaction.sequence;
             warn_on_error(if arguments.transaction.json {
@@ -55,8 +98,9 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         result => result?,
     };
     let currency = session.get_currency(&account)?;
+    let details = arguments.details.create_details(&account)?;
     let instruction = Instruction {
-        details: None,
+        details: details.as_ref(),
         payer: arguments.from,
         operation: Operation::Pay {
             payee: arguments.to,
