@@ -42,7 +42,7 @@ fn validator_halts_when_a_majority_with_lost_disks_finalizes_another_chain() {
     cluster
         .run_command(&format!("evidence --genesis genesis.toml {EVIDENCE_PATH}"))
         .assert_exit(0)
-        .assert_contains("valid: commit certificates finalize two blocks");
+        .assert_contains("valid: two blocks are finalized");
 
     for name in ["validator-1", "validator-2"] {
         cluster.stop_node(name, Signal::TERM);

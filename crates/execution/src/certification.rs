@@ -14,7 +14,7 @@ use vatrena_replica::{
         Action, Certifier, Config, Input, LogProgress, OrderedLog, RecordStore, Request,
         ResultServer,
     },
-    routing::{BulkInput, HeapSize},
+    routing::{BulkInput, ChainInput, HeapSize},
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, stages::Stage};
 use vatrena_storage::{FinalizedLog, ResultStore, StorageError};
@@ -97,7 +97,7 @@ pub fn start_threads(
     context.spawn_thread("result-server", move |context| {
         run_server(context, &server_shared.results, server, &requests, &bulk)
     })?;
-    let thread = CertifierThread {
+    let mut thread = CertifierThread {
         shared: shared.clone(),
         certifier: Certifier::new(config, shared.results.get_certified_height()),
         queues,
@@ -105,11 +105,21 @@ pub fn start_threads(
         state_hasher,
         server: request_sender,
     };
-    context.spawn_thread("certifier", |context| thread.run_loop(context))
+    context.spawn_thread("certifier", move |context| {
+        let result = thread.run_loop(context);
+        match thread.certifier.find_foreign_results() {
+            // The chain thread writes the evidence and stops the node.
+            Some(certificate) => Ok(thread
+                .queues
+                .chain
+                .try_push(ChainInput::ForeignResults(certificate), 0)?),
+            None => result,
+        }
+    })
 }
 
 impl CertifierThread {
-    fn run_loop(mut self, context: &ExecutionContext) -> Result<()> {
+    fn run_loop(&mut self, context: &ExecutionContext) -> Result<()> {
         let parker = Parker::new();
         let create_waker = || {
             let unparker = parker.unparker().clone();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use vatrena_replica::{
     Peer, Role,
-    routing::{BulkInput, ControlInput, ExecutionInput},
+    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
 use vatrena_runtime::{
     GaugeWriter, QueueReceiver, QueueSender, Supervisor, WatchReader, WatchWriter,
@@ -30,12 +30,13 @@ pub struct ExecutionContext {
     pub metrics: ExecutionMetrics,
 }
 
-/// The queue ends through which certification reaches the peers.
+/// The queue ends of certification.
 pub struct ExecutionQueues {
     pub input: QueueReceiver<ExecutionInput>,
 
     pub control: QueueSender<ControlInput>,
     pub bulk: QueueSender<BulkInput>,
+    pub chain: QueueSender<ChainInput>,
 }
 
 #[derive(Default)]

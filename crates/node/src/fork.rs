@@ -17,7 +17,7 @@ const FILE_VERSION: u32 = 0x0100_0001;
 /// The failure after which a node must not be restarted.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "a commit certificate contradicts this node's chain, so more than f validators are faulty; \
+    "a certificate contradicts this node's chain, so more than f validators are faulty; \
      check {} with `vatrena evidence`, and see docs/monitoring.md before removing it",
     path.display()
 )]

@@ -137,7 +137,7 @@ pub(crate) fn start_subsystems(
             shares: bulk_shares,
             repairs: to_bulk.clone(),
             control: to_control.clone(),
-            chain: to_chain,
+            chain: to_chain.clone(),
             execution: to_execution,
         },
         BulkWatches {
@@ -178,6 +178,7 @@ pub(crate) fn start_subsystems(
 
             control: to_control,
             bulk: to_bulk,
+            chain: to_chain,
         },
     )?;
     let api_context = ApiContext {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
     BlockHeader, CertificateError, CommitCertificate, Committee, Digest, FinalizedBlock,
+    ResultCertificate,
 };
 
 /// Far above the longest run of blocks without a certificate.
@@ -82,11 +83,31 @@ impl FinalityProof {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ConflictingProof {
+    Commit(FinalityProof),
+    /// A quorum has executed the block, which an honest validator does only once it is finalized.
+    Results(Arc<ResultCertificate>),
+}
+
+impl ConflictingProof {
+    fn verify_hash(&self, committee: &Committee, height: u64) -> Result<Digest, ForkEvidenceError> {
+        match self {
+            Self::Commit(proof) => proof.verify_hash(committee, height),
+            Self::Results(certificate) if certificate.statement.height == height => {
+                certificate.verify_quorum(committee)?;
+                Ok(certificate.statement.block_hash)
+            }
+            Self::Results(_) => Err(ForkEvidenceError::BrokenChain(height)),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ForkEvidence {
     pub height: u64,
     /// For the node's own block. `None` if its block store lacked that block or its certificate.
     pub own: Option<FinalityProof>,
-    pub conflicting: FinalityProof,
+    pub conflicting: ConflictingProof,
 }
 
 impl ForkEvidence {

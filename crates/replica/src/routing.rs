@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use vatrena_lanes::BatchRange;
 use vatrena_types::{
-    BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, ValidatorIndex,
+    BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, ResultCertificate,
+    ValidatorIndex,
 };
 
 use crate::{PeerIndex, fork_evidence::FinalityProof};
@@ -50,6 +51,8 @@ pub enum ChainInput {
         height: u64,
         proof: FinalityProof,
     },
+    /// A verified certificate on the results of another block than this node has at that height.
+    ForeignResults(Arc<ResultCertificate>),
     Peer(PeerEvent),
 }
 

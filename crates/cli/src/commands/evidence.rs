@@ -24,7 +24,7 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
             .verify_evidence(&genesis.build_committee())
             .with_context(|| format!("{} is not valid evidence", arguments.evidence.display()))?;
         print_line(format_args!(
-            "valid: commit certificates finalize two blocks at height {}: {own_hash} on this node, and {conflicting_hash}",
+            "valid: two blocks are finalized at height {}: {own_hash} on this node, and {conflicting_hash}",
             evidence.height
         ))?;
         return Ok(Exit::Success);

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_replica::{
     Peer, PeerIndex, Role,
-    routing::{BulkInput, ControlInput, ExecutionInput, PeerEvent},
+    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput, PeerEvent},
 };
 use vatrena_runtime::{Gauge, QueueReceiver, QueueSender, Supervisor, watch::create_watch};
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
@@ -37,6 +37,7 @@ pub struct TestNode {
     input: QueueSender<ExecutionInput>,
     control: QueueReceiver<ControlInput>,
     bulk: QueueReceiver<BulkInput>,
+    pub chain: QueueReceiver<ChainInput>,
 }
 
 /// Replaces or drops a message, given its sender.
@@ -216,7 +217,9 @@ impl Cluster {
             let (input_sender, input) = supervisor.create_queue("execution", QUEUE_BYTES);
             let (control, control_receiver) = supervisor.create_queue("control", QUEUE_BYTES);
             let (bulk, bulk_receiver) = supervisor.create_queue("bulk", QUEUE_BYTES);
+            let (chain, chain_receiver) = supervisor.create_queue("chain", QUEUE_BYTES);
             let queues = ExecutionQueues {
+                chain,
                 input,
 
                 control,
@@ -231,6 +234,7 @@ impl Cluster {
                 input: input_sender,
                 control: control_receiver,
                 bulk: bulk_receiver,
+                chain: chain_receiver,
             });
             for peer in (0..follower).filter(|&peer| peer != index) {
                 self.deliver_input(peer, ExecutionInput::Peer(PeerEvent::Connected(index)));

@@ -10,6 +10,7 @@ use vatrena_ledger::Certificates;
 use vatrena_replica::certification::messages::{
     BulkMessage, HeaderSignature, decode_message, encode_message,
 };
+use vatrena_replica::routing::ChainInput;
 use vatrena_types::{
     AccountProof, Digest, Operation, Outcome, ResultHeader, Signature, Transaction,
     TransactionBody,
@@ -305,13 +306,14 @@ fn byzantine_validators_cannot_prevent_or_forge_a_certificate() {
     cluster.stop_nodes().unwrap();
 }
 
-#[test]
-fn contradicting_certificate_stops_the_node() {
+/// Starts a follower whose upstream sends a certificate on other results of the first block, with
+/// that block's hash unless `block_hash` replaces it.
+fn start_contradicted_follower(block_hash: Option<Digest>) -> Cluster {
     let mut cluster = Cluster::new(3);
     append_payments(&mut cluster, 20);
     let header = ResultHeader {
         height: 1,
-        block_hash: cluster.blocks[0].0.header.get_hash(),
+        block_hash: block_hash.unwrap_or(cluster.blocks[0].0.header.get_hash()),
         timestamp_ms: 25,
         results_root: Digest::ZERO,
     };
@@ -326,6 +328,24 @@ fn contradicting_certificate_stops_the_node() {
     cluster.bulk_filter =
         Box::new(move |sender, bytes| Some(if sender == 0 { response.clone() } else { bytes }));
     cluster.start_nodes([0, 3]);
+    cluster
+}
+
+#[test]
+fn certificate_for_another_block_is_reported_as_a_fork() {
+    let mut cluster = start_contradicted_follower(Some(Digest::ZERO));
+    cluster.run_until(|cluster| {
+        matches!(
+            cluster.get_node(3).chain.try_pop(),
+            Some(ChainInput::ForeignResults(_))
+        )
+    });
+    assert_eq!(cluster.get_node(3).settlements.get_certified_height(), 0);
+}
+
+#[test]
+fn contradicting_certificate_stops_the_node() {
+    let mut cluster = start_contradicted_follower(None);
     cluster.run_until(|cluster| cluster.get_node(3).supervisor.is_stopping());
     assert_eq!(cluster.get_node(3).settlements.get_certified_height(), 0);
     assert!(format!("{:#}", cluster.stop_nodes().unwrap_err()).contains("but this node computed"));

@@ -186,6 +186,15 @@ impl Certifier {
         !self.executed_blocks.is_empty()
     }
 
+    /// After a [`Divergence`], returns the certificate if it is on the results of another block. Then
+    /// the chain has forked, and the certificate goes to header sync as `ChainInput::ForeignResults`.
+    pub fn find_foreign_results(&self) -> Option<Arc<Certificate<ResultHeader>>> {
+        self.result_rounds
+            .iter_certified()
+            .find(|(own, certificate)| own.block_hash != certificate.statement.block_hash)
+            .map(|(_, certificate)| certificate.clone())
+    }
+
     fn queue_signature(&mut self, subject: Subject, height: u64, signature: Option<Signature>) {
         self.unsent_signatures
             .extend(signature.map(|signature| HeaderSignature {

@@ -145,6 +145,16 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
             .as_ref()
     }
 
+    /// Iterates over the heights that have both an own header and a certificate, which may differ.
+    pub fn iter_certified(&self) -> impl Iterator<Item = (&T, &Arc<Certificate<T>>)> {
+        self.rounds.values().filter_map(|round| {
+            Some((
+                round.collector.as_ref()?.get_statement(),
+                round.certificate.as_ref()?,
+            ))
+        })
+    }
+
     /// Returns whether the own header is known, but not certified.
     pub fn awaits_signatures(&self, height: u64) -> bool {
         self.rounds

@@ -2,7 +2,7 @@
 
 use vatrena_types::{BlockHeader, Digest, FinalizedBlock};
 
-use crate::fork_evidence::{FinalityProof, ForkEvidence};
+use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
 /// Returns the hash at `height`, from the stored block or else from its stored child.
 pub(super) fn find_finalized_hash(
@@ -31,7 +31,7 @@ pub(super) fn find_conflict(
 /// Pairs `conflicting` with the proof of the stored chain at `height`.
 pub(super) fn create_evidence(
     height: u64,
-    conflicting: FinalityProof,
+    conflicting: ConflictingProof,
     get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
 ) -> Box<ForkEvidence> {
     let own = FinalityProof::collect_blocks(height, &get_stored)

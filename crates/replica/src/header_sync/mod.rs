@@ -31,7 +31,7 @@ use self::{
 };
 use crate::{
     Peer, PeerIndex, Role,
-    fork_evidence::{FinalityProof, ForkEvidence},
+    fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence},
     routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
 };
 
@@ -155,6 +155,14 @@ impl HeaderSync {
             ChainInput::CheckCertificate(certificate) => self.check_certificate(certificate, store),
             ChainInput::SafetyViolation { height, proof } => {
                 self.report_conflict(height, proof, store)
+            }
+            ChainInput::ForeignResults(certificate) => {
+                let height = certificate.statement.height;
+                self.halt_with(create_evidence(
+                    height,
+                    ConflictingProof::Results(certificate),
+                    |height| store.get_block(height),
+                ));
             }
             ChainInput::Peer(PeerEvent::Connected(peer)) => {
                 self.fetcher.handle_connection(peer, true)
@@ -405,9 +413,11 @@ impl HeaderSync {
     }
 
     fn report_conflict(&mut self, height: u64, proof: FinalityProof, store: &impl HeaderStore) {
-        self.halt_with(create_evidence(height, proof, |height| {
-            store.get_block(height)
-        }));
+        self.halt_with(create_evidence(
+            height,
+            ConflictingProof::Commit(proof),
+            |height| store.get_block(height),
+        ));
     }
 
     fn halt_with(&mut self, evidence: Box<ForkEvidence>) {

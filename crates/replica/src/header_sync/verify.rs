@@ -8,7 +8,7 @@ use super::{
     conflict::{create_evidence, find_conflict},
     message::{MAX_RESPONSE_BYTES, get_chunk_length},
 };
-use crate::fork_evidence::{FinalityProof, ForkEvidence};
+use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
 /// Consecutive blocks without a certificate that one response may contribute. A peer that strips
 /// certificates would otherwise leave a stretch of the log that clients cannot verify in pieces.
@@ -111,7 +111,11 @@ fn check_conflicts(
     Err(FinalityProof::collect_blocks(block_height, get_block)
         .filter(|proof| proof.verify_hash(committee, conflict_height).is_ok())
         .map_or(ResponseError::WrongHeader(block_height), |proof| {
-            ResponseError::Fork(create_evidence(conflict_height, proof, &get_stored))
+            ResponseError::Fork(create_evidence(
+                conflict_height,
+                ConflictingProof::Commit(proof),
+                &get_stored,
+            ))
         }))
 }
 

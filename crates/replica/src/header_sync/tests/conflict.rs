@@ -2,14 +2,20 @@
 
 use std::sync::Arc;
 
-use vatrena_types::{BlockFields, BlockHeader, CommitVote, FinalizedBlock, testing::extend_block};
+use vatrena_ledger::create_result_header;
+use vatrena_types::{
+    BlockFields, BlockHeader, CommitVote, Digest, FinalizedBlock, testing::extend_block,
+};
 
 use super::{
     MemoryStore,
     catch_up::{Behavior, NETWORK, Simulation},
     create_chain, forge_block,
 };
-use crate::{fork_evidence::ForkEvidenceError, routing::ChainInput};
+use crate::{
+    fork_evidence::{ConflictingProof, ForkEvidenceError},
+    routing::ChainInput,
+};
 
 /// The first height at which the two chains differ.
 const FORK_HEIGHT: u64 = 12;
@@ -52,7 +58,7 @@ fn assert_halts(mut simulation: Simulation, chains: &[Vec<FinalizedBlock>; 2]) {
     expected.sort();
     assert_eq!(hashes, expected);
 
-    evidence.own = Some(evidence.conflicting.clone());
+    evidence.conflicting = ConflictingProof::Commit(evidence.own.clone().unwrap());
     assert_eq!(
         evidence.verify_evidence(&NETWORK.committee),
         Err(ForkEvidenceError::SameBlock(evidence.height))
@@ -122,5 +128,15 @@ fn header_from_a_write_ahead_log_that_joins_two_chains_halts_the_node() {
     let store = MemoryStore::new(&[&own[..15], &other[16..20]].concat());
     let mut simulation = Simulation::new(store, own, &[], false);
     simulation.handle_input(ChainInput::Header(other[15].header.clone()));
+    assert_halts(simulation, chains);
+}
+
+#[test]
+fn certified_results_of_another_block_halt_the_node() {
+    let chains @ [own, other] = &create_chains();
+    let mut simulation = Simulation::new(MemoryStore::new(own), own, &[], false);
+    let certificate =
+        NETWORK.certify_statement(create_result_header(&other[12].header, Digest::ZERO));
+    simulation.handle_input(ChainInput::ForeignResults(Arc::new(certificate)));
     assert_halts(simulation, chains);
 }
