@@ -186,7 +186,7 @@ impl BulkBackoff {
         Self {
             link_mbit_s,
             last_update: (Instant::now(), BulkUsage::default()),
-            steal: StealMeter::default(),
+            steal: StealMeter::start(),
             egress: ShareController::new(delta / 2),
             ingress: ShareController::new(delta / 2),
         }
@@ -198,8 +198,8 @@ impl BulkBackoff {
         let connected_count = (0..validator_count)
             .filter(|&peer| control_mesh.is_connected(peer))
             .count();
-        let keeps_moderate_share = self.steal.measure_share() > STARVED_STEAL_SHARE
-            || connected_count <= validator_count / 2;
+        let keeps_moderate_share =
+            self.steal.get_share() > STARVED_STEAL_SHARE || connected_count <= validator_count / 2;
         self.egress.keeps_moderate_share = keeps_moderate_share;
         self.ingress.keeps_moderate_share = keeps_moderate_share;
         let (outbound, inbound) = (0..control_mesh.get_peer_count())

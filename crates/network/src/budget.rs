@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::token_bucket::TokenBucket;
+use vatrena_flow::{RateLimit, RateLimiter};
+
+use crate::clock::Clock;
 
 /// A token bucket over the cost of one peer's input: its bytes plus the constants below. Excess input
 /// is delayed, not dropped: the mesh stops reading the peer's socket.
@@ -27,8 +29,9 @@ impl ReceiveLimit {
 /// `burst_bytes` caps the balance only while the peer has no input waiting. So a peer that sends
 /// within its limit is never throttled, however late this node reads.
 pub(crate) struct ReceiveBudget {
-    bucket: TokenBucket,
-    burst_bytes: usize,
+    clock: Clock,
+    limiter: RateLimiter,
+    burst_bytes: u64,
 }
 
 impl ReceiveBudget {
@@ -37,39 +40,47 @@ impl ReceiveBudget {
         limit: ReceiveLimit,
         max_backlog_time: Duration,
         previous: Option<Self>,
+        clock: Clock,
         now: Instant,
     ) -> Self {
-        let backlog_bytes = limit.bytes_per_second as f64 * max_backlog_time.as_secs_f64();
-        let capacity = limit.burst_bytes.saturating_add(backlog_bytes as u64);
-        let is_first = previous.is_none();
-        let mut bucket = previous.map(|previous| previous.bucket);
-        TokenBucket::set_limit(&mut bucket, Some((limit.bytes_per_second, capacity)), now);
-        let mut budget = Self {
-            bucket: bucket.expect("a limit creates a bucket"),
-            burst_bytes: limit.burst_bytes.max(1) as usize,
-        };
-        if is_first {
-            budget.cap_balance(now);
+        let ReceiveLimit {
+            bytes_per_second,
+            burst_bytes,
+        } = limit;
+        let backlog_bytes = bytes_per_second as f64 * max_backlog_time.as_secs_f64();
+        let capacity_bytes = burst_bytes.saturating_add(backlog_bytes as u64);
+        let initial = RateLimiter::new(RateLimit::per_second(bytes_per_second, burst_bytes));
+        let mut limiter = previous.map_or(initial, |previous| previous.limiter);
+        limiter.set_limit(
+            clock.get_elapsed(now),
+            RateLimit::per_second(bytes_per_second, capacity_bytes),
+        );
+        Self {
+            clock,
+            limiter,
+            burst_bytes: burst_bytes.max(1),
         }
-        budget
     }
 
     /// Applies the burst cap, given that no input was waiting at `idle_at`.
     pub(crate) fn cap_balance(&mut self, idle_at: Instant) {
-        let balance = self.bucket.refill_tokens(idle_at);
-        self.bucket
-            .consume_tokens(balance.saturating_sub(self.burst_bytes));
+        let excess_bytes = self
+            .get_balance(idle_at)
+            .saturating_sub(self.burst_bytes as usize);
+        self.charge_cost(idle_at, excess_bytes);
     }
 
-    pub(crate) fn get_balance(&mut self, now: Instant) -> usize {
-        self.bucket.refill_tokens(now)
+    pub(crate) fn get_balance(&self, now: Instant) -> usize {
+        self.limiter
+            .get_available_tokens(self.clock.get_elapsed(now)) as usize
     }
 
-    pub(crate) fn charge_cost(&mut self, cost_bytes: usize) {
-        self.bucket.consume_tokens(cost_bytes);
+    pub(crate) fn charge_cost(&mut self, now: Instant, cost_bytes: usize) {
+        self.limiter
+            .consume_tokens(self.clock.get_elapsed(now), cost_bytes as u64);
     }
 
     pub(crate) fn get_ready_time(&self) -> Instant {
-        self.bucket.get_ready_time()
+        self.clock.get_instant(self.limiter.get_ready_time(1))
     }
 }

@@ -3,13 +3,14 @@
 use std::io::{self, IoSlice, Write};
 use std::time::Instant;
 
+use crate::clock::Clock;
 use crate::config::{MeshConfig, Plane};
+use crate::connector::Authenticated;
 use crate::decoder::Decoded;
 use crate::error::ConnectionError;
 use crate::frame::{ChunkHeader, Priority};
 use crate::grant::{IssuedGrant, ReceivedGrant};
-use crate::handshake::Authenticated;
-use crate::probe::{Clock, Prober};
+use crate::probe::Prober;
 use crate::receiver::{BufferPool, Receiver, Step};
 use crate::send_queue::SendQueue;
 use crate::socket::Transport;
@@ -56,12 +57,7 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub(crate) fn new(authenticated: Authenticated, now: Instant, shared: &SharedState) -> Self {
-        let Authenticated {
-            mut transport,
-            mut tls,
-            records,
-            ..
-        } = authenticated;
+        let (mut transport, mut tls, records) = authenticated.into_parts();
         // `write_frames` encrypts only when no record is pending, which bounds the buffer.
         tls.set_buffer_limit(None);
         if let Some(link) = &mut transport.link {
@@ -74,7 +70,7 @@ impl Connection {
             receiver: Receiver::new(shared.config.max_frame_bytes, records),
             prober: Prober::default(),
             issued_grant: IssuedGrant::default(),
-            received_grant: ReceivedGrant::default(),
+            received_grant: ReceivedGrant::new(shared.clock),
             is_read_interest_set: true,
             last_received_at: now,
             write_blocked_since: None,
@@ -168,7 +164,7 @@ impl Connection {
             let byte_count = self
                 .send_queue
                 .encode_chunks(priority, max_bytes, &mut write_piece);
-            self.received_grant.consume_bytes(byte_count);
+            self.received_grant.consume_bytes(now, byte_count);
             total_bytes += byte_count;
         }
         result?;

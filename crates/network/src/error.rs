@@ -9,6 +9,9 @@ use thiserror::Error;
 use crate::decoder::DecodeError;
 use crate::preface::Refusal;
 
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+const REDIAL_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(1);
+
 /// Why [`Mesh::bind`](crate::Mesh::bind) failed.
 #[derive(Debug, Error)]
 pub enum BindError {
@@ -24,7 +27,7 @@ pub enum BindError {
     },
     #[error("max_frame_bytes {0} exceeds the wire format's limit of 16777215")]
     FrameLimit(usize),
-    #[error("cannot create the event queue")]
+    #[error("cannot create the event queues or the handshake thread")]
     EventQueue(#[from] io::Error),
 }
 
@@ -60,6 +63,8 @@ pub(crate) enum ConnectionError {
     Refused(Refusal),
     #[error("replaced by a new connection with the same key")]
     Replaced,
+    #[error("protocol violation: the handshake is longer than that of any peer")]
+    HandshakeTooLong,
     #[error("no handshake within {0:?}")]
     HandshakeTimeout(Duration),
     #[error("nothing received for {0:?}")]
@@ -69,12 +74,21 @@ pub(crate) enum ConnectionError {
 }
 
 impl ConnectionError {
+    pub(crate) fn get_redial_delay(&self) -> Duration {
+        match self {
+            Self::RefusedByPeer(Refusal::DuplicateKey | Refusal::TooFrequent) => REDIAL_DELAY,
+            _ if self.is_rejection() => REDIAL_DELAY_AFTER_REJECTION,
+            _ => REDIAL_DELAY,
+        }
+    }
+
     /// Whether the error points to a wrong configuration or a misbehaving peer, and not to an
     /// outage.
     pub(crate) fn is_rejection(&self) -> bool {
         matches!(
             self,
             Self::Tls(_)
+                | Self::HandshakeTooLong
                 | Self::Decode(_)
                 | Self::EmptyRecord(_)
                 | Self::Refused(_)

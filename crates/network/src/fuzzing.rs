@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use crate::MeshConfig;
+use crate::clock::Clock;
 use crate::decoder::{DecodeError, Decoded, Decoder};
 use crate::preface::{PREFACE_BYTES, check_preface, decode_verdict, encode_protocol_name};
-use crate::probe::{Clock, Prober};
+use crate::probe::Prober;
 
 const MAX_FRAME_BYTES: usize = 1_000;
 

@@ -7,8 +7,9 @@
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
+use crate::clock::Clock;
 use crate::frame::Priority;
-use crate::token_bucket::TokenBucket;
+use crate::pacer::Pacer;
 
 /// The share of the ingress rate that is always divided equally, so that an idle peer can start.
 const RESERVED_SHARE: f64 = 0.1;
@@ -86,34 +87,29 @@ pub(crate) fn allocate_grants(total_rate: f64, demands: &[f64]) -> Vec<f64> {
 }
 
 /// The sender's view of one connection.
-#[derive(Default)]
-pub(crate) struct ReceivedGrant(Option<TokenBucket>);
+pub(crate) struct ReceivedGrant(Pacer);
 
 impl ReceivedGrant {
+    pub(crate) fn new(clock: Clock) -> Self {
+        Self(Pacer::new(clock))
+    }
+
     pub(crate) fn set_rate(&mut self, grant: Option<NonZeroU64>, now: Instant) {
         let rate = grant.map(|rate| rate.get().max(MIN_GRANT_BYTES_PER_SECOND));
-        TokenBucket::set_pacing_rate(&mut self.0, rate, now);
+        self.0.set_rate(rate, now);
     }
 
-    pub(crate) fn get_available_bytes(&mut self, priority: Priority, now: Instant) -> usize {
-        self.0.as_mut().map_or(usize::MAX, |bucket| {
-            bucket.refill_tokens(now);
-            bucket.get_tokens_after(get_advance(priority))
-        })
+    pub(crate) fn get_available_bytes(&self, priority: Priority, now: Instant) -> usize {
+        self.0.get_available_bytes(now, get_advance(priority))
     }
 
-    pub(crate) fn consume_bytes(&mut self, byte_count: usize) {
-        if let Some(bucket) = &mut self.0 {
-            bucket.consume_tokens(byte_count);
-        }
+    pub(crate) fn consume_bytes(&mut self, now: Instant, byte_count: usize) {
+        self.0.consume_bytes(now, byte_count);
     }
 
     /// Returns when `priority` may be sent again, or `None` if it may be sent at `now`.
     pub(crate) fn get_resume_time(&self, priority: Priority, now: Instant) -> Option<Instant> {
-        let bucket = self.0.as_ref()?;
-        let advance = get_advance(priority);
-        (bucket.get_tokens_after(advance) == 0)
-            .then(|| bucket.get_ready_time().checked_sub(advance).unwrap_or(now))
+        self.0.get_resume_time(now, get_advance(priority))
     }
 }
 
@@ -138,13 +134,14 @@ mod tests {
 
     #[test]
     fn live_frames_run_ahead_of_the_grant_by_a_bounded_time() {
-        let (now, mut grant) = (Instant::now(), ReceivedGrant::default());
+        let now = Instant::now();
+        let mut grant = ReceivedGrant::new(Clock::new(now));
         grant.set_rate(NonZeroU64::new(1_000_000), now);
-        grant.consume_bytes(40_000);
+        grant.consume_bytes(now, 40_000);
         assert_eq!(grant.get_available_bytes(Priority::Repair, now), 0);
         assert!(grant.get_available_bytes(Priority::Live, now) > 0);
         assert_eq!(grant.get_resume_time(Priority::Live, now), None);
-        grant.consume_bytes(20_000);
+        grant.consume_bytes(now, 20_000);
         assert!(grant.get_resume_time(Priority::Live, now) > Some(now));
     }
 

@@ -9,7 +9,8 @@ use crate::config::Plane;
 use crate::frame::{Frame, Priority};
 use crate::socket::Socket;
 
-/// The hooks of one mesh. They run on the thread that owns it.
+/// The hooks of one mesh. They run on the thread that owns it, and during a handshake on the
+/// handshake thread.
 #[derive(Default)]
 pub struct MeshHooks {
     pub link_layer: Option<Box<dyn LinkLayer>>,

@@ -3,7 +3,8 @@
 //! A [`Mesh`] holds at most one TCP connection to each configured peer. A node runs two meshes,
 //! one per [`Plane`], on separate threads and ports, so that bulk data never queues in front of a
 //! control message. The owner of a mesh drives it: [`Mesh::send_frame`] queues frames,
-//! [`Mesh::flush_frames`] writes them, and [`Mesh::poll_events`] waits for input. There is no runtime.
+//! [`Mesh::flush_frames`] writes them, and [`Mesh::poll_events`] waits for input. There is no runtime;
+//! only handshakes run on a thread of the mesh's own.
 //!
 //! A connection has three layers:
 //!
@@ -14,9 +15,9 @@
 //! Frames of one priority arrive in order and at most once. Frames that are queued when a
 //! connection closes are lost; [`Event::Connected`] is the signal to send current state again.
 
-mod address;
 mod backoff;
 mod budget;
+mod clock;
 mod config;
 mod connection;
 mod connector;
@@ -26,9 +27,9 @@ mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod grant;
-mod handshake;
 mod hooks;
 mod mesh;
+mod pacer;
 mod peer;
 mod preface;
 mod probe;
@@ -36,9 +37,9 @@ mod receiver;
 mod record;
 mod send_queue;
 mod socket;
+mod socket_options;
 mod steal_time;
 pub mod tls;
-mod token_bucket;
 
 pub use backoff::{BulkBackoff, BulkShares, BulkUsage};
 pub use budget::ReceiveLimit;

@@ -9,9 +9,9 @@ use mio::{Interest, Registry, Token};
 use crate::budget::{ReceiveBudget, ReceiveLimit};
 use crate::config::MeshConfig;
 use crate::connection::{Connection, SharedState};
-use crate::connector::SOCKET_INTEREST;
 use crate::decoder::Decoded;
 use crate::error::ConnectionError;
+use crate::socket::SOCKET_INTEREST;
 
 /// Added to the wait of a throttled peer, so that it causes few wake-ups.
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(5);
@@ -55,12 +55,19 @@ impl Peer {
     pub(crate) fn set_receive_limit(
         &mut self,
         limit: Option<ReceiveLimit>,
-        config: &MeshConfig,
+        shared: &SharedState,
         now: Instant,
     ) {
         let previous = self.receive_budget.take();
-        self.receive_budget =
-            limit.map(|limit| ReceiveBudget::new(limit, config.idle_timeout, previous, now));
+        self.receive_budget = limit.map(|limit| {
+            ReceiveBudget::new(
+                limit,
+                shared.config.idle_timeout,
+                previous,
+                shared.clock,
+                now,
+            )
+        });
         self.throttled_until = None;
     }
 
@@ -72,12 +79,12 @@ impl Peer {
     }
 
     /// Whether the peer may have met a closed window although it sent within its limit.
-    pub(crate) fn is_window_at_risk(&mut self, now: Instant) -> bool {
+    pub(crate) fn is_window_at_risk(&self, now: Instant) -> bool {
         let Some(Connection { transport, .. }) = &self.connection else {
             return false;
         };
         let balance =
-            (self.receive_budget.as_mut()).map_or(usize::MAX, |budget| budget.get_balance(now));
+            (self.receive_budget.as_ref()).map_or(usize::MAX, |budget| budget.get_balance(now));
         self.throttled_until.is_none()
             && transport.socket.is_receive_buffer_half_full()
             && transport.get_unread_bytes().unwrap_or(0) <= balance as u64
@@ -148,28 +155,30 @@ impl Peer {
         if self.is_receive_paused || self.throttled_until.is_some() {
             return Ok(turn);
         }
-        loop {
-            if let Some(budget) = &mut self.receive_budget
-                && budget.get_balance(now) == 0
-            {
+        let balance =
+            (self.receive_budget.as_ref()).map_or(usize::MAX, |budget| budget.get_balance(now));
+        let result = loop {
+            if turn.cost_bytes >= balance.min(shared.config.turn_budget_bytes) {
+                turn.has_more_input = turn.cost_bytes < balance;
+                break Ok(());
+            }
+            match connection.run_receive_step(now, shared) {
+                Ok(Some(step)) => {
+                    turn.cost_bytes += step.cost_bytes;
+                    if let Some(Decoded::Frame(message)) = step.decoded {
+                        deliver(message);
+                    }
+                }
+                end => break end.map(drop),
+            }
+        };
+        if let Some(budget) = &mut self.receive_budget {
+            budget.charge_cost(now, turn.cost_bytes);
+            if turn.cost_bytes >= balance {
                 self.throttled_until = Some(budget.get_ready_time() + THROTTLE_INTERVAL);
-                return Ok(turn);
-            }
-            if turn.cost_bytes >= shared.config.turn_budget_bytes {
-                turn.has_more_input = true;
-                return Ok(turn);
-            }
-            let Some(step) = connection.run_receive_step(now, shared)? else {
-                return Ok(turn);
-            };
-            turn.cost_bytes += step.cost_bytes;
-            if let Some(budget) = &mut self.receive_budget {
-                budget.charge_cost(step.cost_bytes);
-            }
-            if let Some(Decoded::Frame(message)) = step.decoded {
-                deliver(message);
             }
         }
+        result.map(|()| turn)
     }
 
     /// Fails if the connection is idle or its socket has stayed full.

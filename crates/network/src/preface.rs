@@ -31,6 +31,8 @@ pub(crate) enum Refusal {
     UnknownKey = 5,
     #[error("another live connection uses the dialer's key")]
     DuplicateKey = 6,
+    #[error("the dialer reconnects too often")]
+    TooFrequent = 7,
 }
 
 /// Interprets a verdict byte.
@@ -45,6 +47,7 @@ pub(crate) fn decode_verdict(verdict: u8) -> Result<(), Refusal> {
         WrongChain,
         UnknownKey,
         DuplicateKey,
+        TooFrequent,
     ];
     Err(refusals
         .into_iter()

@@ -7,26 +7,14 @@
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
+use crate::clock::Clock;
+
 pub(crate) const PROBE_BYTES: usize = 32;
 
 /// The rate at which a minimum transit time rises, so that it follows the drift between two clocks.
 const MAX_DRIFT_PPM: i128 = 200;
 /// Probes that are answered at once, so that a new connection has an estimate after one round trip.
 const IMMEDIATE_REPLY_COUNT: u32 = 2;
-
-/// Microseconds since the creation of a mesh, starting at 1.
-#[derive(Clone, Copy)]
-pub(crate) struct Clock(Instant);
-
-impl Clock {
-    pub(crate) fn new(origin: Instant) -> Self {
-        Self(origin)
-    }
-
-    pub(crate) fn get_time_us(self, now: Instant) -> u64 {
-        now.saturating_duration_since(self.0).as_micros() as u64 + 1
-    }
-}
 
 /// Four little-endian 64-bit fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -215,7 +203,10 @@ mod tests {
     fn offset_ignores_queueing_and_round_trip_ignores_holding() {
         let origin = Instant::now();
         let mut now = origin + Duration::from_secs(10);
-        let (own_clock, peer_clock) = (Clock(origin), Clock(origin + Duration::from_secs(7)));
+        let (own_clock, peer_clock) = (
+            Clock::new(origin),
+            Clock::new(origin + Duration::from_secs(7)),
+        );
         let (mut own, mut peer) = (Prober::default(), Prober::default());
         let mut queueing_delay = None;
         for (outbound_ms, inbound_ms) in [(2, 40), (30, 2), (9, 5)] {
@@ -248,7 +239,7 @@ mod tests {
                 echo_received_at_us,
                 grant: None,
             };
-            prober.handle_probe(probe, now, Clock(now));
+            prober.handle_probe(probe, now, Clock::new(now));
             assert_eq!(prober.get_round_trip(), Some(Duration::ZERO));
             assert!(prober.get_offset_us().is_some() && prober.take_queueing_delay().is_some());
         }

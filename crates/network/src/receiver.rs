@@ -5,9 +5,8 @@ use std::io::{BufRead, Read};
 use crate::budget::ReceiveLimit;
 use crate::decoder::{Decoded, Decoder};
 use crate::error::ConnectionError;
-use crate::handshake::check_read;
 use crate::record::RecordTracker;
-use crate::socket::{Transport, ignore_would_block};
+use crate::socket::{Transport, check_read, ignore_would_block};
 
 /// A key update has 27 bytes and an alert 24. A larger record without data could pack many messages.
 const MAX_EMPTY_RECORD_BYTES: usize = 32;
@@ -45,9 +44,8 @@ pub(crate) struct Receiver {
     decoder: Decoder,
     /// Bytes read since the handshake.
     pub(crate) received_bytes: u64,
-    /// A prefix of `received_bytes` whose frames have all been returned. `None` until the frames
-    /// that came with the handshake have been.
-    pub(crate) handled_bytes: Option<u64>,
+    /// A prefix of `received_bytes` whose frames have all been returned.
+    pub(crate) handled_bytes: u64,
 }
 
 impl Receiver {
@@ -58,7 +56,7 @@ impl Receiver {
             records,
             decoder: Decoder::new(max_frame_bytes),
             received_bytes: 0,
-            handled_bytes: None,
+            handled_bytes: 0,
         }
     }
 
@@ -72,7 +70,7 @@ impl Receiver {
         if let Some(step) = self.decode_plaintext(tls)? {
             return Ok(Some(step));
         }
-        self.handled_bytes = Some(self.received_bytes - self.unprocessed.len() as u64);
+        self.handled_bytes = self.received_bytes - self.unprocessed.len() as u64;
         if self.unprocessed.is_empty() {
             self.buffer = pool.take_buffer();
             self.unprocessed = 0..check_read(transport.read(&mut self.buffer))?.unwrap_or(0);
@@ -119,13 +117,10 @@ impl Receiver {
 
     /// Passes the buffered bytes of one record to TLS. Returns their cost.
     fn process_record(&mut self, tls: &mut rustls::Connection) -> Result<usize, ConnectionError> {
-        let input = &self.buffer[self.unprocessed.clone()];
-        let (byte_count, record_bytes) = self.records.advance(input);
+        let mut input = &self.buffer[self.unprocessed.clone()];
+        let record_bytes = self.records.transfer_record(&mut input, tls)?;
+        let byte_count = self.unprocessed.len() - input.len();
         self.unprocessed.start += byte_count;
-        let mut input = &input[..byte_count];
-        while !input.is_empty() {
-            check_read(tls.read_tls(&mut input))?;
-        }
         let Some(record_bytes) = record_bytes else {
             return Ok(byte_count);
         };

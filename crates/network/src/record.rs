@@ -1,5 +1,8 @@
 //! The boundaries of TLS records, so that each record is processed and charged separately.
 
+use crate::error::ConnectionError;
+use crate::socket::check_read;
+
 const HEADER_BYTES: usize = 5;
 
 /// Follows the length fields of a TLS stream (RFC 8446, section 5.1).
@@ -11,9 +14,25 @@ pub(crate) struct RecordTracker {
 }
 
 impl RecordTracker {
+    /// Moves `input` into `tls`, up to the end of the current record. Returns the size of the record
+    /// if it has ended.
+    pub(crate) fn transfer_record(
+        &mut self,
+        input: &mut &[u8],
+        tls: &mut rustls::Connection,
+    ) -> Result<Option<usize>, ConnectionError> {
+        let (byte_count, record_bytes) = self.advance(input);
+        let mut part;
+        (part, *input) = input.split_at(byte_count);
+        while !part.is_empty() {
+            check_read(tls.read_tls(&mut part))?;
+        }
+        Ok(record_bytes)
+    }
+
     /// Advances over `input` up to the end of the current record. Returns the count of bytes passed,
     /// and the size of the record if it has ended.
-    pub(crate) fn advance(&mut self, input: &[u8]) -> (usize, Option<usize>) {
+    fn advance(&mut self, input: &[u8]) -> (usize, Option<usize>) {
         let missing_header = self.header.iter_mut().skip(self.passed_bytes);
         missing_header
             .zip(input)

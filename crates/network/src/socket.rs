@@ -5,35 +5,48 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::Instant;
 
+use mio::Interest;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Type};
 
 use crate::config::{MeshConfig, Plane};
+use crate::error::ConnectionError;
 use crate::hooks::Link;
+use crate::socket_options::{check_buffer_sizes, configure_socket};
 
-const LISTEN_BACKLOG: i32 = 1024;
-/// Unsent bytes that the kernel accepts. The rest stays in the send queue, where a higher priority
-/// can overtake it.
-const MAX_UNSENT_BYTES: u32 = 256 << 10;
-/// Takes a whole state exchange at once on a new connection, before the kernel has tuned the
-/// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
-const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;
-/// Holds what an honest peer sends during a stall of this node. The kernel caps it at
-/// `net.core.rmem_max`, and then doubles it.
-const CONTROL_RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+pub(crate) const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
+const LISTEN_BACKLOG: i32 = 4096;
 
-/// `TC_PRIO_INTERACTIVE`, the highest priority that needs no privilege. It selects the first band of
-/// the host's own queueing discipline, which the DSCP alone does not.
-const CONTROL_SOCKET_PRIORITY: u32 = 6;
+/// The options precede the TCP handshake, which fixes the window scale and starts congestion control.
+fn create_socket(address: SocketAddr, config: &MeshConfig) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    configure_socket(&SockRef::from(&socket), address, config)?;
+    Ok(socket)
+}
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+pub(crate) fn bind_listener(address: SocketAddr, config: &MeshConfig) -> io::Result<TcpListener> {
+    let socket = create_socket(address, config)?;
+    if config.plane == Plane::Control {
+        check_buffer_sizes(&SockRef::from(&socket))?;
+    }
     socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
+}
+
+/// Starts to connect. The stream becomes writable when the attempt has ended.
+pub(crate) fn connect_stream(address: SocketAddr, config: &MeshConfig) -> io::Result<TcpStream> {
+    let socket = create_socket(address, config)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
 }
 
 /// A TCP stream that returns `WouldBlock` without a system call while it is known not to be ready.
@@ -49,24 +62,8 @@ pub struct Socket {
 
 impl Socket {
     fn new(stream: TcpStream, remote_address: SocketAddr, config: &MeshConfig) -> io::Result<Self> {
-        let options = SockRef::from(&stream);
-        options.set_tcp_nodelay(true)?;
-        // A rate-based algorithm such as BBR paces the bursts of these mostly idle connections, which
-        // delays them; the mesh does its own pacing. A kernel without CUBIC keeps its default.
-        _ = options.set_tcp_congestion(b"cubic");
-        let traffic_class = u32::from(config.dscp) << 2;
-        match remote_address.ip().to_canonical().is_ipv4() {
-            true => options.set_tos_v4(traffic_class)?,
-            false => options.set_tclass_v6(traffic_class)?,
-        }
-        match config.plane {
-            Plane::Control => {
-                options.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
-                options.set_recv_buffer_size(CONTROL_RECEIVE_BUFFER_BYTES)?;
-                options.set_priority(CONTROL_SOCKET_PRIORITY)?;
-            }
-            Plane::Bulk => options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?,
-        }
+        // An accepted socket does not inherit every option of its listener.
+        configure_socket(&SockRef::from(&stream), remote_address, config)?;
         Ok(Self {
             stream,
             is_readable: false,
@@ -253,5 +250,13 @@ pub(crate) fn ignore_would_block<T>(result: io::Result<T>) -> io::Result<Option<
     match result {
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
         result => result.map(Some),
+    }
+}
+
+/// Maps `WouldBlock` to `None`, and the end of the stream to an error.
+pub(crate) fn check_read(result: io::Result<usize>) -> Result<Option<usize>, ConnectionError> {
+    match ignore_would_block(result)? {
+        Some(0) => Err(ConnectionError::ClosedByPeer),
+        byte_count => Ok(byte_count),
     }
 }

@@ -79,7 +79,7 @@ impl Mesh {
             // The budgets of peers whose readiness is not yet known must not count idle time.
             (0..self.peers.len()).for_each(|peer| self.schedule_read(peer));
             let is_interrupted = gap > self.shared.config.get_max_stall()
-                || (self.peers.iter_mut()).any(|peer| peer.is_window_at_risk(now));
+                || (self.peers.iter()).any(|peer| peer.is_window_at_risk(now));
             if is_interrupted {
                 self.pending_events.push(Event::InputInterrupted);
             }

@@ -6,7 +6,6 @@ use super::Mesh;
 use crate::error::{ConnectionError, SendError};
 use crate::frame::{Frame, Priority};
 use crate::hooks::FilterOutput;
-use crate::token_bucket::TokenBucket;
 
 /// Bytes written to one peer before the next peer is served.
 const WRITE_QUANTUM_BYTES: usize = 256 << 10;
@@ -42,8 +41,8 @@ impl Mesh {
             return;
         }
         let now = Instant::now();
-        if self.egress_budget.is_some() {
-            return self.flush_paced(now);
+        if let Some(burst_bytes) = self.egress_pacer.get_burst_bytes() {
+            return self.flush_paced(now, burst_bytes.min(WRITE_QUANTUM_BYTES));
         }
         for _ in 0..self.write_queue.get_length() {
             let Some(peer) = self.write_queue.pop_index() else {
@@ -75,7 +74,7 @@ impl Mesh {
 
     /// Paces the sum of all outgoing frames, or removes the pacing.
     pub fn set_egress_rate(&mut self, bytes_per_second: Option<u64>) {
-        TokenBucket::set_pacing_rate(&mut self.egress_budget, bytes_per_second, Instant::now());
+        self.egress_pacer.set_rate(bytes_per_second, Instant::now());
     }
 
     /// Returns the frame bytes that wait in all of the peer's send queues.
@@ -138,16 +137,12 @@ impl Mesh {
     }
 
     /// Spends the egress budget on the highest priority first, round robin among its peers.
-    fn flush_paced(&mut self, now: Instant) {
+    fn flush_paced(&mut self, now: Instant, quantum_bytes: usize) {
         for priority in Priority::ALL {
             loop {
-                let Some(budget) = &mut self.egress_budget else {
-                    return;
-                };
-                if budget.refill_tokens(now) == 0 {
+                if self.egress_pacer.get_available_bytes(now, Duration::ZERO) == 0 {
                     return;
                 }
-                let quantum_bytes = budget.get_capacity().min(WRITE_QUANTUM_BYTES);
                 let peers = &self.peers;
                 let is_eligible = |peer: usize| {
                     let connection = peers[peer].connection.as_ref();
@@ -175,9 +170,7 @@ impl Mesh {
         };
         match connection.write_frames(now, lowest_priority, budget_bytes, &mut self.shared) {
             Ok(byte_count) => {
-                if let Some(budget) = &mut self.egress_budget {
-                    budget.consume_tokens(byte_count);
-                }
+                self.egress_pacer.consume_bytes(now, byte_count);
                 state.write_deadline = None;
                 if connection.write_blocked_since.is_none()
                     && let Some(priority) = connection.send_queue.get_next_priority()
@@ -210,9 +203,11 @@ impl Mesh {
     }
 
     /// Returns when [`Mesh::flush_frames`] can next make progress.
-    pub(super) fn get_next_write_time(&self) -> Option<Instant> {
-        let budget = self.egress_budget.as_ref();
-        (!self.write_queue.is_empty())
-            .then(|| budget.map_or_else(Instant::now, TokenBucket::get_ready_time))
+    pub(super) fn get_next_write_time(&self, now: Instant) -> Option<Instant> {
+        (!self.write_queue.is_empty()).then(|| {
+            self.egress_pacer
+                .get_resume_time(now, Duration::ZERO)
+                .unwrap_or(now)
+        })
     }
 }

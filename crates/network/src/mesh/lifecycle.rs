@@ -7,10 +7,19 @@ use tracing::{debug, info};
 
 use super::{Event, Mesh};
 use crate::connection::Connection;
-use crate::connector::{HandshakeOutcome, SOCKET_INTEREST};
+use crate::connector::{Authenticated, HandshakeOutcome};
 use crate::error::ConnectionError;
-use crate::handshake::Authenticated;
 use crate::preface::{ACCEPTED, Refusal};
+use crate::socket::SOCKET_INTEREST;
+
+/// Each can cost a few system calls.
+const MAX_OUTCOMES_PER_POLL: usize = 8;
+
+/// A dialed stream whose acceptor has not yet sent its final verdict.
+pub(super) struct PendingDial {
+    pub(super) stream: Authenticated,
+    expires_at: Instant,
+}
 
 impl Mesh {
     /// Closes the connection to `peer` and drops its queued frames. The dialing side reconnects.
@@ -27,7 +36,10 @@ impl Mesh {
         }
         self.deadlines[peer] = None;
         self.barriers.release_peer(peer);
-        self.connector.schedule_dial(peer, &error, Instant::now());
+        let permitted_at =
+            (self.shared.clock).get_instant(self.connection_limiters[peer].get_ready_time(1));
+        let dial_at = permitted_at.max(Instant::now() + error.get_redial_delay());
+        self.connector.schedule_dial(peer, dial_at);
     }
 
     pub(super) fn maintain_connections(&mut self, now: Instant) {
@@ -40,63 +52,93 @@ impl Mesh {
         }
     }
 
-    pub(super) fn advance_handshakes(&mut self, now: Instant, is_maintenance_due: bool) {
-        let (config, registry) = (&self.shared.config, self.poll.registry());
-        for outcome in self
-            .connector
-            .advance_connections(now, is_maintenance_due, config, registry)
-        {
-            match outcome {
-                HandshakeOutcome::Authenticated(stream) if self.is_key_in_use(stream.peer, now) => {
-                    self.refuse_duplicate(stream);
+    /// Takes over the streams that the handshake thread has authenticated.
+    pub(super) fn adopt_streams(&mut self, now: Instant) {
+        for _ in 0..MAX_OUTCOMES_PER_POLL {
+            match self.connector.pop_outcome() {
+                None => return,
+                Some(HandshakeOutcome::DialFailed { peer, error }) => {
+                    self.peers[peer].statistics.last_error = Some(error.to_string());
                 }
-                HandshakeOutcome::Authenticated(stream) => {
+                Some(HandshakeOutcome::Authenticated(stream)) => {
                     let peer = stream.peer;
-                    if let Err(error) = self.install_connection(stream, now) {
+                    if let Err(error) = self.adopt_stream(stream, now) {
                         self.close_connection(peer, error);
                     }
                 }
-                HandshakeOutcome::DialFailed { peer, error } => {
-                    self.peers[peer].statistics.last_error = Some(error.to_string());
-                }
             }
+        }
+        self.waker.wake();
+    }
+
+    /// Installs the dialed streams whose verdict has arrived.
+    pub(super) fn advance_pending_dials(&mut self, now: Instant) {
+        for mut dial in std::mem::take(&mut self.pending_dials) {
+            let error = match dial.stream.receive_verdict(now) {
+                Ok(true) => {
+                    self.install_connection(dial.stream, now);
+                    continue;
+                }
+                Ok(false) if self.idle_at < dial.expires_at => {
+                    self.pending_dials.push(dial);
+                    continue;
+                }
+                Ok(false) => {
+                    ConnectionError::HandshakeTimeout(self.shared.config.handshake_timeout)
+                }
+                Err(error) => error,
+            };
+            if let ConnectionError::RefusedByPeer(refusal) = error {
+                (self.connector).log_failure(&dial.stream, ConnectionError::RefusedByPeer(refusal));
+            }
+            self.close_connection(dial.stream.peer, error);
         }
     }
 
-    fn is_key_in_use(&self, peer: usize, now: Instant) -> bool {
-        let silence = self.shared.config.replacement_silence;
-        self.get_connection(peer)
-            .is_some_and(|current| now < current.last_received_at + silence)
-    }
-
-    fn refuse_duplicate(&mut self, mut stream: Authenticated) {
-        self.peers[stream.peer].statistics.duplicate_count += 1;
-        // The verdict only explains the refusal. The connection closes in either case.
-        let _ = stream.send_verdict(Refusal::DuplicateKey as u8);
-        self.connector.log_failure(
-            &self.shared.config,
-            Some(stream.peer),
-            stream.transport.remote_address,
-            &ConnectionError::Refused(Refusal::DuplicateKey),
-        );
-    }
-
-    fn install_connection(
+    fn adopt_stream(
         &mut self,
         mut stream: Authenticated,
         now: Instant,
     ) -> Result<(), ConnectionError> {
         let peer = stream.peer;
+        if stream.is_inbound()
+            && let Some(refusal) = self.check_inbound_stream(peer, now)
+        {
+            // The verdict only explains the refusal. The connection closes in either case.
+            _ = stream.send_verdict(refusal as u8);
+            (self.connector).log_failure(&stream, ConnectionError::Refused(refusal));
+            return Ok(());
+        }
         if self.is_connected(peer) {
             self.close_connection(peer, ConnectionError::Replaced);
         }
+        let socket = stream.transport.get_stream();
+        (self.poll.registry()).register(socket, Token(peer), SOCKET_INTEREST)?;
         if stream.is_inbound() {
             stream.send_verdict(ACCEPTED)?;
+            self.install_connection(stream, now);
+        } else {
+            let expires_at = now + self.shared.config.handshake_timeout;
+            self.pending_dials.push(PendingDial { stream, expires_at });
         }
-        let socket = stream.transport.get_stream();
-        self.poll
-            .registry()
-            .reregister(socket, Token(peer), SOCKET_INTEREST)?;
+        Ok(())
+    }
+
+    fn check_inbound_stream(&mut self, peer: usize, now: Instant) -> Option<Refusal> {
+        let silence = self.shared.config.replacement_silence;
+        let current = self.get_connection(peer);
+        if current.is_some_and(|current| self.idle_at < current.last_received_at + silence) {
+            self.peers[peer].statistics.duplicate_count += 1;
+            return Some(Refusal::DuplicateKey);
+        }
+        let is_permitted =
+            self.connection_limiters[peer].has_tokens(self.shared.clock.get_elapsed(now));
+        (!is_permitted).then_some(Refusal::TooFrequent)
+    }
+
+    fn install_connection(&mut self, stream: Authenticated, now: Instant) {
+        let peer = stream.peer;
+        self.connection_limiters[peer].consume_tokens(self.shared.clock.get_elapsed(now), 1);
         let mut connection = Connection::new(stream, now, &self.shared);
         connection.issued_grant.set_rate(self.get_initial_grant());
         self.peers[peer].connection = Some(connection);
@@ -105,6 +147,5 @@ impl Mesh {
         self.schedule_read(peer);
         self.write_queue.push_index(peer);
         debug!(plane = %self.shared.config.plane, peer, "peer connected");
-        Ok(())
     }
 }

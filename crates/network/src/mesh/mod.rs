@@ -15,21 +15,25 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
+use vatrena_flow::{RateLimit, RateLimiter};
 
 use self::barrier::Barriers;
 use self::index_queue::IndexQueue;
+use self::lifecycle::PendingDial;
 use crate::config::MeshConfig;
 use crate::connection::{Connection, SharedState};
 use crate::connector::Connector;
 use crate::error::BindError;
 use crate::frame::MAX_WIRE_FRAME_BYTES;
 use crate::hooks::{FilterOutput, FrameFilter, MeshHooks};
+use crate::pacer::Pacer;
 use crate::peer::{Peer, PeerStatistics};
 use crate::probe::QueueingDelay;
-use crate::token_bucket::TokenBucket;
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
-/// Period of dialing and of timeout checks. One timer for all peers keeps wake-ups few.
+/// The connections of one peer. Each makes the owner of the mesh send its whole state.
+const CONNECTION_LIMIT: RateLimit = RateLimit::per_second(1, 4);
+/// Period of timeout checks. One timer for all peers keeps wake-ups few.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What [`Mesh::poll_events`] reports. For each peer, `Connected` and `Disconnected` alternate, and
@@ -69,6 +73,8 @@ pub struct Mesh {
     readiness_events: Events,
     waker: Waker,
     connector: Connector,
+    pending_dials: Vec<PendingDial>,
+    connection_limiters: Vec<RateLimiter>,
     peers: Vec<Peer>,
     /// [`Peer::get_next_deadline`] of each peer, apart from the peers so that a scan is cheap.
     deadlines: Vec<Option<Instant>>,
@@ -80,7 +86,7 @@ pub struct Mesh {
     barriers: Barriers,
     /// Peers that have output and whose socket is not known to be full.
     write_queue: IndexQueue,
-    egress_budget: Option<TokenBucket>,
+    egress_pacer: Pacer,
     grants_updated_at: Instant,
     next_maintenance_at: Instant,
     pending_events: Vec<Event>,
@@ -88,7 +94,8 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    /// Binds the listener. Dialing starts with the first [`Mesh::poll_events`].
+    /// Binds the listener and starts the handshake thread. Only [`Mesh::poll_events`] completes a
+    /// connection.
     pub fn bind(config: MeshConfig, hooks: MeshHooks) -> Result<Self, BindError> {
         if config.max_frame_bytes > MAX_WIRE_FRAME_BYTES {
             return Err(BindError::FrameLimit(config.max_frame_bytes));
@@ -105,15 +112,19 @@ impl Mesh {
         let now = Instant::now();
         let poll = Poll::new()?;
         let peer_count = config.peers.len();
+        let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?));
+        let shared = SharedState::new(config, now);
         let create_peer = |_| {
             let mut peer = Peer::default();
-            peer.set_receive_limit(config.receive_limit, &config, now);
+            peer.set_receive_limit(shared.config.receive_limit, &shared, now);
             peer
         };
         let mut mesh = Self {
-            readiness_events: Events::with_capacity(2 * peer_count + 1024),
-            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
-            connector: Connector::bind(&config, hooks.link_layer, poll.registry(), now)?,
+            readiness_events: Events::with_capacity(peer_count + 1),
+            connector: Connector::start(&shared.config, hooks.link_layer, waker.clone())?,
+            waker,
+            pending_dials: Vec::new(),
+            connection_limiters: vec![RateLimiter::new(CONNECTION_LIMIT); peer_count],
             peers: (0..peer_count).map(create_peer).collect(),
             deadlines: vec![None; peer_count],
             read_queue: IndexQueue::new(peer_count),
@@ -121,12 +132,12 @@ impl Mesh {
             last_run_at: now,
             barriers: Barriers::default(),
             write_queue: IndexQueue::new(peer_count),
-            egress_budget: None,
+            egress_pacer: Pacer::new(shared.clock),
             grants_updated_at: now,
             next_maintenance_at: now,
             pending_events: Vec::new(),
             frame_filter: hooks.frame_filter,
-            shared: SharedState::new(config, now),
+            shared,
             poll,
         };
         mesh.set_egress_rate(mesh.shared.config.egress_bytes_per_second);
@@ -220,16 +231,16 @@ impl Mesh {
         self.wait_for_readiness(timeout);
         let now = self.detect_stall(timeout);
         self.handle_deadlines(now);
+        self.advance_pending_dials(now);
         self.idle_at = checked_at;
         self.read_from_peers();
         // Timeouts are checked after reading, so that a stall of this process closes nothing.
-        let is_maintenance_due = now >= self.next_maintenance_at;
-        if is_maintenance_due {
+        if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
             self.update_grants(now);
             self.maintain_connections(now);
         }
-        self.advance_handshakes(now, is_maintenance_due);
+        self.adopt_streams(now);
         self.advance_barriers();
         events.append(&mut self.pending_events);
     }
@@ -249,8 +260,10 @@ impl Mesh {
                 .and_then(|filter| filter.get_next_deadline());
             let deadlines = [
                 filter_deadline,
-                self.connector.get_next_deadline(),
-                self.get_next_write_time(),
+                (self.pending_dials.iter())
+                    .filter_map(|dial| dial.stream.transport.get_link_deadline())
+                    .min(),
+                self.get_next_write_time(now),
             ];
             let deadline = (self.deadlines.iter().chain(&deadlines).flatten())
                 .fold(self.next_maintenance_at, |earliest, deadline| {
@@ -282,8 +295,12 @@ impl Mesh {
                     connection.transport.handle_readiness(event);
                     self.schedule_read(index);
                 }
-                Some(_) => {}
-                None => self.connector.handle_readiness(event),
+                _ => {
+                    let mut streams = self.pending_dials.iter_mut().map(|dial| &mut dial.stream);
+                    if let Some(stream) = streams.find(|stream| stream.peer == index) {
+                        stream.transport.handle_readiness(event);
+                    }
+                }
             }
         }
         self.readiness_events = events;

@@ -16,7 +16,7 @@ impl Mesh {
 
     pub fn set_receive_limit(&mut self, peer: usize, limit: Option<ReceiveLimit>) {
         self.schedule_read(peer);
-        self.peers[peer].set_receive_limit(limit, &self.shared.config, self.idle_at);
+        self.peers[peer].set_receive_limit(limit, &self.shared, self.idle_at);
     }
 
     /// Stops or resumes reading from `peer`, so that TCP flow control pushes back on it. The
@@ -56,9 +56,9 @@ impl Mesh {
                 Ok(turn) if turn.has_more_input => {
                     spent_bytes += turn.cost_bytes;
                     self.read_queue.push_index(peer);
-                    let connection = self.get_connection(peer);
-                    if let Some(bytes) = connection.and_then(|entry| entry.receiver.handled_bytes) {
-                        self.barriers.record_progress(peer, bytes);
+                    if let Some(connection) = &self.peers[peer].connection {
+                        self.barriers
+                            .record_progress(peer, connection.receiver.handled_bytes);
                     }
                 }
                 Ok(turn) => {

@@ -1,6 +1,9 @@
 //! Meshes connected over loopback, driven from the test's thread.
 
 mod barrier;
+mod floods;
+mod handshakes;
+mod raw_peer;
 mod support;
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};

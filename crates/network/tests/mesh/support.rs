@@ -115,3 +115,8 @@ pub fn create_frame(tag: u8, size_bytes: usize) -> Frame {
         body: (1..size_bytes).map(|index| (index % 251) as u8).collect(),
     }
 }
+
+pub fn get_thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap()
+}

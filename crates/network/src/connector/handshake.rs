@@ -5,8 +5,10 @@
 //!   preface, TLS ClientHello     ->
 //!                                <-   verdict on the preface, TLS ServerHello ... Finished
 //!   TLS Certificate ... Finished ->
-//!                                <-   verdict on duplicate keys (encrypted), frames
+//!                                <-   final verdict (encrypted), frames
 //! ```
+//!
+//! The last two flights are sent by the threads of the meshes.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -19,13 +21,58 @@ use crate::error::ConnectionError;
 use crate::hooks::LinkLayer;
 use crate::preface::{self, ACCEPTED, PREFACE_BYTES, Refusal};
 use crate::record::RecordTracker;
-use crate::socket::{Transport, ignore_would_block};
+use crate::socket::{Transport, check_read};
 use crate::tls;
 
 /// A new attempt is faster than the kernel's exponential SYN retransmission after a partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bytes that one handshake may receive per call, against a peer that streams useless records.
-const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+/// A dialer sends the preface at once, so this need only cover retransmissions.
+const PREFACE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The TLS bytes that either side receives in a handshake. An honest peer sends about half of this.
+const MAX_HANDSHAKE_BYTES: usize = 1024;
+/// The record of the final verdict: header, verdict, content type and authentication tag.
+const VERDICT_RECORD_BYTES: usize = 5 + 1 + 1 + 16;
+
+pub(super) enum Progress {
+    Pending,
+    /// The preface is valid, and TLS starts once `is_admitted` is set.
+    AwaitingAdmission,
+    Complete,
+}
+
+/// Passes a bounded number of bytes to TLS.
+struct RecordReader {
+    records: RecordTracker,
+    remaining_bytes: usize,
+}
+
+impl RecordReader {
+    /// Reads and processes records. Returns whether there was input.
+    fn read_records(
+        &mut self,
+        transport: &mut Transport,
+        tls: &mut rustls::Connection,
+    ) -> Result<bool, ConnectionError> {
+        if self.remaining_bytes == 0 {
+            return Err(ConnectionError::HandshakeTooLong);
+        }
+        let buffer = &mut [0; MAX_HANDSHAKE_BYTES][..self.remaining_bytes];
+        let Some(byte_count) = check_read(transport.read(buffer))? else {
+            return Ok(false);
+        };
+        self.remaining_bytes -= byte_count;
+        let mut input = &buffer[..byte_count];
+        while !input.is_empty() {
+            self.records.transfer_record(&mut input, tls)?;
+        }
+        if let Err(error) = tls.process_new_packets() {
+            // The alert tells the peer the cause. The connection closes in either case.
+            let _ = transport.write_records(tls);
+            return Err(error.into());
+        }
+        Ok(true)
+    }
+}
 
 enum Stage {
     Connecting,
@@ -33,6 +80,7 @@ enum Stage {
         preface: [u8; PREFACE_BYTES],
         received_bytes: usize,
     },
+    AwaitingAdmission,
     AwaitingVerdict(Box<rustls::Connection>),
     Authenticating(Box<rustls::Connection>),
 }
@@ -42,7 +90,7 @@ pub(crate) struct Authenticated {
     pub(crate) peer: usize,
     pub(crate) transport: Transport,
     pub(crate) tls: Box<rustls::Connection>,
-    pub(crate) records: RecordTracker,
+    reader: RecordReader,
 }
 
 impl Authenticated {
@@ -50,6 +98,25 @@ impl Authenticated {
     pub(crate) fn send_verdict(&mut self, verdict: u8) -> io::Result<()> {
         self.tls.writer().write_all(&[verdict])?;
         self.transport.write_records(&mut self.tls).map(drop)
+    }
+
+    /// Sends the dialer's last flight. Returns whether the acceptor has accepted the connection.
+    pub(crate) fn receive_verdict(&mut self, now: Instant) -> Result<bool, ConnectionError> {
+        self.transport.advance_link(now)?;
+        self.transport.write_records(&mut self.tls)?;
+        while !read_verdict(&mut self.tls.reader())? {
+            if !self
+                .reader
+                .read_records(&mut self.transport, &mut self.tls)?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn into_parts(self) -> (Transport, Box<rustls::Connection>, RecordTracker) {
+        (self.transport, self.tls, self.reader.records)
     }
 
     pub(crate) fn is_inbound(&self) -> bool {
@@ -62,9 +129,10 @@ pub(crate) struct Handshake {
     /// The dialed peer, or the peer that the preface claims.
     pub(crate) peer: Option<usize>,
     pub(crate) is_outbound: bool,
-    pub(crate) started_at: Instant,
+    pub(crate) is_admitted: bool,
+    started_at: Instant,
     stage: Stage,
-    records: RecordTracker,
+    reader: RecordReader,
 }
 
 impl Handshake {
@@ -84,38 +152,59 @@ impl Handshake {
             is_outbound,
             started_at: now,
             stage,
-            records: RecordTracker::default(),
+            is_admitted: false,
+            reader: RecordReader {
+                records: RecordTracker::default(),
+                remaining_bytes: MAX_HANDSHAKE_BYTES,
+            },
         }
     }
 
-    /// Performs all IO that is possible now. Returns whether the handshake is complete.
-    pub(crate) fn advance_stage(
+    /// Returns when the handshake needs [`Handshake::advance_stage`] even if its socket reports nothing.
+    pub(super) fn get_next_deadline(&self, config: &MeshConfig) -> Instant {
+        let expires_at = self.started_at + self.get_timeout(config);
+        (self.transport.get_link_deadline()).map_or(expires_at, |time| time.min(expires_at))
+    }
+
+    fn get_timeout(&self, config: &MeshConfig) -> Duration {
+        match self.stage {
+            Stage::Connecting => CONNECT_TIMEOUT,
+            Stage::AwaitingPreface { .. } => PREFACE_TIMEOUT.min(config.handshake_timeout),
+            _ => config.handshake_timeout,
+        }
+    }
+
+    /// Performs all IO that is possible now.
+    pub(super) fn advance_stage(
         &mut self,
         now: Instant,
         config: &MeshConfig,
         link_layer: &mut Option<Box<dyn LinkLayer>>,
-    ) -> Result<bool, ConnectionError> {
+    ) -> Result<Progress, ConnectionError> {
         self.transport.advance_link(now)?;
         match self.stage {
             Stage::Connecting => self.send_preface(now, config, link_layer)?,
-            Stage::AwaitingPreface { .. } => self.receive_preface(now, config, link_layer)?,
+            Stage::AwaitingPreface { .. } => self.receive_preface(config)?,
+            Stage::AwaitingAdmission if self.is_admitted => {
+                self.start_server(now, config, link_layer)?
+            }
             _ => {}
         }
         self.receive_preface_verdict()?;
         if self.exchange_records()? {
-            return Ok(true);
+            return Ok(Progress::Complete);
         }
-        let timeout = match self.stage {
-            Stage::Connecting => CONNECT_TIMEOUT,
-            _ => config.handshake_timeout,
-        };
-        match now < self.started_at + timeout {
-            true => Ok(false),
-            false => Err(ConnectionError::HandshakeTimeout(timeout)),
+        let timeout = self.get_timeout(config);
+        match self.stage {
+            _ if now >= self.started_at + timeout => {
+                Err(ConnectionError::HandshakeTimeout(timeout))
+            }
+            Stage::AwaitingAdmission => Ok(Progress::AwaitingAdmission),
+            _ => Ok(Progress::Pending),
         }
     }
 
-    /// Converts a handshake for which [`Handshake::advance_stage`] returned `true`.
+    /// Converts a handshake for which [`Handshake::advance_stage`] returned [`Progress::Complete`].
     pub(crate) fn finish_handshake(self) -> Authenticated {
         let (Some(peer), Stage::Authenticating(tls)) = (self.peer, self.stage) else {
             unreachable!("the handshake is not complete");
@@ -124,7 +213,10 @@ impl Handshake {
             peer,
             transport: self.transport,
             tls,
-            records: self.records,
+            reader: RecordReader {
+                remaining_bytes: VERDICT_RECORD_BYTES,
+                ..self.reader
+            },
         }
     }
 
@@ -167,12 +259,7 @@ impl Handshake {
         Ok(())
     }
 
-    fn receive_preface(
-        &mut self,
-        now: Instant,
-        config: &MeshConfig,
-        link_layer: &mut Option<Box<dyn LinkLayer>>,
-    ) -> Result<(), ConnectionError> {
+    fn receive_preface(&mut self, config: &MeshConfig) -> Result<(), ConnectionError> {
         let Stage::AwaitingPreface {
             preface,
             received_bytes,
@@ -189,8 +276,18 @@ impl Handshake {
         }
         let verdict = preface::check_preface(config, preface);
         socket.write_all(&[verdict.map_or_else(|refusal| refusal as u8, |_| ACCEPTED)])?;
-        let peer = verdict.map_err(ConnectionError::Refused)?;
-        self.peer = Some(peer);
+        self.peer = Some(verdict.map_err(ConnectionError::Refused)?);
+        self.stage = Stage::AwaitingAdmission;
+        Ok(())
+    }
+
+    fn start_server(
+        &mut self,
+        now: Instant,
+        config: &MeshConfig,
+        link_layer: &mut Option<Box<dyn LinkLayer>>,
+    ) -> Result<(), ConnectionError> {
+        let peer = self.peer.expect("the preface names a peer");
         self.open_link(now, config, link_layer, peer)?;
         let mut tls_config =
             tls::build_mutual_server_config(&config.identity, &config.peers[peer].key);
@@ -218,37 +315,16 @@ impl Handshake {
         let Stage::Authenticating(tls) = &mut self.stage else {
             return Ok(false);
         };
-        let mut received_bytes = 0;
-        while received_bytes < MAX_HANDSHAKE_BYTES {
+        while tls.is_handshaking() {
             self.transport.write_records(tls)?;
-            if !tls.is_handshaking() {
-                if tls.alpn_protocol().is_none() {
-                    return Err(ConnectionError::Refused(Refusal::WrongProtocol));
-                }
-                if !self.is_outbound || read_verdict(&mut tls.reader())? {
-                    return Ok(true);
-                }
-            }
-            let mut buffer = [0; 1024];
-            let Some(byte_count) = check_read(self.transport.read(&mut buffer))? else {
-                break;
-            };
-            received_bytes += byte_count;
-            let mut input = &buffer[..byte_count];
-            while !input.is_empty() {
-                let mut part;
-                (part, input) = input.split_at(self.records.advance(input).0);
-                while !part.is_empty() {
-                    check_read(tls.read_tls(&mut part))?;
-                }
-            }
-            if let Err(error) = tls.process_new_packets() {
-                // The alert tells the peer the cause. The connection closes in either case.
-                let _ = self.transport.write_records(tls);
-                return Err(error.into());
+            if !self.reader.read_records(&mut self.transport, tls)? {
+                return Ok(false);
             }
         }
-        Ok(false)
+        match tls.alpn_protocol() {
+            Some(_) => Ok(true),
+            None => Err(ConnectionError::Refused(Refusal::WrongProtocol)),
+        }
     }
 }
 
@@ -260,12 +336,4 @@ fn read_verdict(reader: &mut impl Read) -> Result<bool, ConnectionError> {
     }
     preface::decode_verdict(verdict[0]).map_err(ConnectionError::RefusedByPeer)?;
     Ok(true)
-}
-
-/// Maps `WouldBlock` to `None`, and the end of the stream to an error.
-pub(crate) fn check_read(result: io::Result<usize>) -> Result<Option<usize>, ConnectionError> {
-    match ignore_would_block(result)? {
-        Some(0) => Err(ConnectionError::ClosedByPeer),
-        byte_count => Ok(byte_count),
-    }
 }

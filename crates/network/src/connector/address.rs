@@ -1,4 +1,4 @@
-//! Name resolution that never blocks the thread of a mesh.
+//! Name resolution that never blocks the handshake thread.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};

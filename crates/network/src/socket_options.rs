@@ -1,0 +1,96 @@
+//! The options of every socket of a mesh.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Once;
+
+use socket2::SockRef;
+use tracing::info;
+
+use crate::config::{MeshConfig, Plane};
+
+/// Unsent bytes that the kernel accepts. The rest stays in the send queue, where a higher priority
+/// can overtake it.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// Takes a whole state exchange at once on a new connection, before the kernel has tuned the
+/// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
+const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;
+/// Holds what an honest peer sends during a stall of this node. The kernel caps it at
+/// `net.core.rmem_max`, and then doubles it.
+const CONTROL_RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+/// `TC_PRIO_INTERACTIVE`, the highest priority that needs no privilege. It selects the first band of
+/// the host's own queueing discipline, which the DSCP alone does not.
+const CONTROL_SOCKET_PRIORITY: u32 = 6;
+
+/// Sets the options of a socket whose local or remote address is `address`.
+pub(crate) fn configure_socket(
+    socket: &SockRef<'_>,
+    address: SocketAddr,
+    config: &MeshConfig,
+) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    select_congestion_control(socket);
+    let traffic_class = u32::from(config.dscp) << 2;
+    match address.ip().to_canonical().is_ipv4() {
+        true => socket.set_tos_v4(traffic_class)?,
+        false => socket.set_tclass_v6(traffic_class)?,
+    }
+    match config.plane {
+        Plane::Control => {
+            socket.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
+            socket.set_recv_buffer_size(CONTROL_RECEIVE_BUFFER_BYTES)?;
+            socket.set_priority(CONTROL_SOCKET_PRIORITY)
+        }
+        Plane::Bulk => socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES),
+    }
+}
+
+/// A rate-based algorithm such as BBR paces the bursts of these mostly idle connections, which delays
+/// them; the mesh does its own pacing. Where CUBIC needs a privilege, Reno takes its place: it is
+/// window-based too, built into every kernel and permitted to every user.
+fn select_congestion_control(socket: &SockRef<'_>) {
+    static NOTICE: Once = Once::new();
+    if let Err(error) = socket.set_tcp_congestion(b"cubic") {
+        let is_reno_set = socket.set_tcp_congestion(b"reno").is_ok();
+        NOTICE.call_once(|| {
+            info!(%error, is_reno_set, "TCP CUBIC is unavailable, so peer connections use Reno; deploy/90-vatrena.conf permits CUBIC");
+        });
+    }
+}
+
+/// Logs if the kernel has capped the buffers of a configured control socket.
+pub(crate) fn check_buffer_sizes(socket: &SockRef<'_>) -> io::Result<()> {
+    let (send_bytes, receive_bytes) = (socket.send_buffer_size()?, socket.recv_buffer_size()?);
+    if send_bytes < CONTROL_SEND_BUFFER_BYTES || receive_bytes < CONTROL_RECEIVE_BUFFER_BYTES {
+        info!(
+            send_bytes,
+            receive_bytes,
+            "net.core.wmem_max or rmem_max caps the control sockets, so a short stall can close \
+             connections; install deploy/90-vatrena.conf"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    #[test]
+    fn unprivileged_thread_gets_a_window_based_algorithm() {
+        // Capabilities belong to a thread, so this affects no other test.
+        let algorithm = std::thread::spawn(|| {
+            let mut sets = capabilities(None).unwrap();
+            sets.effective = CapabilitySet::empty();
+            set_capabilities(None, sets).unwrap();
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            select_congestion_control(&SockRef::from(&socket));
+            socket.tcp_congestion().unwrap()
+        });
+        let algorithm = algorithm.join().unwrap();
+        assert!(algorithm.starts_with(b"cubic") || algorithm.starts_with(b"reno"));
+    }
+}

@@ -1,0 +1,128 @@
+//! The limits on handshakes and reconnections.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use socket2::{Domain, Socket, Type};
+use vatrena_network::{Event, MeshHooks, Plane};
+
+use crate::raw_peer::{connect_peer, create_dialer, take_records};
+use crate::support::*;
+
+/// Returns the preface and ClientHello that anyone can send in the name of peer 1.
+fn create_stranger_hello(extra_name_count: usize) -> Vec<u8> {
+    let (preface, mut tls) = create_dialer(Plane::Bulk, 1, 9, extra_name_count);
+    [preface, take_records(&mut tls)].concat()
+}
+
+/// Connects from another loopback address than the members'.
+fn connect_stranger(node: &Node, request: &[u8]) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket
+        .bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into())
+        .unwrap();
+    socket
+        .connect(&node.mesh.get_local_address().unwrap().into())
+        .unwrap();
+    let mut stream = TcpStream::from(socket);
+    stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    stream.write_all(request).unwrap();
+    stream
+}
+
+/// Returns the count of bytes that the stream delivers before it ends.
+fn read_until_closed(stream: &mut TcpStream) -> usize {
+    let mut response = Vec::new();
+    if let Err(error) = stream.read_to_end(&mut response) {
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    }
+    response.len()
+}
+
+#[test]
+fn simultaneous_client_hellos_cost_the_thread_of_the_mesh_nothing() {
+    let mut nodes = start_nodes(1, |_, _, _| {});
+    let hello = create_stranger_hello(0);
+    let (prefix, last_byte) = hello.split_at(hello.len() - 1);
+    let mut streams: Vec<_> = (0..250)
+        .map(|_| connect_stranger(&nodes[0], prefix))
+        .collect();
+    for stream in &mut streams {
+        stream.write_all(last_byte).unwrap();
+    }
+    // Every ServerHello arrives although the mesh has never been polled.
+    for stream in &mut streams {
+        stream.read_exact(&mut [0; 100]).unwrap();
+    }
+    let started_at = get_thread_cpu_time();
+    nodes[0].mesh.poll_events(Duration::ZERO, &mut Vec::new());
+    assert!(get_thread_cpu_time() - started_at < Duration::from_millis(10));
+}
+
+#[test]
+fn long_client_hello_gets_no_answer() {
+    let nodes = start_nodes(1, |_, config, _| {
+        config.handshake_timeout = 2 * TEST_TIMEOUT
+    });
+    let mut stream = connect_stranger(&nodes[0], &create_stranger_hello(6_000));
+    assert!(read_until_closed(&mut stream) <= 1);
+}
+
+#[test]
+fn strangers_evict_only_their_own_handshakes() {
+    let mut nodes = start_nodes(1, |_, config, _| {
+        config.handshake_timeout = 2 * TEST_TIMEOUT
+    });
+    let (preface, mut tls) = create_dialer(Plane::Bulk, 1, 1, 0);
+    let mut member = TcpStream::connect(nodes[0].mesh.get_local_address().unwrap()).unwrap();
+    member.write_all(&preface).unwrap();
+    member.read_exact(&mut [0]).unwrap();
+
+    let mut strangers: Vec<_> = (0..300)
+        .map(|_| connect_stranger(&nodes[0], &preface))
+        .collect();
+    for stream in &mut strangers[..40] {
+        read_until_closed(stream);
+    }
+    tls.complete_io(&mut member).unwrap();
+    nodes.push(start_node(create_config(2, &nodes), MeshHooks::default()));
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].mesh.is_connected(1) && nodes[0].mesh.is_connected(2)
+    });
+}
+
+/// Asserts the limit of 4 connections at once and 1 a second.
+fn assert_connection_limit(node: &Node, peer: usize, started_at: Instant) {
+    let connection_count = node.mesh.get_statistics(peer).connection_count;
+    assert!(connection_count <= 4 + started_at.elapsed().as_secs());
+}
+
+#[test]
+fn acceptor_refuses_a_member_that_reconnects_too_often() {
+    let started_at = Instant::now();
+    let mut nodes = start_nodes(1, |_, config, _| {
+        config.replacement_silence = Duration::ZERO
+    });
+    let address = nodes[0].mesh.get_local_address().unwrap();
+    let dialer =
+        std::thread::spawn(move || (0..200).any(|_| connect_peer(address, Plane::Bulk, 1).1 == 7));
+    poll_until(&mut nodes, |_| dialer.is_finished());
+    assert!(dialer.join().unwrap());
+    assert_connection_limit(&nodes[0], 1, started_at);
+}
+
+#[test]
+fn dialer_slows_down_when_the_acceptor_closes_every_connection() {
+    let started_at = Instant::now();
+    let mut nodes = start_nodes(2, |_, _, _| {});
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].mesh.disconnect_peer(1);
+        let events = nodes[1].events.iter();
+        events
+            .filter(|event| **event == Event::Connected(0))
+            .count()
+            == 5
+    });
+    assert_connection_limit(&nodes[1], 0, started_at);
+}
