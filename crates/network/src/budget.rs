@@ -15,10 +15,10 @@ pub struct ReceiveLimit {
 }
 
 impl ReceiveLimit {
-    /// The cost of each frame and of each probe.
+    /// The cost of each frame and of each probe, except the first that follows a read.
     pub const FRAME_COST_BYTES: usize = 512;
     /// The cost of each read of the socket, which bounds the wake-ups that small segments cause.
-    pub const READ_COST_BYTES: usize = 384;
+    pub const READ_COST_BYTES: usize = 960;
     /// The cost of each TLS record with data.
     pub const RECORD_COST_BYTES: usize = 64;
     /// The cost of each TLS record without data. An honest peer sends a key update once in millions

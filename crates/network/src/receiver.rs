@@ -42,6 +42,8 @@ pub(crate) struct Receiver {
     unprocessed: std::ops::Range<usize>,
     records: RecordTracker,
     decoder: Decoder,
+    /// Whether the cost of the last read still covers a frame.
+    is_frame_prepaid: bool,
     /// Bytes read since the handshake.
     pub(crate) received_bytes: u64,
     /// A prefix of `received_bytes` whose frames have all been returned.
@@ -55,6 +57,7 @@ impl Receiver {
             unprocessed: 0..0,
             records,
             decoder: Decoder::new(max_frame_bytes),
+            is_frame_prepaid: false,
             received_bytes: 0,
             handled_bytes: 0,
         }
@@ -79,6 +82,7 @@ impl Receiver {
                 pool.buffers.push(std::mem::take(&mut self.buffer));
                 return Ok(None);
             }
+            self.is_frame_prepaid = true;
             return Ok(Some(Step {
                 cost_bytes: ReceiveLimit::READ_COST_BYTES,
                 decoded: None,
@@ -109,8 +113,9 @@ impl Receiver {
         let decoded = self.decoder.decode_next(&mut plaintext)?;
         let consumed_bytes = available_bytes - plaintext.len();
         reader.consume(consumed_bytes);
+        let is_charged = decoded.is_some() && !std::mem::take(&mut self.is_frame_prepaid);
         Ok(Some(Step {
-            cost_bytes: usize::from(decoded.is_some()) * ReceiveLimit::FRAME_COST_BYTES,
+            cost_bytes: usize::from(is_charged) * ReceiveLimit::FRAME_COST_BYTES,
             decoded,
         }))
     }

@@ -10,17 +10,19 @@ mod reading;
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
+use rustix::event::{PollFd, PollFlags};
 use vatrena_flow::{RateLimit, RateLimiter};
 
 use self::barrier::Barriers;
 use self::index_queue::IndexQueue;
 use self::lifecycle::PendingDial;
-use crate::config::MeshConfig;
+use crate::config::{MeshConfig, Plane};
 use crate::connection::{Connection, SharedState};
 use crate::connector::Connector;
 use crate::error::BindError;
@@ -33,6 +35,8 @@ use crate::probe::QueueingDelay;
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The connections of one peer. Each makes the owner of the mesh send its whole state.
 const CONNECTION_LIMIT: RateLimit = RateLimit::per_second(1, 4);
+/// The control plane rounds a wait up to this, so that close deadlines share a wake-up.
+const CONTROL_TIMER_RESOLUTION_US: u128 = 250;
 /// Period of timeout checks. One timer for all peers keeps wake-ups few.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -275,6 +279,10 @@ impl Mesh {
     }
 
     fn wait_for_readiness(&mut self, mut timeout: Duration) {
+        // `epoll_wait` rounds its timeout up to whole milliseconds, and `ppoll` does not.
+        if self.shared.config.plane == Plane::Control && !timeout.is_zero() {
+            self.wait_precisely(std::mem::take(&mut timeout));
+        }
         // SIGCONT interrupts the wait. The retry finds the input that arrived during the stop.
         while let Err(error) = self.poll.poll(&mut self.readiness_events, Some(timeout)) {
             assert_eq!(
@@ -304,6 +312,20 @@ impl Mesh {
             }
         }
         self.readiness_events = events;
+    }
+
+    fn wait_precisely(&self, timeout: Duration) {
+        let timeout_us =
+            (timeout.as_nanos().div_ceil(1_000)).next_multiple_of(CONTROL_TIMER_RESOLUTION_US);
+        let timeout = Duration::from_micros(timeout_us as u64).try_into();
+        let timeout = timeout.expect("the timeout is at most the maintenance interval");
+        // SAFETY: `self.poll` owns the descriptor and outlives this borrow.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(self.poll.as_raw_fd()) };
+        // An interruption only ends the wait early.
+        _ = rustix::event::poll(
+            &mut [PollFd::new(&descriptor, PollFlags::IN)],
+            Some(&timeout),
+        );
     }
 
     fn handle_deadlines(&mut self, now: Instant) {
