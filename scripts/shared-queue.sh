@@ -56,8 +56,8 @@ for ((index = 0; index < member_count; index++)); do
   limit_device "$prefix-$index" uplink "$configured_mbit_s"
   ip -n "$prefix-$index" route replace 192.0.2.0/24 dev uplink congctl "$congestion_control"
   limit_device "$prefix-switch" "port$index" "$downlink_mbit_s"
-  "$vatrena" member init --dir "$directory/$index" --name "member-$index" --host "$address" >/dev/null
-  sed -i "s/^bulk_mbit_s = .*/bulk_mbit_s = $configured_mbit_s/" "$directory/$index/node.toml"
+  "$vatrena" member init --dir "$directory/$index" --name "member-$index" --host "$address" \
+    --bulk-mbit-s "$configured_mbit_s" >/dev/null
 done
 
 for protection in "${protections[@]}"; do

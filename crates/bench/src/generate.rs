@@ -123,9 +123,11 @@ fn build_node_config(plan: &Plan, validator: usize) -> Result<NodeConfig> {
     let listen_address = host_address
         .filter(IpAddr::is_loopback)
         .unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-    let mut config = plan.get_ports(validator)?.create_config(listen_address);
-    config.bulk_mbit_s = (plan.workload.get_bulk_mbit_s(validator))
+    let bulk_mbit_s = (plan.workload.get_bulk_mbit_s(validator))
         .map_or(UNCAPPED_MBIT_S, |mbit_s| mbit_s.ceil() as u64);
+    let config = plan
+        .get_ports(validator)?
+        .create_config(listen_address, bulk_mbit_s);
     override_fields(config, &plan.workload.node)
 }
 

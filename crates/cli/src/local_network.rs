@@ -137,7 +137,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
     for (index, (ports, key)) in port_blocks.iter().zip(&node_keys).enumerate() {
         let (node_directory, config) = (
             locate_validator(directory, index),
-            ports.create_config(HOST.into()),
+            ports.create_config(HOST.into(), NodeConfig::LOOPBACK_MBIT_S),
         );
         write_node_directory(
             &node_directory,
@@ -224,7 +224,7 @@ fn reopen_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         let config_path = locate_validator(directory, index).get_config_path();
         let (current, listeners) = (
             NodeConfig::read_file(&config_path)?,
-            ports.create_config(HOST.into()),
+            ports.create_config(HOST.into(), NodeConfig::LOOPBACK_MBIT_S),
         );
         let config = NodeConfig {
             control_listen: listeners.control_listen,

@@ -7,6 +7,7 @@ mod client_state;
 mod commands;
 mod describe;
 mod descriptor;
+mod link_rate;
 mod local_network;
 mod output;
 mod payment_file;

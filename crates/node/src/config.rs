@@ -27,6 +27,8 @@ pub struct NodeConfig {
     /// Status, metrics and health checks, without authentication.
     pub operator_listen: SocketAddr,
     /// The rate of the link to the other validators, in each direction.
+    /// A file must state it: a missing key reads as 0, which is invalid.
+    #[serde(default)]
     pub bulk_mbit_s: u64,
     /// The maximum time for which a transaction waits for its batch to be sealed. By default 20 ms,
     /// and more in a committee of over 48, since every batch costs two messages per validator.
@@ -66,7 +68,7 @@ impl Default for NodeConfig {
             bulk_listen: ([0, 0, 0, 0], 7401).into(),
             api_listen: ([0, 0, 0, 0], 7402).into(),
             operator_listen: ([127, 0, 0, 1], 7403).into(),
-            bulk_mbit_s: 2_000,
+            bulk_mbit_s: Self::LOOPBACK_MBIT_S,
             batch_interval_ms: None,
             acknowledgement_delay_ms: 5,
             vote_routing: VoteRouting::default(),
@@ -85,6 +87,10 @@ impl Default for NodeConfig {
 }
 
 impl NodeConfig {
+    /// The `bulk_mbit_s` of a network on one host, which has no link to fill.
+    pub const LOOPBACK_MBIT_S: u64 = 2_000;
+    pub const MAX_MBIT_S: u64 = 1_000_000;
+
     pub fn read_file(path: &Path) -> Result<Self> {
         parse_file(path, |text| {
             let config: Self = toml::from_str(text)?;
@@ -108,8 +114,12 @@ impl NodeConfig {
     }
 
     fn validate_fields(&self) -> Result<()> {
+        ensure!(
+            self.bulk_mbit_s > 0,
+            "bulk_mbit_s is missing or 0, expected the rate of the link to the other nodes in Mbit/s"
+        );
         for (name, value, maximum) in [
-            ("bulk_mbit_s", self.bulk_mbit_s, 1_000_000),
+            ("bulk_mbit_s", self.bulk_mbit_s, Self::MAX_MBIT_S),
             (
                 "snapshot_interval_blocks",
                 self.snapshot_interval_blocks,

@@ -54,12 +54,13 @@ impl PortBlock {
     }
 
     /// Returns the default settings with these ports. The operator port stays on loopback.
-    pub fn create_config(self, listen_address: IpAddr) -> NodeConfig {
+    pub fn create_config(self, listen_address: IpAddr, bulk_mbit_s: u64) -> NodeConfig {
         NodeConfig {
             control_listen: (listen_address, self.first_port).into(),
             bulk_listen: (listen_address, self.first_port + 1).into(),
             api_listen: (listen_address, self.first_port + 2).into(),
             operator_listen: (Ipv4Addr::LOCALHOST, self.first_port + 3).into(),
+            bulk_mbit_s,
             ..NodeConfig::default()
         }
     }

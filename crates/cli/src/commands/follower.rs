@@ -1,6 +1,6 @@
 //! `vatrena follower`: sets up a non-voting node.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +8,7 @@ use vatrena_node::config::{NodeConfig, NodeDirectory, Upstream, read_genesis};
 use vatrena_node::setup::{PortBlock, write_node_directory};
 use vatrena_types::{Genesis, SecretKey};
 
+use crate::link_rate::LinkRate;
 use crate::local_network::DEFAULT_BASE_PORT;
 use crate::output::{Exit, UsageError, print_line};
 
@@ -34,6 +35,8 @@ pub struct InitArguments {
     /// The first of four consecutive ports: unused, bulk, API and operator
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
+    #[command(flatten)]
+    link_rate: LinkRate,
 }
 
 pub fn run_command(Command::Init(arguments): Command) -> Result<Exit> {
@@ -42,9 +45,15 @@ pub fn run_command(Command::Init(arguments): Command) -> Result<Exit> {
         .upstream
         .iter()
         .map(|text| parse_upstream(text, &genesis));
+    let upstreams: Vec<_> = upstreams.collect::<Result<_, _>>()?;
+    let is_loopback = upstreams.iter().all(|upstream| {
+        (upstream.bulk_address.parse()).is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+    });
+    let bulk_mbit_s = arguments.link_rate.get_mbit_s(is_loopback)?;
     let config = NodeConfig {
-        upstreams: upstreams.collect::<Result<_, _>>()?,
-        ..PortBlock::select_block(arguments.base_port, 0)?.create_config(arguments.listen)
+        upstreams,
+        ..PortBlock::select_block(arguments.base_port, 0)?
+            .create_config(arguments.listen, bulk_mbit_s)
     };
     let accounts_path = genesis
         .accounts_sha256

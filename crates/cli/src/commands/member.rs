@@ -15,6 +15,7 @@ use vatrena_types::{
 use super::directory;
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::descriptor::Descriptor;
+use crate::link_rate::LinkRate;
 use crate::local_network::DEFAULT_BASE_PORT;
 use crate::output::{Exit, print_line};
 use crate::session::ConnectionArguments;
@@ -47,6 +48,8 @@ pub struct InitArguments {
     /// The first of four consecutive ports: control, bulk, API and operator
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
+    #[command(flatten)]
+    link_rate: LinkRate,
     /// A currency that this member issues, and its number of decimals, such as EUR:2
     #[arg(long, value_name = "CODE:DECIMALS", value_parser = parse_currency)]
     issue: Vec<(CurrencyCode, u8)>,
@@ -145,6 +148,9 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         dir, name, host, ..
     } = &arguments;
     let ports = PortBlock::select_block(arguments.base_port, 0)?;
+    let bulk_mbit_s = arguments
+        .link_rate
+        .get_mbit_s(host.listen_address.is_loopback())?;
     let node_directory = NodeDirectory(dir.clone());
     let key_directory = KeyDirectory::locate_default(dir);
     std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -162,7 +168,7 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         keys.push(key);
     }
 
-    let node_config = toml::to_string(&ports.create_config(host.listen_address))?;
+    let node_config = toml::to_string(&ports.create_config(host.listen_address, bulk_mbit_s))?;
     write_file(&node_directory.get_config_path(), node_config.as_bytes())?;
     let client_config = ClientConfig {
         preferred_validator: Some(*name),
