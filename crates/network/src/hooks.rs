@@ -1,7 +1,7 @@
 //! Interception points for test harnesses. A production node installs none.
 
 use std::io::{self, IoSlice, Read, Write};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -60,6 +60,9 @@ pub trait Link: Send {
     fn get_buffered_bytes(&self) -> usize {
         0
     }
+
+    /// Called when the mesh has stalled: the socket's bytes may have arrived up to `duration` ago.
+    fn handle_stall(&mut self, _duration: Duration) {}
 
     /// Called when the handshake has ended and frames start to flow.
     fn handle_established(&mut self, _now: Instant) {}

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Interest;
 use mio::event::Event;
@@ -186,6 +186,13 @@ impl Transport {
             .as_ref()
             .map_or(0, |link| link.get_buffered_bytes());
         (!self.socket.is_closing).then_some(kernel_bytes + link_bytes as u64)
+    }
+
+    pub(crate) fn handle_stall(&mut self, duration: Duration) {
+        if let Some(link) = &mut self.link {
+            self.socket.is_readable = true;
+            link.handle_stall(duration);
+        }
     }
 
     pub(crate) fn get_link_deadline(&self) -> Option<Instant> {

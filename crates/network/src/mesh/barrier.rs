@@ -78,6 +78,9 @@ impl Mesh {
         if threshold.is_some_and(|threshold| gap > timeout + threshold) {
             // The budgets of peers whose readiness is not yet known must not count idle time.
             (0..self.peers.len()).for_each(|peer| self.schedule_read(peer));
+            for connection in self.peers.iter_mut().flat_map(|peer| &mut peer.connection) {
+                connection.transport.handle_stall(gap);
+            }
             let is_interrupted = gap > self.shared.config.get_max_stall()
                 || (self.peers.iter()).any(|peer| peer.is_window_at_risk(now));
             if is_interrupted {

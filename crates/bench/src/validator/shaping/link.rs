@@ -34,6 +34,8 @@ pub struct ShapedLink {
     jitter: Duration,
     generator: ChaCha8Rng,
     is_established: bool,
+    /// A stall that counts toward the delay of the bytes in the socket, as it would on a real link.
+    stall: Duration,
 
     ingress_cap: Option<BandwidthCap>,
     queue: DelayQueue,
@@ -63,6 +65,7 @@ impl ShapedLink {
             ),
             generator: create_generator(workload.seed, Stream::LinkJitter, link_index),
             is_established: false,
+            stall: Duration::ZERO,
             ingress_cap: shaper.ingress_cap.clone().filter(|_| is_bulk),
             queue: DelayQueue::default(),
             end: None,
@@ -91,6 +94,7 @@ impl ShapedLink {
         let read_bytes = quantum_bytes.min(buffer.len());
         // Bytes that arrive together share one draw.
         let mut delay = None;
+        let stall = std::mem::take(&mut self.stall);
         while self.end.is_none()
             && self.read_resumes_at.is_none()
             && self.queue.get_size_bytes() < MAX_QUEUED_BYTES
@@ -108,7 +112,7 @@ impl ShapedLink {
             };
             let received_at = (self.ingress_cap.as_ref())
                 .map_or(now, |cap| cap.reserve_bytes(now, byte_count).end);
-            let delay = *delay.get_or_insert_with(|| self.draw_delay());
+            let delay = *delay.get_or_insert_with(|| self.draw_delay().saturating_sub(stall));
             self.queue
                 .push_bytes(received_at + delay, &buffer[..byte_count]);
             self.read_resumes_at = get_resume_time(now, received_at, INGRESS_BACKLOG);
@@ -209,6 +213,10 @@ impl Link for ShapedLink {
 
     fn get_buffered_bytes(&self) -> usize {
         self.queue.get_size_bytes()
+    }
+
+    fn handle_stall(&mut self, duration: Duration) {
+        self.stall += duration;
     }
 
     fn handle_established(&mut self, _now: Instant) {

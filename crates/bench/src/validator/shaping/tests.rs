@@ -50,6 +50,16 @@ fn both_ends_draw_the_same_delay_and_slow_validators_override_it() {
 }
 
 #[test]
+fn stall_counts_toward_the_delay_of_waiting_bytes_only() {
+    let workload = build_workload("[network]\ncontrol_delay_ms = [5, 5]");
+    let mut link = open_link(&Shaper::new(&workload, 0), Plane::Control, 1);
+    let now = Instant::now();
+    link.handle_stall(100 * MILLISECOND);
+    assert_eq!(read_available(&mut link, now, &mut PendingBytes(7)), 7);
+    assert_eq!(read_available(&mut link, now, &mut PendingBytes(7)), 0);
+}
+
+#[test]
 fn jitter_stays_within_its_bound_under_continuous_traffic() {
     let workload = build_workload("[network]\nbulk_delay_ms = [10, 10]\nbulk_jitter_ms = 30");
     let mut link = open_link(&Shaper::new(&workload, 0), Plane::Bulk, 1);
