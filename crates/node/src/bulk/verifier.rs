@@ -35,6 +35,35 @@ struct AuthenticBatch {
 struct Pool {
     batches: Vec<AuthenticBatch>,
     size_bytes: usize,
+    /// `None` while the pool is empty.
+    due_at: Option<Instant>,
+    last_arrival: Option<Instant>,
+}
+
+impl Pool {
+    /// The first batch waits for at most `pool_time`, and only if its predecessor arrived less than
+    /// that long before it. Otherwise no other batch is likely to join it.
+    fn add_batch(&mut self, authentic: AuthenticBatch, pool_time: Duration) {
+        let received_at = authentic.received_at;
+        let expects_more = self
+            .last_arrival
+            .replace(received_at)
+            .is_some_and(|previous| received_at < previous + pool_time);
+        self.due_at.get_or_insert(if expects_more {
+            received_at + pool_time
+        } else {
+            received_at
+        });
+        self.size_bytes += authentic.job.bytes.len();
+        self.batches.push(authentic);
+    }
+
+    fn take_due_batches(&mut self, now: Instant) -> Option<Vec<AuthenticBatch>> {
+        self.due_at
+            .take_if(|due_at| *due_at <= now || self.size_bytes >= POOL_BYTES)?;
+        self.size_bytes = 0;
+        Some(std::mem::take(&mut self.batches))
+    }
 }
 
 /// What the threads of one queue share. Whichever finds the pool due verifies it.
@@ -70,24 +99,14 @@ impl Verifier {
             let arrivals = self.authenticate_arrivals(context, timeout)?;
             let mut pool = self.pool.lock();
             let keeps_deadline = deadline.is_some() || pool.batches.is_empty();
-            pool.size_bytes += arrivals
-                .iter()
-                .map(|arrival| arrival.job.bytes.len())
-                .sum::<usize>();
-            pool.batches.extend(arrivals);
-            let due_at = pool
-                .batches
-                .first()
-                .map(|oldest| oldest.received_at + pool_time);
-            if pool.size_bytes >= POOL_BYTES
-                || due_at.is_some_and(|due_at| due_at <= Instant::now())
-            {
-                let batches = std::mem::take(&mut *pool).batches;
-                drop(pool);
-                deadline = None;
+            for authentic in arrivals {
+                pool.add_batch(authentic, pool_time);
+            }
+            let due_batches = pool.take_due_batches(Instant::now());
+            deadline = pool.due_at.filter(|_| keeps_deadline);
+            drop(pool);
+            if let Some(batches) = due_batches {
                 self.verify_pool(context, batches)?;
-            } else {
-                deadline = due_at.filter(|_| keeps_deadline);
             }
         }
         Ok(())
