@@ -20,11 +20,14 @@ use crate::{
 };
 
 const MAX_LOG_STREAMS: usize = 8_192;
+const MAX_STRIPE_COUNT: u32 = 16;
 /// A chunk ends with the item that takes it past this size.
 const SMALL_CHUNK_BYTES: usize = 64 << 10;
 /// Each chunk costs a round trip to a disk thread, so a limited number of streams at a time read
 /// larger ones. The limit bounds what stalled readers hold.
 const LARGE_CHUNK_BYTES: usize = 2 << 20;
+/// What reading a block counts toward the size of a chunk.
+const BLOCK_OVERHEAD_BYTES: usize = 1 << 10;
 const MAX_LARGE_CHUNKS: usize = 32;
 const MISSING_ITEM_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -44,6 +47,7 @@ impl Default for LogPermits {
 
 #[derive(Debug, Clone, Copy)]
 struct Cursor {
+    request: ReadLogRequest,
     content: LogContent,
     next_header_height: u64,
     /// The height of the last certified header sent. Content up to it precedes further headers.
@@ -98,6 +102,8 @@ impl Cursor {
             let Some(block) = api.get_block(height).map_err(to_unavailable)? else {
                 break;
             };
+            // A stripe may have no item in a long run of blocks, and must not read them all at once.
+            chunk.size_bytes += BLOCK_OVERHEAD_BYTES;
             if !has_pending_content {
                 self.add_header(&block, &mut chunk);
             } else if !self.add_content(api, &block, &mut chunk)? {
@@ -108,7 +114,9 @@ impl Cursor {
     }
 
     fn add_header(&mut self, block: &FinalizedBlock, chunk: &mut Chunk) {
-        chunk.add_item(Item::Block(encode(block).into()));
+        if self.request.stripe_index == 0 {
+            chunk.add_item(Item::Block(encode(block).into()));
+        }
         self.next_header_height += 1;
         if block.certificate.is_some() {
             self.certified_height = block.header.height;
@@ -130,14 +138,18 @@ impl Cursor {
             if chunk.is_full() {
                 return Ok(false);
             }
-            match log.read_batch_bytes(lane, lane_height) {
-                Ok(bytes) => chunk.add_item(Item::Batch(bytes)),
-                Err(LogError::Unavailable { .. }) => return Ok(false),
-                Err(error) => return Err(to_unavailable(error)),
+            if self.request.get_batch_stripe(height, self.sent_batch_count)
+                == self.request.stripe_index
+            {
+                match log.read_batch_bytes(lane, lane_height) {
+                    Ok(bytes) => chunk.add_item(Item::Batch(bytes)),
+                    Err(LogError::Unavailable { .. }) => return Ok(false),
+                    Err(error) => return Err(to_unavailable(error)),
+                }
             }
             self.sent_batch_count += 1;
         }
-        if self.content == LogContent::Outcomes {
+        if self.content == LogContent::Outcomes && self.request.stripe_index == 0 {
             let Some(results) = api.settlements.get_block(height).map_err(to_unavailable)? else {
                 return Ok(false);
             };
@@ -194,6 +206,7 @@ impl LogStream {
                 run_blocking(&self.api, move |api| Ok((cursor.read_chunk(api)?, cursor))).await?;
             if self.chunk.items.is_empty()
                 && self.cursor.next_content_height == cursor.next_content_height
+                && self.cursor.next_header_height == cursor.next_header_height
             {
                 // The node is fetching or repairing the item.
                 tokio::time::sleep(MISSING_ITEM_RETRY_DELAY).await;
@@ -219,6 +232,15 @@ pub(crate) fn open_stream(
     let content = LogContent::try_from(request.content).map_err(|_| {
         Status::invalid_argument(format!("content {} is not a LogContent", request.content))
     })?;
+    let (stripe_index, stripe_count) = (request.stripe_index, request.stripe_count.max(1));
+    if stripe_index >= stripe_count
+        || stripe_count > MAX_STRIPE_COUNT
+        || (stripe_count > 1 && content == LogContent::Headers)
+    {
+        return Err(Status::invalid_argument(format!(
+            "stripe_index is {stripe_index} and stripe_count is {stripe_count}; expected an index below a count of at most {MAX_STRIPE_COUNT}, or 1 for headers"
+        )));
+    }
     let permit = api.log_permits.streams.clone().try_acquire_owned();
     let permit = permit.map_err(|_| {
         Status::resource_exhausted(format!(
@@ -227,6 +249,7 @@ pub(crate) fn open_stream(
     })?;
     let first_height = request.from_height.max(1);
     let cursor = Cursor {
+        request,
         content,
         next_header_height: first_height,
         certified_height: 0,

@@ -21,6 +21,7 @@ use crate::{
     backlog::Backlog,
     certificates::CertificateCache,
     failover::{HedgePolicy, Scoreboard},
+    read_limiter::ReadLimiter,
     transport::Endpoint,
 };
 
@@ -36,6 +37,7 @@ pub(crate) struct GroupContext {
     pub scoreboard: Mutex<Scoreboard>,
     pub hedge_policy: Mutex<HedgePolicy>,
     pub backlog: Backlog,
+    pub read_limiter: ReadLimiter,
     pub counters: Counters,
 }
 
@@ -57,7 +59,6 @@ impl GroupContext {
         let committee = Arc::new(genesis.build_committee());
         let hedge_policy = HedgePolicy::new(
             Duration::from_millis(genesis.parameters.block_interval_ms),
-            Duration::from_millis(genesis.parameters.delta_ms),
             Instant::now(),
         );
         Self {
@@ -67,6 +68,7 @@ impl GroupContext {
             scoreboard: Mutex::new(Scoreboard::new(endpoints.len())),
             hedge_policy: Mutex::new(hedge_policy),
             backlog: Backlog::default(),
+            read_limiter: ReadLimiter::new(),
             max_clock_skew: Duration::from_millis(genesis.parameters.max_clock_skew_ms),
             counters: Counters::default(),
             directory_holder: genesis.validators[0].name,

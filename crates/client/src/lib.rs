@@ -31,6 +31,7 @@ mod group;
 mod log_reader;
 mod probe;
 pub mod proto;
+mod read_limiter;
 mod reads;
 mod receipts;
 mod submission;

@@ -2,9 +2,13 @@
 //!
 //! Headers are verified against a commit certificate before any of their bodies is read, so a lying
 //! node can make the reader buffer only a bounded run of headers.
+//!
+//! A reader has connections of its own, so that no receipt waits behind a block. One TCP connection
+//! carries only its send buffer per round trip, so large blocks are striped over several.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use futures_util::{FutureExt, future::try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 use vatrena_types::{
@@ -13,7 +17,7 @@ use vatrena_types::{
 };
 
 use crate::{
-    Client, LogContent, NodeError, ReadError,
+    Client, LogContent, NodeError, ReadError, ValidatorHealth,
     connection::Connection,
     context::GroupContext,
     error::Denials,
@@ -29,6 +33,9 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 /// the pace of the block timestamps.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A reader that has received a body of this size uses this many connections from then on.
+const LARGE_BODY_BYTES: usize = 512 << 10;
+const STRIPE_COUNT: usize = 8;
 
 /// A finalized block, with as much content as its reader asked for.
 #[derive(Debug, Clone)]
@@ -55,6 +62,9 @@ pub struct LogReader {
     content: LogContent,
     next_height: u64,
     source: Option<Source>,
+    /// The connections that replace those of `source` once they are established.
+    next_connections: Vec<Arc<Connection>>,
+    stripe_count: usize,
     /// The validator of the latest source, which the next one avoids.
     previous_validator: Option<ValidatorIndex>,
     last_timestamp_ms: Option<u64>,
@@ -62,8 +72,10 @@ pub struct LogReader {
 }
 
 struct Source {
-    connection: Arc<Connection>,
-    stream: Streaming<ReadLogResponse>,
+    /// By stripe, as are the streams.
+    connections: Vec<Arc<Connection>>,
+    streams: Vec<Streaming<ReadLogResponse>>,
+    request: ReadLogRequest,
     /// Verified headers whose content comes next on the stream.
     headers: VecDeque<BlockHeader>,
     stall_timeout: Duration,
@@ -78,6 +90,8 @@ impl LogReader {
             content,
             next_height,
             source: None,
+            next_connections: Vec::new(),
+            stripe_count: 1,
             previous_validator: None,
             last_timestamp_ms: None,
             stall_timeout: MAX_STALL_TIMEOUT,
@@ -89,9 +103,9 @@ impl LogReader {
         self.next_height
     }
 
-    /// Continues at another validator.
+    /// Continues at another validator, as soon as that one is connected.
     pub fn switch_validator(&mut self) {
-        self.source = None;
+        self.next_connections = self.open_connections(self.choose_validator());
     }
 
     /// Waits for the next block. After an error or a cancellation, the reader resumes at that block.
@@ -136,6 +150,27 @@ impl LogReader {
 
     /// The source is put back only after a whole block, so that no partly read stream is resumed.
     async fn read_from_source(&mut self) -> Result<VerifiedBlock, NodeError> {
+        let mut handshakes =
+            (self.next_connections.iter()).map(|next| next.get_rpc_client().now_or_never());
+        let is_connected = handshakes.all(|result| matches!(result, Some(Ok(_))));
+        if let Some(next) = self.next_connections.first() {
+            // The first answer of a validator may show that it is far behind the others.
+            let health = self
+                .client
+                .get_group()
+                .context
+                .scoreboard
+                .lock()
+                .get_health(next.validator_index);
+            if health != ValidatorHealth::Healthy
+                && self.source.is_some()
+                && self.previous_validator != Some(next.validator_index)
+            {
+                self.next_connections.clear();
+            } else if is_connected {
+                self.source = None;
+            }
+        }
         let mut source = match self.source.take() {
             Some(source) => source,
             None => timeout(self.stall_timeout, Box::pin(self.open_source()))
@@ -157,39 +192,65 @@ impl LogReader {
         source.stall_timeout = self.stall_timeout;
         source.accumulated_delay =
             (source.accumulated_delay + started_at.elapsed()).saturating_sub(block_interval);
+        let body_bytes: usize = block
+            .batches
+            .iter()
+            .map(|batch| batch.get_bytes().len())
+            .sum();
+        if body_bytes >= LARGE_BODY_BYTES && self.stripe_count < STRIPE_COUNT {
+            self.stripe_count = STRIPE_COUNT;
+            self.next_connections = self.open_connections(block.validator_index);
+        }
         self.source = Some(source).filter(|source| source.accumulated_delay < MAX_STALL_TIMEOUT);
         Ok(block)
     }
 
+    /// Returns the preferred validator at first, and then any good one but the latest.
+    fn choose_validator(&self) -> ValidatorIndex {
+        let preferred = self.client.get_preferred_validator();
+        let mut scoreboard = self.client.get_group().context.scoreboard.lock();
+        if self.previous_validator.is_none()
+            && scoreboard.get_health(preferred) == ValidatorHealth::Healthy
+        {
+            return preferred;
+        }
+        let choice = scoreboard.choose_reader(|index| Some(index) == self.previous_validator);
+        choice.unwrap_or(preferred)
+    }
+
+    fn open_connections(&self, validator_index: ValidatorIndex) -> Vec<Arc<Connection>> {
+        let context = &self.client.get_group().context;
+        (0..self.stripe_count)
+            .map(|_| Connection::open(context, validator_index))
+            .collect()
+    }
+
     async fn open_source(&mut self) -> Result<Source, NodeError> {
-        let (group, now) = (self.client.get_group(), Instant::now());
-        let first_choice = self
-            .previous_validator
-            .is_none()
-            .then(|| self.client.select_connection(now));
-        let connection = first_choice.flatten().unwrap_or_else(|| {
-            let choice = group
-                .context
-                .scoreboard
-                .lock()
-                .choose_reader(|index| Some(index) == self.previous_validator);
-            group
-                .get_shared_connection(choice.unwrap_or(self.client.get_preferred_validator()), now)
-        });
-        self.previous_validator = Some(connection.validator_index);
+        if self.next_connections.is_empty() {
+            self.switch_validator();
+        }
+        let connections = std::mem::take(&mut self.next_connections);
+        self.previous_validator = Some(connections[0].validator_index);
         let request = ReadLogRequest {
             from_height: self.next_height,
             content: self.content.into(),
+            stripe_count: connections.len() as u32,
+            stripe_index: 0,
         };
-        let stream = connection
-            .get_rpc_client()
-            .await?
-            .read_log(request)
-            .await?
-            .into_inner();
+        let open_stream = async |stripe_index: u32| {
+            let mut rpc_client = connections[stripe_index as usize].get_rpc_client().await?;
+            let response = rpc_client
+                .read_log(ReadLogRequest {
+                    stripe_index,
+                    ..request
+                })
+                .await?;
+            Ok::<_, NodeError>(response.into_inner())
+        };
         Ok(Source {
-            connection,
-            stream,
+            streams: try_join_all((0..request.stripe_count).map(open_stream)).await?,
+            connections,
+            request,
             headers: VecDeque::new(),
             stall_timeout: self.stall_timeout,
             accumulated_delay: Duration::ZERO,
@@ -211,7 +272,7 @@ impl Source {
             .headers
             .pop_front()
             .expect("a run has at least one header");
-        let validator_index = self.connection.validator_index;
+        let validator_index = self.connections[0].validator_index;
         let mut block = VerifiedBlock {
             header,
             batches: Vec::new(),
@@ -222,7 +283,7 @@ impl Source {
             block.batches = self.read_batches(&block.header).await?;
         }
         if content == LogContent::Outcomes {
-            let Item::Outcomes(outcomes) = self.read_item().await? else {
+            let Item::Outcomes(outcomes) = self.read_item(0).await? else {
                 return Err(NodeError::create_invalid_answer(format!(
                     "expected the outcomes of block {height}"
                 )));
@@ -239,7 +300,7 @@ impl Source {
         first_height: u64,
     ) -> Result<(), NodeError> {
         for height in (first_height..=u64::MAX).take(MAX_UNCERTIFIED_HEADERS) {
-            let Item::Block(encoded) = self.read_item().await? else {
+            let Item::Block(encoded) = self.read_item(0).await? else {
                 return Err(NodeError::create_invalid_answer(format!(
                     "expected the header of block {height}"
                 )));
@@ -287,7 +348,8 @@ impl Source {
             };
             let mut previous_id = None;
             for _ in entry.get_heights() {
-                let Item::Batch(encoded) = self.read_item().await? else {
+                let stripe_index = self.request.get_batch_stripe(header.height, batches.len());
+                let Item::Batch(encoded) = self.read_item(stripe_index).await? else {
                     return Err(describe_mismatch());
                 };
                 let batch = Batch::decode(encoded)?;
@@ -306,10 +368,13 @@ impl Source {
         Ok(batches)
     }
 
-    async fn read_item(&mut self) -> Result<Item, NodeError> {
-        let response = timeout(self.stall_timeout, self.stream.message())
-            .await
-            .map_err(|_| NodeError::NoAnswer)??;
+    async fn read_item(&mut self, stripe_index: u32) -> Result<Item, NodeError> {
+        let response = timeout(
+            self.stall_timeout,
+            self.streams[stripe_index as usize].message(),
+        )
+        .await
+        .map_err(|_| NodeError::NoAnswer)??;
         response
             .and_then(|response| response.item)
             .ok_or_else(|| NodeError::Connection("the node ended the stream".to_owned()))

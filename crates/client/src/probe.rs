@@ -33,13 +33,18 @@ async fn run_probe(context: &GroupContext, connection: Arc<Connection>, original
         return false;
     }
     let inbox = Inbox::new(original.transaction.clone());
-    let _copy = connection.send_copy(&inbox, Instant::now());
+    let sent_at = Instant::now();
+    let _copy = connection.send_copy(&inbox, sent_at);
     let wait_for_event = |stage| timeout(get_time_limit(stage), inbox.receive_event());
     matches!(
         wait_for_event(Stage::Commit).await,
         Ok((_, Event::Committed(_)))
-    ) && matches!(
-        wait_for_event(Stage::Settlement).await,
-        Ok((_, Event::Settled(_) | Event::NotFinal(_)))
-    )
+    ) && !context
+        .hedge_policy
+        .lock()
+        .is_outlier(sent_at, Instant::now())
+        && matches!(
+            wait_for_event(Stage::Settlement).await,
+            Ok((_, Event::Settled(_) | Event::NotFinal(_)))
+        )
 }

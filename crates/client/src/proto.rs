@@ -15,6 +15,13 @@ pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 /// The value of [`CERTIFICATE_GROUP_KEY`].
 pub type CertificateGroupId = [u8; 16];
 
+impl ReadLogRequest {
+    /// Returns the index of the stripe that has the batch at `position` of the block at `height`.
+    pub fn get_batch_stripe(&self, height: u64, position: usize) -> u32 {
+        (height.wrapping_add(position as u64) % u64::from(self.stripe_count.max(1))) as u32
+    }
+}
+
 /// Initial size of each stream's encode and decode buffer. With tonic's default of 8 KiB, 15,000
 /// connections would cycle through 240 MB of buffers.
 const CODEC_BUFFER_BYTES: usize = 1024;

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_types::{
     AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Digest, Directory, ProofError,
     SettlementReceipt, ValidatorIndex, ValidatorSet, decode,
@@ -36,6 +36,18 @@ pub(crate) enum Answer<T> {
     /// Absent from every block up to one with this timestamp.
     Absent {
         timestamp_ms: u64,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// A read that the application asked for.
+    Query,
+    /// The lookup of a submitted transaction, which does not wait behind queries.
+    Submission {
+        transaction_id: Digest,
+        /// The validator whose settlement is overdue.
+        late_validator: Option<ValidatorIndex>,
     },
 }
 
@@ -94,7 +106,7 @@ impl Client {
         // The first connection may reveal that the validator is down or slow; the second avoids it.
         for _ in 0..2 {
             self.migrate_immediately(Instant::now());
-            self.read_hedged(STATE_HEDGE_DELAY, None, |_, _| async {
+            self.read_hedged(STATE_HEDGE_DELAY, Purpose::Query, |_, _| async {
                 Ok(Answer::Proven(()))
             })
             .await?;
@@ -122,8 +134,7 @@ impl Client {
             .find_settlement(
                 &claim,
                 self.get_freshness(self.get_high_water_mark()),
-                None,
-                None,
+                Purpose::Query,
             )
             .await?
             .into_option())
@@ -174,7 +185,7 @@ impl Client {
             Ok(Answer::Proven(height))
         };
         Ok(self
-            .read_hedged(hedge_delay, None, ask_validator)
+            .read_hedged(hedge_delay, Purpose::Query, ask_validator)
             .await?
             .into_option()
             .unwrap_or(minimum_height))
@@ -205,9 +216,12 @@ impl Client {
         &self,
         claim: &Claim,
         freshness: Freshness,
-        late_validator: Option<ValidatorIndex>,
-        submitted_id: Option<Digest>,
+        purpose: Purpose,
     ) -> Result<Answer<Settled>, ReadError> {
+        let submitted_id = match purpose {
+            Purpose::Query => None,
+            Purpose::Submission { transaction_id, .. } => Some(transaction_id),
+        };
         let context = &self.get_group().context;
         let hedge_delay = context
             .hedge_policy
@@ -249,8 +263,7 @@ impl Client {
                 validator_index,
             }))
         };
-        self.read_hedged(hedge_delay, late_validator, ask_validator)
-            .await
+        self.read_hedged(hedge_delay, purpose, ask_validator).await
     }
 
     async fn find_account(
@@ -294,7 +307,7 @@ impl Client {
             Ok(Answer::Proven(proof))
         };
         Ok(self
-            .read_hedged(STATE_HEDGE_DELAY, None, ask_validator)
+            .read_hedged(STATE_HEDGE_DELAY, Purpose::Query, ask_validator)
             .await?
             .into_option())
     }
@@ -304,11 +317,25 @@ impl Client {
     async fn read_hedged<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
         &self,
         hedge_delay: Duration,
-        avoided_validator: Option<ValidatorIndex>,
+        purpose: Purpose,
         ask_validator: impl Fn(ValidatorIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
         let deadline = started_at + self.get_timeout();
+        let limiter = &group.context.read_limiter;
+        let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
+        let create_error = |(validator_index, last_error)| ReadError {
+            timeout: self.get_timeout(),
+            validator_index,
+            last_error,
+        };
+        let (_permit, avoided_validator) = match purpose {
+            Purpose::Query => match timeout_at(deadline, limiter.admit_read()).await {
+                Ok(permit) => (Some(permit), None),
+                Err(_) => return Err(create_error(last_error)),
+            },
+            Purpose::Submission { late_validator, .. } => (None, late_validator),
+        };
         let ask_validator = &ask_validator;
         let start_call = |connection: Arc<Connection>| async move {
             let validator_index = connection.validator_index;
@@ -335,23 +362,28 @@ impl Client {
         let absence_quorum = group.get_witness_count();
         let mut denials = Denials::default();
         let (mut absence_count, mut absence_timestamp_ms) = (0, u64::MAX);
-        let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
-        let (mut hedge_count, mut hedge_at) = (0, started_at + hedge_delay);
+        let (mut hedge_count, mut hedge_at) = (0, Instant::now() + hedge_delay);
+        let mut call_count = calls.len();
         loop {
             let now = Instant::now();
-            let needed_count = if absence_count == 0 {
+            // One Byzantine validator alone cannot make a read cost f further calls.
+            let needed_count = if absence_count < 2 {
                 1
             } else {
                 absence_quorum - absence_count
             };
             while calls.len() < needed_count + hedge_count {
                 let is_excluded = |index| asked.contains(index) || failed.contains(index);
-                let Some(index) = group.context.scoreboard.lock().choose_reader(is_excluded) else {
+                let is_extra = call_count >= absence_count + needed_count;
+                let choice = group.context.scoreboard.lock().choose_reader(is_excluded);
+                let Some(index) = choice.filter(|_| !is_extra || limiter.admit_extra_call(now))
+                else {
                     if calls.len() < needed_count {
                         hedge_at = hedge_at.min(now + RETRY_PAUSE);
                     }
                     break;
                 };
+                call_count += 1;
                 asked.insert(index);
                 calls.push(start_call(group.get_shared_connection(index, now)));
             }
@@ -367,7 +399,7 @@ impl Client {
                     }
                     Err(error) => {
                         if let Some(last_error) = denials.record_error(validator_index, &error, absence_quorum) {
-                            return Err(ReadError { timeout: self.get_timeout(), validator_index, last_error });
+                            return Err(create_error((validator_index, last_error)));
                         }
                         group.context.record_error(validator_index, &error);
                         asked.remove(validator_index);
@@ -377,8 +409,7 @@ impl Client {
                 },
                 () = sleep_until(hedge_at.min(deadline)) => {
                     if hedge_at >= deadline {
-                        let (validator_index, last_error) = last_error;
-                        return Err(ReadError { timeout: self.get_timeout(), validator_index, last_error });
+                        return Err(create_error(last_error));
                     }
                     failed = ValidatorSet::default();
                     hedge_count += (hedge_count + 1).min(MAX_FAN_OUT);

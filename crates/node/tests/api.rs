@@ -283,6 +283,67 @@ async fn one_payment_sent_to_every_validator_before_and_after_a_restart_is_debit
 }
 
 #[tokio::test]
+async fn stripes_of_the_log_partition_its_batches() {
+    const STRIPE_COUNT: u32 = 3;
+    let cluster = Cluster::start().await;
+    let mut last_height = 0;
+    for sequence in 1..=6 {
+        let payment = cluster.network.sign_payment("alice", sequence, "bob", 1);
+        last_height = cluster.settle_transaction(payment).await.get_height();
+    }
+    let request = ReadLogRequest {
+        from_height: 1,
+        content: LogContent::Outcomes.into(),
+        stripe_count: STRIPE_COUNT,
+        stripe_index: 0,
+    };
+    let (mut rpc_client, mut stripes) = (cluster.connect_directly(0).await, Vec::new());
+    for stripe_index in 0..STRIPE_COUNT {
+        let stripe = rpc_client.read_log(ReadLogRequest {
+            stripe_index,
+            ..request
+        });
+        stripes.push(stripe.await.unwrap().into_inner());
+    }
+    let mut reader = cluster.client.read_log(1, LogContent::Transactions);
+    for height in 1..=last_height {
+        for (position, batch) in reader
+            .read_block()
+            .await
+            .unwrap()
+            .batches
+            .iter()
+            .enumerate()
+        {
+            let stripe_index = request.get_batch_stripe(height, position) as usize;
+            loop {
+                match stripes[stripe_index]
+                    .message()
+                    .await
+                    .unwrap()
+                    .unwrap()
+                    .item
+                    .unwrap()
+                {
+                    vatrena_client::proto::read_log_response::Item::Batch(bytes) => {
+                        break assert_eq!(bytes, batch.get_bytes());
+                    }
+                    _ => assert_eq!(stripe_index, 0),
+                }
+            }
+        }
+    }
+    let status = rpc_client
+        .read_log(ReadLogRequest {
+            stripe_index: STRIPE_COUNT,
+            ..request
+        })
+        .await
+        .unwrap_err();
+    assert_eq!(status.code(), tonic::Code::InvalidArgument);
+}
+
+#[tokio::test]
 async fn log_holds_every_payment_while_other_readers_stall() {
     const PAYMENT_COUNT: u64 = 600;
     let cluster = Cluster::start().await;
@@ -291,6 +352,7 @@ async fn log_holds_every_payment_while_other_readers_stall() {
         let request = ReadLogRequest {
             from_height: 1,
             content: LogContent::Transactions.into(),
+            ..ReadLogRequest::default()
         };
         stalled_readers.push(
             cluster
@@ -470,6 +532,7 @@ async fn the_connection_with_the_most_buffers_is_closed_above_the_limit() {
     let request = ReadLogRequest {
         from_height: u64::MAX,
         content: LogContent::Headers.into(),
+        ..ReadLogRequest::default()
     };
     while let Ok(responses) = large_connection.read_log(request).await {
         open_streams.push(responses);

@@ -10,8 +10,13 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::cohorts::Cohorts;
+
 /// Latency samples are averaged over this interval, since receipts arrive in bursts.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Added to the block interval for the typical latency, until that has been measured. A low guess
+/// costs a few hedges, whereas a high one delays the failover of the first payments.
+const INITIAL_LATENCY: Duration = Duration::from_millis(150);
 /// A request is overdue after 5/4 of the typical latency plus this margin.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(20);
 /// Added to the block interval for the time that an overtaken request may still take.
@@ -72,6 +77,7 @@ struct Progress {
 
 pub(crate) struct HedgePolicy {
     progress: [Progress; 2],
+    cohorts: Cohorts,
     grace_period: Duration,
     earned_hedges: f64,
     speculative_hedges: f64,
@@ -93,9 +99,9 @@ impl HedgeTimer {
 }
 
 impl HedgePolicy {
-    pub fn new(block_interval: Duration, delta: Duration, now: Instant) -> Self {
+    pub fn new(block_interval: Duration, now: Instant) -> Self {
         let progress = Progress {
-            typical_latency: block_interval + 3 * delta,
+            typical_latency: block_interval + INITIAL_LATENCY,
             has_measurement: false,
             completions_per_second: 0.0,
             interval_end: now,
@@ -106,6 +112,7 @@ impl HedgePolicy {
         };
         Self {
             progress: [progress.clone(), progress],
+            cohorts: Cohorts::new(now),
             grace_period: block_interval + GRACE_MARGIN,
             earned_hedges: 0.0,
             speculative_hedges: MAX_SPECULATIVE_HEDGES,
@@ -127,6 +134,12 @@ impl HedgePolicy {
         self.progress[stage as usize].typical_latency
     }
 
+    /// Whether a commit at `now` is far slower than those of the copies that were sent with it.
+    pub fn is_outlier(&self, sent_at: Instant, now: Instant) -> bool {
+        let margin = self.get_typical_latency(Stage::Commit) / 4 + OVERDUE_MARGIN;
+        (self.cohorts.get_mean_latency(sent_at)).is_some_and(|mean| now > sent_at + mean + margin)
+    }
+
     pub fn start_timer(&self, stage: Stage, now: Instant) -> HedgeTimer {
         let deadline = now + self.get_overdue_delay(stage);
         HedgeTimer {
@@ -141,6 +154,9 @@ impl HedgePolicy {
     /// Records that a validator completed `stage` of a request that it was given at `started_at`.
     pub fn record_completion(&mut self, stage: Stage, started_at: Instant, now: Instant) {
         self.earned_hedges += HEDGES_PER_COMPLETION;
+        if stage == Stage::Commit {
+            self.cohorts.record_latency(started_at, now);
+        }
         let progress = &mut self.progress[stage as usize];
         progress.latest_completed_start = progress.latest_completed_start.max(Some(started_at));
         progress.last_completed_at = Some(now);
@@ -246,8 +262,7 @@ mod tests {
     /// A policy that has seen 10,000 commits of `LATENCY`, and the time of the last one.
     fn create_trained_policy() -> (HedgePolicy, Instant) {
         let mut now = Instant::now();
-        let mut policy =
-            HedgePolicy::new(Duration::from_millis(25), Duration::from_millis(50), now);
+        let mut policy = HedgePolicy::new(Duration::from_millis(25), now);
         now += LATENCY;
         for _ in 0..10_000 {
             now += Duration::from_micros(200);

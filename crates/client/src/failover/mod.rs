@@ -3,6 +3,7 @@
 //! All clients of a group share one [`Scoreboard`] and one [`HedgePolicy`], so what one payment
 //! learns about a validator spares every later one.
 
+mod cohorts;
 mod hedging;
 mod scoreboard;
 

@@ -50,6 +50,7 @@ struct Score {
     late_weight: f32,
     total_weight: f32,
     last_receipt_at: Option<Instant>,
+    last_timely_at: Option<Instant>,
     expected_delay: Duration,
     busy_until: Option<Instant>,
     promoted_at: Option<Instant>,
@@ -99,6 +100,7 @@ impl Scoreboard {
             late_weight: 0.0,
             total_weight: 0.0,
             last_receipt_at: None,
+            last_timely_at: None,
             expected_delay: Duration::ZERO,
             busy_until: None,
             promoted_at: None,
@@ -137,6 +139,21 @@ impl Scoreboard {
             .choose(&mut self.generator)
     }
 
+    /// Like [`Self::choose_validator`], for a further copy. It prefers validators that have delivered
+    /// a timely receipt after `proven_after`, since others may have failed without being demoted yet.
+    pub fn choose_substitute(
+        &mut self,
+        now: Instant,
+        proven_after: Instant,
+        is_excluded: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        iter_best_candidates(&self.scores, &is_excluded)
+            .filter(|(_, score)| !score.is_busy(now) && score.last_timely_at > Some(proven_after))
+            .map(|(index, _)| index)
+            .choose(&mut self.generator)
+            .or_else(|| self.choose_validator(now, is_excluded))
+    }
+
     /// Like [`Self::choose_validator`], for a read, which a full lane does not prevent.
     pub fn choose_reader(
         &mut self,
@@ -158,6 +175,9 @@ impl Scoreboard {
                 .min(1.0 / WINDOW_RECEIPT_COUNT);
         score.late_weight = score.late_weight * decay + f32::from(is_late);
         score.total_weight = score.total_weight * decay + 1.0;
+        if !is_late {
+            score.last_timely_at = Some(now);
+        }
         if is_late
             && score.late_weight > MAX_LATE_FRACTION * score.total_weight
             && !self.is_lateness_widespread()
@@ -170,6 +190,13 @@ impl Scoreboard {
     /// explain that, and demoting further late validators would concentrate the load on a few.
     pub fn is_lateness_widespread(&self) -> bool {
         8 * self.count_healthy() < 3 * self.scores.len() + 8
+    }
+
+    /// Whether a receipt that was merely slower than those of other validators counts as late. That
+    /// takes half a window of receipts, and leaves three quarters of the committee healthy.
+    pub fn may_demote_outlier(&self, validator_index: ValidatorIndex) -> bool {
+        self.scores[usize::from(validator_index)].total_weight >= WINDOW_RECEIPT_COUNT / 2.0
+            && 4 * self.count_healthy() >= 3 * self.scores.len() + 4
     }
 
     /// Whether a majority stays healthy after one more demotion.

@@ -129,11 +129,20 @@ impl Submission {
 
     /// Returns whether there was a validator to send to.
     pub(super) fn send_to_unused_validator(&mut self, now: Instant) -> bool {
-        let choice = self
-            .get_context()
+        let context = self.get_context();
+        // A receipt after this time is for a transaction that was sent later than this one.
+        let proven_after = self.history.started_at
+            + context
+                .hedge_policy
+                .lock()
+                .get_typical_latency(Stage::Commit)
+                * 5
+                / 4;
+        let is_used = |index| self.find_copy(index).is_some();
+        let choice = context
             .scoreboard
             .lock()
-            .choose_validator(now, |index| self.find_copy(index).is_some());
+            .choose_substitute(now, proven_after, is_used);
         if let Some(validator_index) = choice {
             self.send_copy(
                 self.client

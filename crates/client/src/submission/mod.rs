@@ -24,7 +24,7 @@ use crate::{
     context::GroupContext,
     error::Denials,
     failover::{HedgeTimer, Stage},
-    reads::Answer,
+    reads::{Answer, Purpose},
 };
 
 /// A transaction that has not been sent by this fraction of its timeout is never sent. Otherwise a
@@ -351,8 +351,17 @@ impl Submission {
         self.history.committed_copy_sent_at = Some(self.copies[copy_index].sent_at);
         // A copy that loses to one sent in a later round is late, even if nothing else showed it.
         let winner_hedge_count = self.copies[copy_index].hedge_count;
+        let context = self.get_context();
+        let is_outlier = context
+            .hedge_policy
+            .lock()
+            .is_outlier(self.copies[copy_index].sent_at, now)
+            && context
+                .scoreboard
+                .lock()
+                .may_demote_outlier(self.copies[copy_index].copy.get_validator_index());
         self.score_copies(now, |live| match live.is_committed {
-            true => Some(false),
+            true => Some(is_outlier),
             false => (live.hedge_count > winner_hedge_count).then_some(true),
         });
         self.copies[copy_index].is_scored = false;
@@ -423,12 +432,11 @@ impl Submission {
             .iter()
             .find(|live| live.is_committed)
             .map(|live| live.copy.get_validator_index());
-        let submitted_id = Some(self.get_transaction().get_id());
-        Box::pin(async move {
-            client
-                .find_settlement(&claim, freshness, late_validator, submitted_id)
-                .await
-        })
+        let purpose = Purpose::Submission {
+            transaction_id: self.get_transaction().get_id(),
+            late_validator,
+        };
+        Box::pin(async move { client.find_settlement(&claim, freshness, purpose).await })
     }
 
     fn get_context(&self) -> &GroupContext {

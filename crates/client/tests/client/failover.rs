@@ -3,7 +3,7 @@
 //! The clock advances only when every task is idle, so the results do not depend on the machine's
 //! speed. Run with `--nocapture` to see them.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, interval, sleep, sleep_until};
@@ -164,6 +164,30 @@ async fn slow_validators_are_avoided_within_seconds() {
         set_faulty_behavior(mock, Behavior::Slow(Duration::from_secs(2)))
     });
     assert_recovery(&result.await, 1_500);
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_that_are_too_fast_for_a_hedge_but_slower_than_the_rest_are_avoided() {
+    let result = measure_fault("starved", 4, |mock| {
+        (0..6).for_each(|index| mock.set_behavior(index, Behavior::Slow(Duration::from_millis(70))))
+    });
+    assert!(get_p99(result.await.commit_ms.last().unwrap()) <= 165);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_reads_do_not_multiply() {
+    let mock = start_network().await;
+    (0..VALIDATOR_COUNT)
+        .for_each(|index| mock.set_behavior(index, Behavior::Refuse(RefusalCause::Overloaded)));
+    let client = mock.create_group().create_client(ClientOptions {
+        timeout: Duration::from_secs(2),
+        ..ClientOptions::default()
+    });
+    let results = join_all((0..500).map(|_| client.get_head_height())).await;
+    assert!(results.iter().all(Result::is_err));
+    // Each read would otherwise ask all 64 validators ten times a second.
+    let call_count = mock.pipeline.refused_read_count.load(Ordering::Relaxed);
+    assert!((500..=5_000).contains(&call_count), "{call_count}");
 }
 
 #[tokio::test(start_paused = true)]

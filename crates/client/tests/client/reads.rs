@@ -1,8 +1,11 @@
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use vatrena_client::{ClientOptions, LogContent, NodeError};
-use vatrena_types::{Outcome, testing::parse_account};
+use vatrena_types::{
+    Outcome, Transaction,
+    testing::{derive_key, parse_account},
+};
 
 use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
 
@@ -233,4 +236,39 @@ async fn log_reader_accepts_no_altered_header_batch_or_outcome() {
         );
         assert_log_from(&mock, 1, LogContent::Outcomes).await;
     }
+}
+
+#[tokio::test]
+async fn log_reader_stripes_large_blocks_over_several_connections() {
+    let mock = MockNetwork::start(3, &[]).await;
+    let sign_large_payment = |sequence| {
+        let body = *mock.sign_payment(sequence).get_body();
+        Transaction::sign_body(body, &[7; 60_000], &derive_key(ACCOUNT_NAME)).unwrap()
+    };
+    for block_index in 0..BLOCK_COUNT {
+        let fill_lane = |lane: u16| {
+            let first_sequence = 100 * block_index + 10 * u64::from(lane);
+            (
+                lane,
+                (first_sequence..first_sequence + 4)
+                    .map(sign_large_payment)
+                    .collect(),
+            )
+        };
+        mock.ledger
+            .lock()
+            .append_block((0..3).map(fill_lane).collect());
+    }
+    let client = mock.create_client();
+    let mut reader = client.read_log(1, LogContent::Outcomes);
+    reader.read_block().await.unwrap();
+    // A cancelled read drops its stream, so that the next one certainly uses the new connections.
+    while reader.read_block().now_or_never().is_some() {}
+    while reader.get_next_height() <= BLOCK_COUNT {
+        assert_eq!(
+            reader.read_block().await.unwrap().outcomes,
+            [Outcome::Settled; 12]
+        );
+    }
+    assert!(client.get_group().get_statistics().connection_count >= 9);
 }

@@ -176,12 +176,16 @@ class GetHeadResponse(_message.Message):
     def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ...) -> None: ...
 
 class ReadLogRequest(_message.Message):
-    __slots__ = ("from_height", "content")
+    __slots__ = ("from_height", "content", "stripe_count", "stripe_index")
     FROM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     CONTENT_FIELD_NUMBER: _ClassVar[int]
+    STRIPE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STRIPE_INDEX_FIELD_NUMBER: _ClassVar[int]
     from_height: int
     content: LogContent
-    def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ...) -> None: ...
+    stripe_count: int
+    stripe_index: int
+    def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ..., stripe_count: _Optional[int] = ..., stripe_index: _Optional[int] = ...) -> None: ...
 
 class ReadLogResponse(_message.Message):
     __slots__ = ("block", "batch", "outcomes")

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -35,6 +35,7 @@ pub struct Pipeline {
     capacity: Mutex<(Duration, Instant)>,
     /// The sequences of all transactions that any validator has received.
     pub received_sequences: Mutex<HashSet<u64>>,
+    pub refused_read_count: AtomicUsize,
 }
 
 impl Pipeline {
@@ -45,6 +46,7 @@ impl Pipeline {
             paused_until: Mutex::new(Instant::now()),
             capacity: Mutex::new((Duration::ZERO, Instant::now())),
             received_sequences: Mutex::default(),
+            refused_read_count: AtomicUsize::new(0),
         }
     }
 

@@ -1,6 +1,9 @@
 //! The gRPC service of a mock validator.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::{
@@ -258,6 +261,12 @@ impl Ledger for MockValidator {
         &self,
         _request: Request<GetHeadRequest>,
     ) -> Result<Response<GetHeadResponse>, Status> {
+        if self.get_behavior() == Behavior::Refuse(RefusalCause::Overloaded) {
+            self.pipeline
+                .refused_read_count
+                .fetch_add(1, Ordering::Relaxed);
+            return Err(Status::resource_exhausted("mock refusal"));
+        }
         let height = self.get_served_height().await;
         let block = self.ledger.lock().blocks[height as usize - 1]
             .finalized
@@ -298,13 +307,18 @@ impl Ledger for MockValidator {
                         .map(|outcome| *outcome as u8)
                         .collect(),
                 };
-                let content = [
-                    Item::Batch(block.batches[0].get_bytes().clone()),
-                    Item::Outcomes(outcomes),
-                ];
-                items.extend(content.into_iter().take(request.content as usize));
+                let batches = (block.batches.iter().enumerate()).filter(|(position, _)| {
+                    request.content() != LogContent::Headers
+                        && request.get_batch_stripe(block.finalized.header.height, *position)
+                            == request.stripe_index
+                });
+                items.extend(batches.map(|(_, batch)| Item::Batch(batch.get_bytes().clone())));
+                items.extend(
+                    (request.content() == LogContent::Outcomes).then_some(Item::Outcomes(outcomes)),
+                );
             }
         }
+        items.retain(|item| request.stripe_index == 0 || matches!(item, Item::Batch(_)));
         if let Behavior::CorruptLogItem {
             item_index,
             byte_index,
