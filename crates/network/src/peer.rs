@@ -33,9 +33,18 @@ pub struct PeerStatistics {
 /// The outcome of reading from one peer.
 #[derive(Default)]
 pub(crate) struct Turn {
-    pub(crate) cost_bytes: usize,
+    cost_bytes: usize,
+    frame_count: usize,
     /// False if the input is drained, or the peer is throttled or paused.
     pub(crate) has_more_input: bool,
+}
+
+impl Turn {
+    /// Returns the share of the poll budget. A frame counts even if an earlier turn paid for it.
+    pub(crate) fn get_work_bytes(&self) -> usize {
+        self.cost_bytes
+            .max(self.frame_count * ReceiveLimit::FRAME_COST_BYTES)
+    }
 }
 
 #[derive(Default)]
@@ -166,6 +175,7 @@ impl Peer {
                 Ok(Some(step)) => {
                     turn.cost_bytes += step.cost_bytes;
                     if let Some(Decoded::Frame(message)) = step.decoded {
+                        turn.frame_count += 1;
                         deliver(message);
                     }
                 }

@@ -54,7 +54,7 @@ impl Mesh {
             self.apply_filter_output(filter_output);
             match result {
                 Ok(turn) if turn.has_more_input => {
-                    spent_bytes += turn.cost_bytes;
+                    spent_bytes += turn.get_work_bytes();
                     self.read_queue.push_index(peer);
                     if let Some(connection) = &self.peers[peer].connection {
                         self.barriers
@@ -62,7 +62,7 @@ impl Mesh {
                     }
                 }
                 Ok(turn) => {
-                    spent_bytes += turn.cost_bytes;
+                    spent_bytes += turn.get_work_bytes();
                     self.barriers.release_peer(peer);
                 }
                 Err(error) => {

@@ -1,6 +1,6 @@
 //! The CPU time that 31 flooding peers take from the thread of a control mesh.
 //!
-//! With `--release -- --nocapture --test-threads 1`, this prints the figures of `docs/network.md`.
+//! With `-- --nocapture`, this prints the figures of `docs/network.md`.
 
 use std::io::Write;
 use std::net::TcpStream;
