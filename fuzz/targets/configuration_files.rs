@@ -10,7 +10,7 @@ use vatrena_types::{Genesis, format_amount, parse_amount, testing::derive_key};
 fn list_seeds() -> [Vec<u8>; 4] {
     let key = derive_key("alice").get_public_key();
     [
-        NETWORK.genesis.format_toml(),
+        NETWORK.genesis.format_toml() + "[[member]]\nname = \"member-0\"\nrouting_ids = [\"BANKAAAAXXX\"]\naccount_prefixes = [\"DE??1\"]\n",
         format!(
             "account,member,currency,key,balance,credit_limit\nalice,member-0,EUR,{key},10.00,0\n"
         ),
@@ -28,7 +28,7 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     let Ok(text) = str::from_utf8(input) else { return };
     if let Ok(genesis) = Genesis::parse_toml(text) {
         assert_eq!(Genesis::parse_toml(&genesis.format_toml()).unwrap(), genesis);
-        _ = (genesis.build_committee(), Ledger::create_genesis(&genesis, None));
+        _ = (genesis.build_committee(), genesis.check_addresses(), Ledger::create_genesis(&genesis, None));
     }
     _ = toml::from_str::<NodeConfig>(text);
     if let Ok(amount) = parse_amount(text, 2) {

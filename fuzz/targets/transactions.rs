@@ -10,7 +10,8 @@ use vatrena_client::proto::{GetAccountRequest, GetSettlementRequest, SubmitReque
 use vatrena_fuzz::{NETWORK, join_parts, split_parts, write_seeds};
 use vatrena_ledger::{Ledger, StateTree, UsedIds};
 use vatrena_types::{
-    AccountId, Operation, Transaction,
+    AccountId, Directory, MemberProfile, Operation, PaymentDetails, Transaction, Uetr, decode,
+    encode,
     testing::{derive_key, get_euro, parse_account},
 };
 
@@ -29,11 +30,37 @@ fn list_seeds() -> Vec<Vec<u8>> {
         NETWORK.sign_operation("member-0", sequence, operation)
     };
     let (account, amount) = (parse_account("alice"), 1_000);
+    let details = PaymentDetails {
+        uetr: Some(Uetr([7; 16])),
+        reference: "TX-1".parse().ok(),
+        creditor_agent: "BANKAAAA123".parse().ok(),
+        attributes: vec![("Nb".to_owned(), "17".to_owned())],
+        ..PaymentDetails::default()
+    };
+    let members = vec![MemberProfile {
+        routing_ids: vec!["BANKAAAA".parse().unwrap()],
+        account_prefixes: vec!["DE??1".parse().unwrap()],
+        max_accounts: 2,
+        ..MemberProfile::new(parse_account("member-0"))
+    }];
+    let directory = encode(&Directory { members });
+    let approve_directory = |member| {
+        let body = *NETWORK
+            .sign_operation(member, 9, Operation::ApproveDirectory)
+            .get_body();
+        Transaction::sign_body(body, &directory, &derive_key(member)).unwrap()
+    };
     let transactions = [
+        approve_directory("member-0"),
+        approve_directory("member-1"),
+        approve_directory("member-2"),
+        NETWORK.sign_operation("member-1", 1, Operation::RevokeCredential { serial: 1 }),
         open_account("alice", 1),
         open_account("bob", 2),
         NETWORK.sign_operation("issuer-eur", 1, Operation::Issue { account, amount }),
         NETWORK.sign_payment("alice", 1, "bob", 500),
+        NETWORK.sign_detailed_payment("alice", "bob", 50, &details),
+        NETWORK.sign_detailed_payment("bob", "alice", 5, &details),
         NETWORK.sign_payment("bob", 1, "alice", 550),
         NETWORK.sign_operation("issuer-eur", 2, Operation::Redeem { account, amount }),
     ];
@@ -58,5 +85,7 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
         }
         ledger.check_conservation().unwrap();
     }
-    _ = StateTree::new(ledger.get_accounts());
+    let restored = Ledger::from_accounts(decode(&encode(ledger.get_accounts())).unwrap()).unwrap();
+    assert_eq!(restored.get_directory(), ledger.get_directory());
+    assert_eq!(StateTree::new(restored.get_accounts()), StateTree::new(ledger.get_accounts()));
 });
