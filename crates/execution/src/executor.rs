@@ -75,10 +75,10 @@ pub fn start_thread(
     };
     context.spawn_thread("executor", move |context| {
         while let Some(chunk) = receive_item(context, &chunks) {
+            if !executor.load_used_ids(&chunk)? {
+                break;
+            }
             for batch in &chunk.batches {
-                if !executor.load_used_ids(chunk.block.height, batch)? {
-                    return Ok(());
-                }
                 executor.execute_batch(&chunk.block, batch);
             }
             if chunk.ends_block {
@@ -91,13 +91,17 @@ pub fn start_thread(
 }
 
 impl Executor {
-    /// Waits while the index is being rebuilt, if `batch` has ids. Returns false when the node stops.
-    fn load_used_ids(&mut self, height: u64, batch: &Batch) -> Result<bool> {
+    /// Waits while the index is being rebuilt, if `chunk` has ids. Returns false when the node stops.
+    fn load_used_ids(&mut self, chunk: &Chunk) -> Result<bool> {
+        let transactions = chunk
+            .batches
+            .iter()
+            .flat_map(|batch| batch.get_transactions());
         while !self.context.is_stopping() {
             if let Some(used_ids) = self
                 .shared
                 .index
-                .find_used_ids(batch.get_transactions(), height)?
+                .find_used_ids(transactions.clone(), chunk.block.height)?
             {
                 self.used_ids.extend(used_ids);
                 return Ok(true);

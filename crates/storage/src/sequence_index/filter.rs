@@ -36,7 +36,8 @@ fn iter_bits(key: Key) -> impl Iterator<Item = (usize, u8)> {
 }
 
 pub fn may_contain_key(block: &Block, key: Key) -> bool {
-    iter_bits(key).all(|(index, mask)| block[index] & mask != 0)
+    // Without an early exit, there is no unpredictable branch.
+    iter_bits(key).fold(0, |missing, (index, mask)| missing | (!block[index] & mask)) == 0
 }
 
 fn compute_checksum(block: &Block) -> [u8; 4] {

@@ -12,6 +12,7 @@ pub mod page;
 pub mod run;
 #[cfg(test)]
 mod tests;
+mod used_ids;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -166,18 +167,6 @@ impl Contents {
         (first_covered > 1).then(|| 1..=first_covered - 1)
     }
 
-    /// Tells whether the runs and the tables cover every height below `height`.
-    fn covers_heights_below(&self, height: u64) -> bool {
-        let first_table_height = self.frozen.as_deref().unwrap_or(&self.active).first_height;
-        let mut first_uncovered = 1;
-        for heights in self.runs.iter().map(|run| run.get_heights()) {
-            if *heights.start() == first_uncovered {
-                first_uncovered = heights.end() + 1;
-            }
-        }
-        first_uncovered >= height.min(first_table_height)
-    }
-
     fn find_in_tables(&self, key: Key) -> Option<Position> {
         let mut tables = std::iter::once(&self.active).chain(self.frozen.as_deref());
         tables.find_map(|table| table.positions.get(&key)).copied()
@@ -302,46 +291,6 @@ impl SequenceIndex {
         })
     }
 
-    /// Returns the ids of `transactions` that blocks below `height` have consumed, or `None` while a gap
-    /// may hide one. `height` is that of the next block to be inserted.
-    pub fn find_used_ids(
-        &self,
-        transactions: &[Transaction],
-        height: u64,
-    ) -> Result<Option<Vec<IdDigest>>, IndexError> {
-        let digests = transactions.iter().flat_map(Transaction::get_id_digests);
-        let digests: Vec<_> = digests.copied().collect();
-        let mut used_ids = Vec::new();
-        if digests.is_empty() {
-            return Ok(Some(used_ids));
-        }
-        let runs = {
-            let mut contents = self.contents.lock();
-            if !contents.covers_heights_below(height) {
-                discard_runs_ahead(&mut contents, height)?;
-                return Ok(None);
-            }
-            let is_in_tables =
-                |digest: &&IdDigest| contents.find_in_tables(Key::from_id(**digest)).is_some();
-            used_ids.extend(digests.iter().filter(is_in_tables));
-            contents.runs.clone()
-        };
-        // After a restart, the runs can be ahead of execution.
-        for run in runs
-            .iter()
-            .filter(|run| *run.get_heights().start() < height)
-        {
-            for &digest in &digests {
-                match self.discard_if_corrupt(run.find_position(Key::from_id(digest)))? {
-                    Some(Some(position)) if position.height < height => used_ids.push(digest),
-                    Some(_) => {}
-                    None => return Ok(None),
-                }
-            }
-        }
-        Ok(Some(used_ids))
-    }
-
     /// Waits up to `timeout` for a frozen table and writes it as a run.
     pub fn flush_frozen_table(&self, timeout: Duration) -> Result<(), IndexError> {
         let table = {
@@ -437,24 +386,6 @@ impl SequenceIndex {
         }
         Ok(None)
     }
-}
-
-/// A gap is rebuilt only from executed blocks. If execution, which is at `height`, waits for a gap that
-/// reaches beyond that, this hands the later heights back to the active table.
-fn discard_runs_ahead(contents: &mut Contents, height: u64) -> Result<(), IndexError> {
-    if contents.find_gap().is_none_or(|gap| *gap.end() < height) {
-        return Ok(());
-    }
-    let kept_count = (contents.runs).partition_point(|run| *run.get_heights().start() < height);
-    let discarded = contents.runs.split_off(kept_count);
-    let covered_height = contents
-        .runs
-        .last()
-        .map_or(0, |run| *run.get_heights().end());
-    contents.active = Table::new(height.max(covered_height + 1));
-    discarded
-        .iter()
-        .try_for_each(|run| remove_file(run.get_path()))
 }
 
 fn write_merged_run(

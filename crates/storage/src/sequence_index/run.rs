@@ -4,6 +4,7 @@
 //! [`Footer`], and the length and the CRC-32C of those two.
 
 use std::fs::{self, File};
+use std::hint::black_box;
 use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
+use vatrena_types::IdDigest;
 
 use super::filter::{self, BLOCK_BYTES, Block, FilterEncoder};
 use super::page::{PAGE_BYTES, PageEncoder, decode_page};
@@ -25,6 +27,7 @@ const MAX_FENCE_COUNT: usize = if cfg!(test) { 4 } else { 8192 };
 /// A larger filter is read from the file, block by block, so the operating system decides how much of
 /// it is cached. Tests use a low bound, so that they exercise both cases.
 const MAX_RESIDENT_FILTER_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 16 << 20 };
+const PREFETCH_ID_COUNT: usize = 64;
 /// A writer syncs at this interval, so that it never delays another file's sync by a large flush.
 const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 
@@ -131,12 +134,49 @@ impl Run {
         Ok(found.ok().map(|index| entries[index].position))
     }
 
+    /// Tells whether a lookup of an id reads the file.
+    pub fn has_stored_filter(&self) -> bool {
+        self.footer.id_count > 0 && self.resident_filter.is_empty()
+    }
+
+    /// Returns those of `digests` that blocks below `height` have consumed.
+    pub fn find_used_ids(
+        &self,
+        digests: &[IdDigest],
+        height: u64,
+    ) -> Result<Vec<IdDigest>, IndexError> {
+        let mut used_ids = Vec::new();
+        for group in digests.chunks(PREFETCH_ID_COUNT) {
+            // In this short loop, the cache misses of different ids overlap.
+            for &digest in group {
+                let block = self
+                    .resident_filter
+                    .get(self.select_block(Key::from_id(digest)) as usize);
+                black_box(block.map(|block| block[0] | block[BLOCK_BYTES - 1]));
+            }
+            for &digest in group {
+                let position = self.find_position(Key::from_id(digest))?;
+                used_ids.extend(
+                    position
+                        .filter(|position| position.height < height)
+                        .map(|_| digest),
+                );
+            }
+        }
+        Ok(used_ids)
+    }
+
+    #[inline]
+    fn select_block(&self, key: Key) -> u64 {
+        filter::select_block(key, filter::count_blocks(self.footer.id_count))
+    }
+
     #[inline]
     pub(super) fn may_contain_id(&self, key: Key) -> Result<bool, IndexError> {
         if self.footer.id_count == 0 {
             return Ok(false);
         }
-        let block_index = filter::select_block(key, filter::count_blocks(self.footer.id_count));
+        let block_index = self.select_block(key);
         if let Some(block) = self.resident_filter.get(block_index as usize) {
             return Ok(filter::may_contain_key(block, key));
         }
