@@ -15,7 +15,7 @@ mod problems;
 mod row;
 
 use anyhow::{Context, Result, bail, ensure};
-use encoding_rs::{Encoding, UTF_8};
+use encoding_rs::{DecoderResult, Encoding, UTF_8};
 use jiff::civil::Date;
 use quick_xml::events::Event;
 
@@ -75,21 +75,42 @@ fn decode_text(bytes: Vec<u8>, encoding: Option<&'static Encoding>) -> Result<St
         "the file is a workbook or an archive; save the sheet as CSV"
     );
     let encoding = encoding.map_or_else(|| read_declared_encoding(&bytes), Ok)?;
-    let (text, encoding, has_errors) = encoding.decode(&bytes);
-    if has_errors {
-        let offset = text.find(char::REPLACEMENT_CHARACTER).unwrap_or_default();
-        bail!(
+    let mut decoder = encoding.new_decoder();
+    // The worst case is three times the input, so the capacity is also the limit.
+    let worst_case_bytes = decoder.max_utf8_buffer_length_without_replacement(bytes.len());
+    let capacity = worst_case_bytes
+        .unwrap_or(usize::MAX)
+        .min(MAX_FILE_BYTES as usize);
+    let mut text = String::with_capacity(capacity);
+    let (result, _) = decoder.decode_to_string_without_replacement(&bytes, &mut text, true);
+    drop(bytes);
+    let text = normalize_line_ends(text)?;
+    match result {
+        DecoderResult::InputEmpty => Ok(text),
+        DecoderResult::OutputFull => {
+            bail!("in UTF-8 the file has more than {MAX_FILE_BYTES} bytes")
+        }
+        DecoderResult::Malformed(..) => bail!(
             "line {} is not valid {}; save the file as UTF-8, \
              or name its encoding, such as --encoding windows-1252",
-            LineCounter::new(&text).get_line(offset),
-            encoding.name(),
-        );
+            LineCounter::new(&text).get_line(text.len()),
+            decoder.encoding().name(),
+        ),
     }
-    ensure!(
-        text.len() as u64 <= MAX_FILE_BYTES,
-        "in UTF-8 the file has more than {MAX_FILE_BYTES} bytes"
-    );
-    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+}
+
+/// Replaces `\r\n` and `\r` by `\n`, without a second buffer.
+fn normalize_line_ends(text: String) -> Result<String> {
+    let (mut bytes, mut follows_return) = (text.into_bytes(), false);
+    bytes.retain_mut(|byte| {
+        let is_redundant = follows_return && *byte == b'\n';
+        follows_return = *byte == b'\r';
+        if follows_return {
+            *byte = b'\n';
+        }
+        !is_redundant
+    });
+    Ok(String::from_utf8(bytes)?)
 }
 
 /// Returns the encoding that an XML declaration names, or else UTF-8.

@@ -10,7 +10,7 @@ use crate::problems::{Refusal, quote_cell};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 /// Bounds what short markup can expand to. See [`Row::estimate_memory_bytes`].
-const MAX_ROW_MEMORY_BYTES: usize = 768 << 20;
+const MAX_ROW_MEMORY_BYTES: usize = 640 << 20;
 /// The size of a string's header and of its allocation's padding.
 const STRING_OVERHEAD_BYTES: usize = 48;
 

@@ -254,8 +254,9 @@ fn a_fault_outside_the_transactions_refuses_the_file() {
             edit_sample("<MsgId>", &"<a>".repeat(100)),
             "nested more than 64",
         ),
+        (edit_sample("&amp;", &"x".repeat(2 << 20)), "bytes of text"),
         (
-            edit_sample("&amp;", &"x".repeat(2 << 20)),
+            edit_sample("<Ustrd>", &"<a>b</a>".repeat(200_000)),
             "CdtTrfTxInf has more than",
         ),
         (edit_sample("UTF-8", "EBCDIC"), "unknown encoding"),

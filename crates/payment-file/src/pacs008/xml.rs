@@ -144,8 +144,8 @@ impl<'a> XmlReader<'a> {
                 }
                 Event::Eof if self.depth == 0 => return Ok(None),
                 Event::Eof => bail!("the file is truncated: it ends inside an element"),
-                Event::Text(content) => text.push_str(&content),
-                Event::CData(content) => text.push_str(&content),
+                Event::Text(content) => append_text(text, &content)?,
+                Event::CData(content) => append_text(text, &content)?,
                 Event::GeneralRef(reference) => {
                     match reference.resolve_char_ref()? {
                         Some(character) => text.push(character),
@@ -199,6 +199,15 @@ impl<'a> XmlReader<'a> {
             currency,
         })
     }
+}
+
+fn append_text(text: &mut String, content: &str) -> Result<()> {
+    ensure!(
+        text.len() + content.len() <= MAX_SUBTREE_BYTES,
+        "an element has more than {MAX_SUBTREE_BYTES} bytes of text"
+    );
+    text.push_str(content);
+    Ok(())
 }
 
 fn check_is_blank(text: &str) -> Result<()> {
