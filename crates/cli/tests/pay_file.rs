@@ -124,27 +124,27 @@ fn every_invalid_row_is_named_before_anything_is_sent() {
 #[test]
 fn a_run_that_was_killed_is_completed_exactly_once() {
     let devnet = Devnet::start(3);
-    let rows = (0..20_000).map(|index| format!("{index},alice,bob,0.01\n"));
-    devnet.write_file(
-        "rows.csv",
-        format!("sequence,payer,payee,amount\n{}", rows.collect::<String>()),
-    );
-    let mut first_run = Process::spawn_command(devnet.get_directory(), "pay-file rows.csv");
-    wait_until("the first row has settled", || {
-        devnet
-            .run_command("lookup --payer alice --sequence 0")
-            .exit_code
-            == Some(0)
-    });
-    first_run.stop_with(Signal::KILL);
+    for (column, option, expected_balance) in [
+        ("sequence", "--sequence", "1000200.00"),
+        ("payment_id", "--reference", "1000400.00"),
+    ] {
+        let rows = String::from_iter((0..20_000).map(|index| format!("{index},alice,bob,0.01\n")));
+        devnet.write_file("rows.csv", format!("{column},payer,payee,amount\n{rows}"));
+        let mut first_run = Process::spawn_command(devnet.get_directory(), "pay-file rows.csv");
+        wait_until("the first row has settled", || {
+            let lookup = format!("lookup --payer alice {option} 0");
+            devnet.run_command(&lookup).exit_code == Some(0)
+        });
+        first_run.stop_with(Signal::KILL);
 
-    let summary = devnet
-        .run_command("pay-file rows.csv --json")
-        .assert_exit(0)
-        .parse_json();
-    assert_eq!(summary["settled"], 20_000);
-    assert_ne!(summary["repeated"], 0);
-    assert_eq!(devnet.read_balance("bob"), "1000200.00");
+        let summary = devnet
+            .run_command("pay-file rows.csv --json")
+            .assert_exit(0)
+            .parse_json();
+        assert_eq!(summary["settled"], 20_000);
+        assert_ne!(summary["repeated"], 0);
+        assert_eq!(devnet.read_balance("bob"), expected_balance);
+    }
 }
 
 #[test]

@@ -156,6 +156,10 @@ fn edit_a_paid_batch(network: &mut Network) {
         read_case("payroll-payer-edited.csv"),
         payroll.replace("200.00", "201.00"),
         payroll.replace("finn", "zoe"),
+        payroll.replace("acme", "bob"),
+        payroll
+            .replace("remittance", "remittance,date")
+            .replace("Salary", "Salary,2024-02-29"),
         payroll.replace("acme,emma,100.00,Salary\n", ""),
         "payment_id,payer,payee,amount,remittance\nA,acme,emma,100,Salary\nB,acme,finn,200,Salary"
             .to_owned(),

@@ -6,7 +6,7 @@
 
 use std::io::Read;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use vatrena_types::{CurrencyCode, PaymentDetails, RoutingId};
 
@@ -14,7 +14,7 @@ use crate::ReadOptions;
 use crate::agents::Agents;
 use crate::amount::{Decimal, split_currency};
 use crate::csv_columns::Column;
-use crate::dates::check_is_due;
+use crate::dates::{check_is_due, extract_digits};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
 use crate::row::{
     Row, RowList, Transfer, normalize_text, parse_account, parse_currency, parse_reference,
@@ -33,15 +33,15 @@ struct Layout<'a> {
     delimiter: u8,
     header: StringRecord,
     columns: Vec<Column>,
-    /// The currency in the heading of the amounts.
-    currency: Option<CurrencyCode>,
+    /// The currency in the heading of the amounts, and those in the title.
+    currencies: Vec<CurrencyCode>,
     options: &'a ReadOptions,
 }
 
 /// Reads the rows of `text`, whose line ends are `\n`.
 pub fn read_rows(text: &str, options: &ReadOptions) -> Result<Vec<Row>> {
-    let (layout, header_offset, body_offset) = find_header(text, options)?;
-    layout.check_title(&text[..header_offset])?;
+    let (mut layout, header_offset, body_offset) = find_header(text, options)?;
+    layout.read_title(&text[..header_offset])?;
     let body = &text[body_offset..];
     let mut reader = create_reader(body.as_bytes().take(0), layout.delimiter);
     let mut line_counter = LineCounter::new(text);
@@ -144,13 +144,14 @@ impl<'a> Layout<'a> {
             delimiter,
             header,
             columns,
-            currency: currencies.into_iter().flatten().next(),
+            currencies: currencies.into_iter().flatten().collect(),
             options,
         }))
     }
 
-    /// Fails if a line above the header is a payment, as after sorting the header with the rows.
-    fn check_title(&self, title: &str) -> Result<()> {
+    /// Applies lines such as `Currency: JPY` and `Value date: 2027-03-31` above the header. Fails if one
+    /// is a payment, as after sorting the header with the rows.
+    fn read_title(&mut self, title: &str) -> Result<()> {
         for (index, line) in title.lines().enumerate() {
             let record = parse_line(line, self.delimiter)?;
             ensure!(
@@ -159,6 +160,21 @@ impl<'a> Layout<'a> {
                 "line {} is a payment above the header",
                 index + 1
             );
+            let (name, text) = line
+                .split_once([':', char::from(self.delimiter)])
+                .unwrap_or_default();
+            let text = text.trim_matches(|character: char| !character.is_alphanumeric());
+            let result =
+                match Column::parse(name.trim_matches(['"', '#']), &self.options.ignored_columns) {
+                    (Column::Currency, _) => {
+                        parse_currency(text).map(|code| self.currencies.push(code))
+                    }
+                    (Column::Date, _) if extract_digits(text).is_some() => {
+                        check_is_due(name, text, self.options.today)
+                    }
+                    _ => Ok(()),
+                };
+            result.map_err(|message| anyhow!("line {}: {message}", index + 1))?;
         }
         Ok(())
     }
@@ -213,7 +229,8 @@ impl<'a> Layout<'a> {
         use ReasonCode::*;
         let (mut payer, mut payee, mut amount, mut sequence) = (None, None, None, None);
         let (mut details, mut agents) = (PaymentDetails::default(), Agents::default());
-        let (mut currencies, mut remittance) = (Vec::from_iter(self.currency), String::new());
+        let (mut currencies, mut remittance) = (self.currencies.clone(), String::new());
+        let mut date_digits = None;
         for (column, heading, text) in self.iter_cells(record) {
             match column {
                 Column::Payer => {
@@ -273,6 +290,7 @@ impl<'a> Layout<'a> {
                         .extend(refusals.check_result(IncorrectBankIdentifier, parse_agent(text)));
                 }
                 Column::Date => {
+                    date_digits = date_digits.max(extract_digits(text));
                     refusals
                         .check_result(InvalidDate, check_is_due(heading, text, self.options.today));
                 }
@@ -301,6 +319,7 @@ impl<'a> Layout<'a> {
             currency: currencies.pop(),
             remittance: remittance.into(),
             sequence,
+            date_digits,
             details: (details != PaymentDetails::default()).then(|| Box::new(details)),
             agents: agents.into_option(),
         })

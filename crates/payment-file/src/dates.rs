@@ -20,6 +20,13 @@ pub fn check_is_due(name: &str, text: &str, today: Date) -> Result<(), String> {
     }
 }
 
+/// Returns the year, and then the month and the day in ascending order.
+pub fn extract_digits(text: &str) -> Option<[i16; 3]> {
+    let date = *parse_readings(text).first()?;
+    let (month, day) = (i16::from(date.month()), i16::from(date.day()));
+    Some([date.year(), month.min(day), month.max(day)])
+}
+
 fn parse_readings(text: &str) -> Vec<Date> {
     // A spreadsheet appends midnight to a date, and XML Schema allows a time zone.
     let text = (["T00:00:00", " 00:00:00", " 00:00", " 0:00", "Z"].iter())

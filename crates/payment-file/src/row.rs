@@ -35,6 +35,9 @@ pub struct Transfer {
     pub currency: Option<CurrencyCode>,
     pub remittance: Box<str>,
     pub sequence: Option<u64>,
+    /// Tells the files of two periods apart: the year, and month and day in ascending order, which no
+    /// spelling of the date changes.
+    pub date_digits: Option<[i16; 3]>,
     /// The ids, the names and the attributes. The member and the agents depend on the ledger.
     pub details: Option<Box<PaymentDetails>>,
     pub agents: Option<Box<Agents>>,

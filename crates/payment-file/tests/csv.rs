@@ -160,6 +160,14 @@ fn names_the_cause_of_each_refusal() {
             "a,b,1\nfrom,to,amount\na,c,2\n",
             "line 1 is a payment above the header",
         ),
+        (
+            "Currency: JPY,,\nfrom,to,amount\na,b,€1\n",
+            "in both JPY and EUR",
+        ),
+        (
+            "Value date;31.12.2027\nfrom;to;amount\na;b;1\n",
+            "line 1: Value date \"31.12.2027\" is after",
+        ),
         ("alice,bob,1\n", "is a header"),
         ("from,to,amount\n", "no payments"),
         (&long_row, "line 4 has more than"),

@@ -1,15 +1,15 @@
 //! Finds earlier outcomes of rows without sending them.
 //!
 //! A lookup costs about as much as reading 50 transactions of the log, and the rows of one run lie
-//! close together in the log. So lookups of sequences locate the run, and the log is read from there
+//! close together in the log. So lookups locate the run, and the log is read from there
 //! for as long as that resolves rows faster than lookups would (`journal/payment-files.md`).
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use indicatif::ProgressBar;
 use vatrena_client::{Client, LogContent, ReadError};
 use vatrena_payment_file::Problems;
 use vatrena_types::{AccountId, Claim};
@@ -121,95 +121,131 @@ pub async fn find_by_id(
     .await
 }
 
-/// Calls `visit` once for each of the used sequences `keys`, with `None` if it is only retired.
-pub async fn visit_outcomes(
-    session: &Session,
-    keys: BTreeSet<SequenceKey>,
-    visit: impl FnMut(SequenceKey, Option<FirstOutcome>),
-) -> Result<(), ReadError> {
-    let mut search = Search {
-        client: session.get_reader(),
-        progress_bar: create_progress_bar(keys.len() as u64, "earlier payments"),
-        pending: keys,
-        visit,
+/// Reads the outcomes of a large file's earlier run from the log. This only saves time: a row that it
+/// misses is sent, and answered with its first outcome.
+pub async fn find_in_log(session: &Session, entries: &mut [Entry]) -> Result<(), ReadError> {
+    let get_claim = |entry: &Entry| {
+        let claim = entry.payment.as_ref()?.iter_claims().next()?;
+        Some(claim).filter(|claim| {
+            entry.status == Status::NotSent && matches!(claim, Claim::Payment { .. })
+        })
     };
-    let mut may_read_log = true;
-    while !search.pending.is_empty() {
-        if let Some(height) = search.look_up_sequences().await?
-            && may_read_log
-            && search.pending.len() > MAX_READS_IN_FLIGHT
-        {
-            match search.scan_log(height).await {
-                Err(error) if error.is_access_denied() => may_read_log = false,
-                result => result?,
-            }
+    let client = session.get_reader();
+    let first_claim = entries.iter().find_map(get_claim);
+    let Some(claim) = first_claim.filter(|_| entries.len() > MAX_READS_IN_FLIGHT) else {
+        return Ok(());
+    };
+    let Some(settled) = client.get_settlement_by_claim(claim).await? else {
+        return Ok(());
+    };
+    let mut indexes = HashMap::new();
+    for (index, entry) in entries.iter().enumerate() {
+        if let Some(Claim::Payment { member, id }) = get_claim(entry) {
+            indexes.insert(id.compute_digest(member), index);
         }
     }
-    Ok(())
+    let heights = settled.get_height()..=client.get_head_height().await?;
+    let result = scan_log(client, heights, indexes.len(), |first| {
+        let mut digests = first.transaction.get_id_digests().iter();
+        let index = digests.find_map(|digest| indexes.remove(digest));
+        if let Some(Entry {
+            payment: Some(payment),
+            status,
+            ..
+        }) = index.map(|index| &mut entries[index])
+        {
+            *status = payment.classify_outcome(&session.genesis, &first);
+        }
+        index.is_some()
+    });
+    result.await.map(drop)
 }
 
-struct Search<'a, V> {
-    client: &'a Client,
-    pending: BTreeSet<SequenceKey>,
-    visit: V,
-    progress_bar: ProgressBar,
-}
-
-impl<V: FnMut(SequenceKey, Option<FirstOutcome>)> Search<'_, V> {
-    /// Resolves the first pending sequences, and returns the lowest height among their outcomes.
-    async fn look_up_sequences(&mut self) -> Result<Option<u64>, ReadError> {
-        let keys = Vec::from_iter(self.pending.iter().copied().take(MAX_READS_IN_FLIGHT));
+/// Calls `visit` once for each of the used sequences `pending`, with `None` if it is only retired.
+pub async fn visit_outcomes(
+    session: &Session,
+    mut pending: BTreeSet<SequenceKey>,
+    mut visit: impl FnMut(SequenceKey, Option<FirstOutcome>),
+) -> Result<(), ReadError> {
+    let client = session.get_reader();
+    let progress_bar = create_progress_bar(pending.len() as u64, "earlier payments");
+    let mut may_read_log = true;
+    while !pending.is_empty() {
+        let keys =
+            Vec::from_iter(std::iter::from_fn(|| pending.pop_first()).take(MAX_READS_IN_FLIGHT));
         let lookups =
-            (keys.iter()).map(|&(sequence, payer)| self.client.get_settlement(payer, sequence));
+            (keys.iter()).map(|&(sequence, payer)| client.get_settlement(payer, sequence));
         let results = try_join_all(lookups).await?;
         for (key, settled) in keys.into_iter().zip(&results) {
-            self.record_outcome(
+            visit(
                 key,
                 settled
                     .as_ref()
                     .map(|settled| FirstOutcome::from_receipt(&settled.receipt)),
             );
         }
-        Ok(results
+        let first_height = results
             .iter()
             .flatten()
             .map(|settled| settled.get_height())
-            .min())
-    }
-
-    async fn scan_log(&mut self, from_height: u64) -> Result<(), ReadError> {
-        // The payers' proofs, which list the used sequences, are at or below this height.
-        let last_height = self.client.get_high_water_mark();
-        let mut reader = self.client.read_log(from_height, LogContent::Outcomes);
-        let mut deficit = 0;
-        while deficit < MAX_SCAN_DEFICIT
-            && reader.get_next_height() <= last_height
-            && !self.pending.is_empty()
+            .min();
+        if let Some(height) =
+            first_height.filter(|_| may_read_log && pending.len() > MAX_READS_IN_FLIGHT)
         {
-            let (block, pending_count) = (reader.read_block().await?, self.pending.len());
-            for (transaction, &outcome) in block.iter_transactions().zip(&block.outcomes) {
-                if outcome.consumes_sequence()
-                    && let Claim::Sequence { payer, sequence } = transaction.get_claim()
-                {
-                    let first = FirstOutcome {
-                        transaction,
-                        outcome,
-                        height: block.header.height,
-                        timestamp_ms: block.header.timestamp_ms,
-                    };
-                    self.record_outcome((sequence, payer), Some(first));
+            // The payers' proofs, which list the used sequences, are at or below the high-water mark.
+            let heights = height..=client.get_high_water_mark();
+            may_read_log = scan_log(client, heights, pending.len(), |first| {
+                match first.transaction.get_claim() {
+                    Claim::Sequence { payer, sequence } if pending.remove(&(sequence, payer)) => {
+                        visit((sequence, payer), Some(first));
+                        true
+                    }
+                    _ => false,
                 }
-            }
-            let saved_cost = (pending_count - self.pending.len()) * LOOKUP_COST;
-            deficit = (deficit + LOOKUP_COST + block.outcomes.len()).saturating_sub(saved_cost);
+            })
+            .await?;
         }
-        Ok(())
+        progress_bar.set_position(
+            progress_bar
+                .length()
+                .unwrap_or(0)
+                .saturating_sub(pending.len() as u64),
+        );
     }
+    Ok(())
+}
 
-    fn record_outcome(&mut self, key: SequenceKey, first: Option<FirstOutcome>) {
-        if self.pending.remove(&key) {
-            (self.visit)(key, first);
-            self.progress_bar.inc(1);
+/// Passes final outcomes to `resolve_row`, which returns whether one belonged to a pending row, for as
+/// long as that is cheaper than lookups. Returns `false` if the credential may not read the log.
+async fn scan_log(
+    client: &Client,
+    heights: RangeInclusive<u64>,
+    mut pending_count: usize,
+    mut resolve_row: impl FnMut(FirstOutcome) -> bool,
+) -> Result<bool, ReadError> {
+    let mut reader = client.read_log(*heights.start(), LogContent::Outcomes);
+    let mut deficit = 0;
+    while deficit < MAX_SCAN_DEFICIT
+        && heights.contains(&reader.get_next_height())
+        && pending_count > 0
+    {
+        let block = match reader.read_block().await {
+            Err(error) if error.is_access_denied() => return Ok(false),
+            result => result?,
+        };
+        deficit += LOOKUP_COST + block.outcomes.len();
+        for (transaction, &outcome) in block.iter_transactions().zip(&block.outcomes) {
+            let first = FirstOutcome {
+                transaction,
+                outcome,
+                height: block.header.height,
+                timestamp_ms: block.header.timestamp_ms,
+            };
+            if outcome.consumes_sequence() && resolve_row(first) {
+                pending_count -= 1;
+                deficit = deficit.saturating_sub(LOOKUP_COST);
+            }
         }
     }
+    Ok(true)
 }

@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Result, anyhow, bail};
 use vatrena_payment_file::Message;
 use vatrena_types::{
-    Claim, Digest, Operation, PaymentDetails, PaymentId, Reference, SettlementReceipt, encode,
+    AccountId, AccountProof, Claim, Digest, Operation, PaymentDetails, PaymentId, Reference, Role,
+    SecretKey, SettlementReceipt, ValidatorIndex, derive_settlement_account, encode,
 };
 
 use super::payment::{Entry, Payment, SOURCE_ATTRIBUTE, Status};
@@ -148,6 +149,7 @@ fn hash_payment(payment: &Payment) -> Digest {
         payment.payer,
         instruction.operation,
         payment.sequence,
+        payment.date_digits,
         &payment.details,
         instruction.remittance,
     );
@@ -200,11 +202,16 @@ impl Reservation<'_> {
         is_dry_run: bool,
     ) -> Result<bool> {
         let payments = plan.entries.iter().flat_map(|entry| &entry.payment);
-        let signers: BTreeMap<_, _> = payments
-            .map(|payment| (payment.details.member, payment.payer))
-            .collect();
+        let mut signers = BTreeMap::from_iter(find_common_signer(session).await?);
+        for payment in payments {
+            let key = plan.payers[&payment.payer]
+                .key
+                .as_ref()
+                .map_err(Clone::clone)?;
+            (signers.entry(payment.details.member)).or_insert_with(|| (payment.payer, key.clone()));
+        }
         let (reference, mut was_reserved) = (derive_batch_reference(self.batch_id), false);
-        for (member, payer) in signers {
+        for (member, (payer, key)) in signers {
             let first_receipt = if is_dry_run {
                 let id = PaymentId::Reference(reference.clone());
                 let claim = Claim::Payment { member, id };
@@ -222,8 +229,7 @@ impl Reservation<'_> {
                     details: Some(&details),
                     remittance: self.subject.as_bytes(),
                 };
-                let key = plan.payers[&payer].key.as_ref().map_err(Clone::clone)?;
-                match session.submit_instruction(instruction, 0, key).await? {
+                match session.submit_instruction(instruction, 0, &key).await? {
                     Resolution::Executed(_) => None,
                     Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
                         Some(receipt)
@@ -250,14 +256,43 @@ impl Reservation<'_> {
             return Ok(());
         }
         bail!(
-            "batch id {:?} was already used for a file with other rows, by {} at {}; nothing was sent\n\
+            "batch id {:?} was already used for a file with other rows, at {}; nothing was sent\n\
              rerun that file to finish it and to see its outcomes; \
              a new batch id is only for payments that were not in it",
             self.batch_id,
-            body.payer,
             format_timestamp(receipt.proof.header.timestamp_ms),
         )
     }
+}
+
+/// Returns the first member for whose settlement account the client has the key.
+///
+/// A client may sign for several members, as on a devnet. Reserving at this one too keeps a batch id
+/// unique when an edit moves its rows to a payer at another member.
+async fn find_common_signer(
+    session: &Session,
+) -> Result<Option<(ValidatorIndex, (AccountId, SecretKey))>> {
+    let genesis = &session.genesis;
+    let mut names = genesis.validators.iter().flat_map(|validator| {
+        let currencies = genesis.currencies.iter();
+        currencies.filter_map(|currency| derive_settlement_account(validator.name, currency.code))
+    });
+    let Some(name) = names.find(|&name| session.keys.check_key_exists(name).is_ok()) else {
+        return Ok(None);
+    };
+    let proof = match session.get_reader().get_account(name).await {
+        Err(error) if error.is_access_denied() => None,
+        result => result?,
+    };
+    Ok(
+        proof.and_then(|AccountProof { account, .. }| match account.role {
+            Role::Customer { member, .. } => Some((
+                member,
+                (name, session.keys.load_key(name, account.key).ok()?),
+            )),
+            _ => None,
+        }),
+    )
 }
 
 /// The reservation has no outcome, so neither have the rows.

@@ -55,6 +55,9 @@ pub async fn pay_rows(
             .reserve_batch_id(session, &plan, is_dry_run)
             .await?;
     }
+    if may_have_outcomes {
+        first_outcomes::find_in_log(session, &mut plan.entries).await?;
+    }
     // A refused row may have been paid by a run in which it was valid.
     first_outcomes::find_by_id(session, &mut plan.entries, |status| match status {
         Status::NotSent => is_dry_run && may_have_outcomes,

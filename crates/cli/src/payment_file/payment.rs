@@ -58,6 +58,7 @@ pub struct Payment {
     pub remittance: Box<str>,
     /// Present if a sequence identifies the payment. Otherwise the ids in `details` do.
     pub sequence: Option<u64>,
+    pub date_digits: Option<[i16; 3]>,
     pub details: Box<PaymentDetails>,
     /// Whether the reference is a `TxId`, which a bank keeps unique only for an agreed period.
     pub is_reference_reusable: bool,

@@ -287,6 +287,7 @@ impl Accounts {
             amount,
             remittance: transfer.remittance,
             sequence: transfer.sequence,
+            date_digits: transfer.date_digits,
             details,
             is_reference_reusable: false,
         })

@@ -167,6 +167,7 @@ pub fn parse_transaction(
         currency,
         remittance: remittance.into(),
         sequence: None,
+        date_digits: None,
         details: Some(Box::new(details)),
         agents: agents.into_option(),
     });
@@ -181,13 +182,13 @@ pub fn parse_transaction(
     )
 }
 
-/// ISO 20022 requires a `UETR` or a `TxId`. Without both, the next most specific id stands in.
+/// ISO 20022 requires a `UETR` or a `TxId`. Without both, an id that survives a resending stands in.
 fn parse_ids(ids: &TransferIds, refusals: &mut Refusals) -> PaymentDetails {
     fn get_provided(id: &Option<Box<str>>) -> Option<&str> {
         id.as_deref().filter(|&id| id != NOT_PROVIDED)
     }
     let (uetr, end_to_end_id) = (get_provided(&ids.uetr), get_provided(&ids.end_to_end_id));
-    let substitute = get_provided(&ids.instruction_id).or(end_to_end_id);
+    let substitute = end_to_end_id.or(get_provided(&ids.instruction_id));
     let reference = get_provided(&ids.transaction_id).or(substitute.filter(|_| uetr.is_none()));
     if uetr.or(reference).is_none() {
         refusals.add_refusal(
