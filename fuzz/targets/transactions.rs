@@ -80,6 +80,7 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     let (mut consumed, mut used_ids) = (HashSet::new(), UsedIds::default());
     for part in split_parts(input) {
         let Ok(transaction) = Transaction::decode(Bytes::copy_from_slice(part)) else { continue };
+        _ = transaction.get_details();
         if ledger.execute_transaction(&transaction, 1, &mut used_ids).outcome.consumes_sequence() {
             assert!(transaction.get_claims().all(|claim| consumed.insert(claim)));
         }

@@ -220,8 +220,8 @@ impl Ledger {
             .ok_or(Outcome::UnknownPayer)?;
         let (uses_sequence, sequences) = (id_digests.is_empty(), &payer.sequences);
         if transaction
-            .get_details()
-            .is_some_and(|details| payer.get_member() != Some(details.member))
+            .get_payment_header()
+            .is_some_and(|header| payer.get_member() != Some(header.member))
         {
             Err(Outcome::WrongMember)
         } else if id_digests.iter().any(|digest| used_ids.contains(digest)) {

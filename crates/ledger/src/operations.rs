@@ -1,7 +1,7 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
 use vatrena_types::{
-    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentDetails, PublicKey, Role,
+    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey, Role,
     Transaction, ValidatorIndex,
 };
 
@@ -29,8 +29,8 @@ pub(crate) fn apply_operation(
             let (payee, _) = ledger.find_account(&payee).ok_or(Outcome::UnknownAccount)?;
             check_customer_currency(ledger.get_account(signer), currency)?;
             let payee_member = check_customer_currency(ledger.get_account(payee), currency)?;
-            if let Some(details) = transaction.get_details() {
-                check_agents(ledger, details, payee_member)?;
+            if let Some(header) = transaction.get_payment_header() {
+                check_agents(ledger, header, payee_member)?;
             }
             transfer_funds(
                 ledger,
@@ -117,17 +117,17 @@ fn get_signing_member(ledger: &Ledger, signer: AccountIndex) -> OperationResult<
 
 fn check_agents(
     ledger: &Ledger,
-    details: &PaymentDetails,
+    header: &PaymentHeader,
     payee_member: ValidatorIndex,
 ) -> OperationResult {
     [
         (
-            &details.debtor_agent,
-            details.member,
+            &header.debtor_agent,
+            header.member,
             Outcome::WrongDebtorAgent,
         ),
         (
-            &details.creditor_agent,
+            &header.creditor_agent,
             payee_member,
             Outcome::WrongCreditorAgent,
         ),

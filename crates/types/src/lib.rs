@@ -54,7 +54,7 @@ pub use genesis::{
     is_valid_host,
 };
 pub use height_set::HeightSet;
-pub use payment::{Claim, IdDigest, PaymentDetails, PaymentId, Reference, Uetr};
+pub use payment::{Claim, IdDigest, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr};
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,
     SettlementReceipt,

@@ -1,12 +1,12 @@
 //! The business identity of a payment, and the details that travel with it.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, Digest, NameError, RoutingId, ValidatorIndex, account::define_validated_text,
-    crypto::implement_serde_as_text,
+    crypto::implement_serde_as_text, encoding::to_io_error,
 };
 
 /// The unique end-to-end transaction reference of ISO 20022: a UUID.
@@ -118,7 +118,45 @@ pub struct PaymentDetails {
 impl PaymentDetails {
     /// Iterates over the UETR and the reference, as far as they are present.
     pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> + use<> {
-        let reference = self.reference.clone().map(PaymentId::Reference);
-        self.uetr.map(PaymentId::Uetr).into_iter().chain(reference)
+        iter_ids(self.uetr, self.reference.clone())
+    }
+}
+
+fn iter_ids(uetr: Option<Uetr>, reference: Option<Reference>) -> impl Iterator<Item = PaymentId> {
+    (uetr.map(PaymentId::Uetr).into_iter()).chain(reference.map(PaymentId::Reference))
+}
+
+/// The leading fields of [`PaymentDetails`]: those that the ledger enforces. Their size is bounded, so
+/// a node that keeps only these decoded holds little more than a transaction's bytes.
+#[derive(Debug, BorshDeserialize)]
+pub struct PaymentHeader {
+    pub member: ValidatorIndex,
+    pub uetr: Option<Uetr>,
+    pub reference: Option<Reference>,
+    pub debtor_agent: Option<RoutingId>,
+    pub creditor_agent: Option<RoutingId>,
+}
+
+impl PaymentHeader {
+    /// Consumes valid [`PaymentDetails`] from `input`, without copying the other fields.
+    pub(crate) fn read_details(input: &mut &[u8]) -> io::Result<Self> {
+        let skip_strings = |input: &mut &[u8], count: u64| {
+            (0..count).try_for_each(|_| {
+                let length = u32::deserialize(input)? as usize;
+                let bytes = (input.split_off(..length))
+                    .ok_or_else(|| to_io_error(format!("a text of {length} bytes is truncated")))?;
+                str::from_utf8(bytes).map(drop).map_err(to_io_error)
+            })
+        };
+        let header = Self::deserialize(input)?;
+        // The end-to-end id and the two names.
+        skip_strings(input, 3)?;
+        let attribute_count = u32::deserialize(input)?;
+        skip_strings(input, 2 * u64::from(attribute_count))?;
+        Ok(header)
+    }
+
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = PaymentId> + use<> {
+        iter_ids(self.uetr, self.reference.clone())
     }
 }

@@ -4,14 +4,19 @@
 //! body. The id hashes everything before the signature, and the signature is over the id, so the bytes
 //! are hashed only once.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    AccountId, Claim, CurrencyCode, DecodeError, Digest, IdDigest, PaymentDetails, PublicKey,
-    SecretKey, Signature, SignatureCheck, encoding::to_io_error, merkle, verify_signatures,
+    AccountId, Claim, CurrencyCode, DecodeError, Digest, IdDigest, PaymentDetails, PaymentHeader,
+    PublicKey, SecretKey, Signature, SignatureCheck, decode, encoding::to_io_error, merkle,
+    verify_signatures,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
@@ -92,24 +97,36 @@ pub struct TransactionBody {
     pub operation: Operation,
 }
 
-/// The details of a version 2 transaction, and the digests of their ids.
-#[derive(Debug, PartialEq, Eq)]
+/// What a version 2 transaction adds.
+#[derive(Debug)]
 struct Extension {
-    details: PaymentDetails,
+    header: PaymentHeader,
     id_digests: Vec<IdDigest>,
+    /// The offsets of the details in the transaction.
+    span: Range<usize>,
+    /// Decoded on demand, since that can take ten times the memory of the encoding.
+    details: OnceLock<Box<PaymentDetails>>,
 }
 
 impl Extension {
-    /// Fails unless `details` are consistent with `body`.
-    fn check_details(
+    /// Reads the details at `offset` of `signed`, if its version has any, and checks them against `body`.
+    fn read_details(
+        signed: &[u8],
+        offset: usize,
         body: &TransactionBody,
-        details: Option<PaymentDetails>,
     ) -> Result<Option<Arc<Self>>, TransactionError> {
-        let extension = details.map(|details| {
-            let ids = details.iter_ids();
+        let mut remainder = &signed[offset..];
+        let header = (signed[0] == DETAILED_VERSION)
+            .then(|| PaymentHeader::read_details(&mut remainder))
+            .transpose()
+            .map_err(DecodeError::new::<Transaction>)?;
+        let extension = header.map(|header| {
+            let ids = header.iter_ids();
             Arc::new(Self {
-                id_digests: ids.map(|id| id.compute_digest(details.member)).collect(),
-                details,
+                id_digests: ids.map(|id| id.compute_digest(header.member)).collect(),
+                header,
+                span: offset..signed.len() - remainder.len(),
+                details: OnceLock::new(),
             })
         });
         let has_ids =
@@ -127,7 +144,7 @@ impl Extension {
 }
 
 /// A well-formed transaction. Decoding does not verify its signature or its network.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Transaction {
     bytes: Bytes,
     id: Digest,
@@ -161,13 +178,13 @@ impl Transaction {
         if length > MAX_TRANSACTION_BYTES {
             return Err(TransactionError::TooLarge(length));
         }
-        let extension = Extension::check_details(&body, details.cloned())?;
         let mut bytes = Vec::with_capacity(length);
         match details {
             None => (PLAIN_VERSION, body).serialize(&mut bytes),
             Some(details) => (DETAILED_VERSION, body, details).serialize(&mut bytes),
         }
         .expect("writing to a vector succeeds");
+        let extension = Extension::read_details(&bytes, bytes.len() - details_length, &body)?;
         let remittance_offset = bytes.len() as u16;
         bytes.extend_from_slice(remittance);
         let id = Digest::hash_bytes(DOMAIN, &bytes);
@@ -205,16 +222,17 @@ impl Transaction {
         let mut remainder = after_version;
         let body =
             TransactionBody::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
-        let details = (*version == DETAILED_VERSION)
-            .then(|| PaymentDetails::deserialize(&mut remainder))
-            .transpose()
-            .map_err(DecodeError::new::<Self>)?;
+        let body_end = signed.len() - remainder.len();
+        let extension = Extension::read_details(signed, body_end, &body)?;
         Ok(Self {
             id: Digest::hash_bytes(DOMAIN, signed),
-            extension: Extension::check_details(&body, details)?,
+            remittance_offset: extension
+                .as_ref()
+                .map_or(body_end, |extension| extension.span.end)
+                as u16,
+            extension,
             body,
             signature: Signature(*signature),
-            remittance_offset: (signed.len() - remainder.len()) as u16,
             bytes,
         })
     }
@@ -231,9 +249,21 @@ impl Transaction {
         &self.body
     }
 
-    #[inline]
+    /// Decodes the details and keeps them. A node needs only [`Self::get_payment_header`].
     pub fn get_details(&self) -> Option<&PaymentDetails> {
-        self.extension.as_ref().map(|extension| &extension.details)
+        let encoding = self.get_encoded_details()?;
+        let decode_details =
+            || decode(encoding).expect("the details were validated with the header");
+        Some(self.extension.as_ref()?.details.get_or_init(decode_details))
+    }
+
+    fn get_encoded_details(&self) -> Option<&[u8]> {
+        Some(&self.bytes[self.extension.as_ref()?.span.clone()])
+    }
+
+    #[inline]
+    pub fn get_payment_header(&self) -> Option<&PaymentHeader> {
+        self.extension.as_ref().map(|extension| &extension.header)
     }
 
     /// Returns the digests of the UETR and the reference. If there is none, the sequence is consumed.
@@ -244,9 +274,9 @@ impl Transaction {
 
     /// Returns what the transaction consumes: its ids or, if it has none, its sequence.
     pub fn get_claims(&self) -> impl Iterator<Item = Claim> {
-        let ids = self.get_details().into_iter().flat_map(|details| {
-            let member = details.member;
-            details
+        let ids = self.get_payment_header().into_iter().flat_map(|header| {
+            let member = header.member;
+            header
                 .iter_ids()
                 .map(move |id| Claim::Payment { member, id })
         });
@@ -273,7 +303,7 @@ impl Transaction {
     /// Returns whether both transactions ask for the same. Their keys, sequences and expiry times may differ.
     pub fn has_same_instruction(&self, other: &Self) -> bool {
         (self.body.payer, self.body.operation) == (other.body.payer, other.body.operation)
-            && self.get_details() == other.get_details()
+            && self.get_encoded_details() == other.get_encoded_details()
             && self.get_remittance() == other.get_remittance()
     }
 
@@ -329,6 +359,14 @@ impl Transaction {
         self.bytes = bytes;
     }
 }
+
+impl PartialEq for Transaction {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Transaction {}
 
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {

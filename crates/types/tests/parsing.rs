@@ -2,8 +2,8 @@
 
 use proptest::prelude::*;
 use vatrena_types::{
-    AmountError, Batch, Digest, Genesis, MAX_TRANSACTION_BYTES, SignedBatchHeader, Transaction,
-    TransactionError, encode, format_amount, parse_amount,
+    AmountError, Batch, Digest, Genesis, MAX_TRANSACTION_BYTES, PaymentDetails, SignedBatchHeader,
+    Transaction, TransactionError, encode, format_amount, parse_amount,
     testing::{TestNetwork, derive_key},
 };
 
@@ -91,6 +91,38 @@ fn a_changed_batch_byte_fails_decoding_or_the_owner_signature() {
         let mut altered = batch.get_bytes().to_vec();
         altered[index] ^= 1;
         assert!(!is_valid(altered), "byte {index}");
+    }
+}
+
+#[test]
+fn details_that_pass_decoding_can_be_read() {
+    let details = PaymentDetails {
+        reference: Some("TX-1".parse().unwrap()),
+        debtor_name: "Müller".to_owned(),
+        attributes: vec![("Nb".to_owned(), "17".to_owned()); 2],
+        ..PaymentDetails::default()
+    };
+    let payment = TestNetwork::new(1).sign_detailed_payment("alice", "bob", 1, &details);
+    assert_eq!(payment.get_details(), Some(&details));
+    for (index, mask) in
+        (0..payment.get_bytes().len()).flat_map(|index| [1, 2, 0x80].map(|mask| (index, mask)))
+    {
+        let mut altered = payment.get_bytes().to_vec();
+        altered[index] ^= mask;
+        if let Ok(transaction) = Transaction::decode(altered.clone().into()) {
+            let details = transaction.get_details().map_or(Vec::new(), encode);
+            let signed = [
+                &altered[..1],
+                &encode(transaction.get_body()),
+                &details,
+                transaction.get_remittance(),
+            ];
+            assert_eq!(
+                signed.concat(),
+                altered[..altered.len() - 64],
+                "byte {index}"
+            );
+        }
     }
 }
 
