@@ -1,5 +1,6 @@
 """Fixtures: the shared test vectors, and a local network of real validators."""
 
+import contextlib
 import json
 import os
 import random
@@ -30,16 +31,22 @@ def binary() -> str:
 @pytest.fixture
 def devnet(binary: str, tmp_path: Path) -> Iterator[Path]:
     """The directory of a running network of three validators."""
+    with run_devnet(binary, tmp_path):
+        yield tmp_path
+
+
+@contextlib.contextmanager
+def run_devnet(binary: str, directory: Path) -> Iterator[None]:
     for _ in range(_MAX_START_ATTEMPTS):
         port = str(random.randrange(24_000, 32_000))
-        command = [binary, "devnet", "--validators=3", f"--dir={tmp_path}", f"--base-port={port}"]
+        command = [binary, "devnet", "--validators=3", f"--dir={directory}", f"--base-port={port}"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             assert process.stdout
             try:
                 assert select.select([process.stdout], [], [], _START_TIMEOUT_S)[0], "not ready"
                 # The devnet exits without a line if one of its ports is taken.
                 if process.stdout.readline().startswith("ready"):
-                    yield tmp_path
+                    yield
                     return
             finally:
                 process.terminate()

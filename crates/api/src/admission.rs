@@ -4,7 +4,10 @@
 //! that cannot make progress refuses everything, so that its clients leave at once.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -21,8 +24,13 @@ use crate::{
 
 /// What a transaction occupies beyond its encoding: its parsed form, tree nodes and ticket.
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
-/// Under congestion, a stream may have this multiple of the mean over the active streams in flight.
+/// Under congestion, a member may have this multiple of the mean over the active members in flight,
+/// and so may a credential among its member's.
 const FAIR_SHARE_MULTIPLE: usize = 2;
+/// From this fill of a window, a member above its share is refused its largest credentials, and from
+/// the second all of them, so that no number of credentials takes the rest.
+const CREDENTIAL_FAIRNESS_FILL: f32 = 0.75;
+const MEMBER_FAIRNESS_FILL: f32 = 0.875;
 /// The target delay in units of Δ, before block intervals and bulk round trips are added. Three
 /// quarters of it, where fair sharing begins, exceed a view change.
 const TARGET_DELAY_DELTAS: u32 = 16;
@@ -38,6 +46,7 @@ const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// Execution that is behind by this many target delays is catching up, not merely overloaded.
 const CATCH_UP_TARGET_DELAYS: u32 = 6;
 const OVERLOAD_RETRY_AFTER: Duration = Duration::from_millis(100);
+const QUOTA_RETRY_AFTER: Duration = Duration::from_millis(250);
 const UNAVAILABLE_RETRY_AFTER: Duration = Duration::from_millis(200);
 
 const STARTING_MESSAGE: &str = "the validator is starting";
@@ -56,6 +65,14 @@ pub(crate) fn refuse_as_overloaded(message: impl ToString) -> Refusal {
     Refusal {
         retry_after_ms,
         ..refuse_permanently(RefusalCause::Overloaded, message)
+    }
+}
+
+pub(crate) fn refuse_over_quota(message: impl ToString) -> Refusal {
+    let retry_after_ms = QUOTA_RETRY_AFTER.as_millis() as u32;
+    Refusal {
+        retry_after_ms,
+        ..refuse_as_overloaded(message)
     }
 }
 
@@ -172,10 +189,23 @@ impl AdmissionController {
     pub fn renew_limits(&mut self, api: &ApiState, now: Instant) {
         let (load, parameters) = (NodeLoad::measure_load(api), &api.context.genesis.parameters);
         let (totals, target_delay) = (&api.admission.totals, load.get_target_delay(parameters));
-        self.commit_window
-            .record_total(totals.committed_bytes.load(Relaxed), now);
-        self.settlement_window
-            .record_total(totals.settled_bytes.load(Relaxed), now);
+        for (window, waiting_bytes, completed_bytes) in [
+            (
+                &mut self.commit_window,
+                &totals.uncommitted_bytes,
+                &totals.committed_bytes,
+            ),
+            (
+                &mut self.settlement_window,
+                &totals.in_flight_bytes,
+                &totals.settled_bytes,
+            ),
+        ] {
+            match waiting_bytes.load(Relaxed) {
+                0 => window.skip_idle_time(completed_bytes.load(Relaxed), now),
+                _ => window.record_total(completed_bytes.load(Relaxed), now),
+            }
+        }
         *api.admission.limits.write() = Limits {
             refusal: load.find_refusal(parameters),
             commit_window_bytes: self.commit_window.get_window_bytes(target_delay),
@@ -215,25 +245,21 @@ impl Admission {
         }
     }
 
-    /// Returns the refusal that every transaction gets now, if there is one.
-    pub fn get_refusal(&self) -> Option<Refusal> {
-        self.limits.read().refusal.clone()
-    }
-
-    /// `is_ingress_congested` extends fair sharing to the queue of unverified transactions.
+    /// `ingress_fill`, from 0 to 1, extends fair sharing to the queue of unverified transactions.
     pub fn admit_transaction(
         &self,
         session: &Arc<Session>,
         tag: u64,
         transaction: &Transaction,
-        is_ingress_congested: bool,
+        ingress_fill: f32,
     ) -> Result<Ticket, Refusal> {
         let limits = self.limits.read();
         if let Some(refusal) = &limits.refusal {
             return Err(refusal.clone());
         }
         let total_bytes = self.totals.in_flight_bytes.load(Relaxed);
-        let mut is_congested = is_ingress_congested;
+        // That queue is short, so its fair sharing begins at half.
+        let mut fill = ingress_fill.midpoint(1.0);
         for (stage, waiting_bytes, window_bytes) in [
             (
                 "commit",
@@ -247,18 +273,29 @@ impl Admission {
                     "{waiting_bytes} bytes of transactions wait for their {stage}, and the window is {window_bytes}"
                 )));
             }
-            is_congested |= waiting_bytes > window_bytes / 4 * 3;
+            fill = fill.max(waiting_bytes as f32 / window_bytes as f32);
         }
-        if is_congested {
-            // The divisor exceeds the active streams, so that even a single one leaves room for others.
-            let fair_share_bytes = FAIR_SHARE_MULTIPLE * total_bytes
-                / (self.totals.active_count.load(Relaxed) + FAIR_SHARE_MULTIPLE);
-            let session_bytes = session.get_in_flight_bytes();
-            if session_bytes > fair_share_bytes {
-                return Err(refuse_as_overloaded(format!(
-                    "the stream has {session_bytes} bytes in flight, and its fair share is {fair_share_bytes}"
-                )));
-            }
+        if fill > CREDENTIAL_FAIRNESS_FILL {
+            let (principal, member) = (&session.principal, &session.principal.member);
+            let member_bytes = member.in_flight_bytes.load(Relaxed);
+            check_share(
+                "member",
+                member_bytes,
+                total_bytes,
+                &self.totals.active_count,
+            )
+            .or_else(|refusal| {
+                if fill > MEMBER_FAIRNESS_FILL {
+                    return Err(refusal);
+                }
+                let credential_bytes = principal.in_flight_bytes.load(Relaxed);
+                check_share(
+                    "credential",
+                    credential_bytes,
+                    member_bytes,
+                    &member.active_count,
+                )
+            })?;
         }
         Ok(Ticket::new(
             session.clone(),
@@ -268,11 +305,40 @@ impl Admission {
     }
 }
 
+fn check_share(
+    holder: &str,
+    held_bytes: usize,
+    total_bytes: usize,
+    active_count: &AtomicUsize,
+) -> Result<(), Refusal> {
+    // The divisor exceeds the active holders, so that even a single one leaves room for others. The
+    // count can be -1 for an instant, when one thread's decrement overtakes another's increment.
+    let divisor = active_count.load(Relaxed).wrapping_add(FAIR_SHARE_MULTIPLE);
+    let fair_share_bytes = FAIR_SHARE_MULTIPLE * total_bytes / divisor.max(FAIR_SHARE_MULTIPLE);
+    if held_bytes > fair_share_bytes {
+        return Err(refuse_as_overloaded(format!(
+            "the {holder} has {held_bytes} bytes in flight, and its fair share is {fair_share_bytes}"
+        )));
+    }
+    Ok(())
+}
+
+impl ApiState {
+    /// Returns why the node refuses every new payment, if it does.
+    pub(crate) fn get_submission_refusal(&self) -> Option<Refusal> {
+        let refusal = self.admission.limits.read().refusal.clone();
+        refusal.or_else(|| self.disk_shortage.get_reason().map(refuse_over_quota))
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use vatrena_types::testing::TestNetwork;
+    use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+    use vatrena_client::{Credential, Grant};
+    use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 
     use super::*;
+    use crate::access::Principals;
 
     fn find_refusal_with(change_load: impl FnOnce(&mut NodeLoad)) -> Option<Refusal> {
         let mut load = NodeLoad {
@@ -352,14 +418,29 @@ mod tests {
     }
 
     #[test]
-    fn refuses_the_heavy_stream_before_the_window_is_full() {
-        let (admission, transaction) = (
-            Admission::new(true),
-            TestNetwork::new(1).sign_payment("alice", 1, "bob", 1),
-        );
-        let [heavy, light] =
-            [(); 2].map(|()| Arc::new(Session::new(0, Arc::default(), admission.totals.clone())));
-        let admit_on = |session| admission.admit_transaction(session, 0, &transaction, false);
+    fn refuses_the_heavy_credential_and_member_before_the_window_is_full() {
+        let (admission, network) = (Admission::new(true), TestNetwork::new(2));
+        let transaction = network.sign_payment("alice", 1, "bob", 1);
+        let principals = Principals::new(network.genesis.clone().into());
+        let open_session = |member: &str| {
+            let grant =
+                Grant::create_unrestricted(network.committee.get_chain_id(), parse_account(member));
+            let text = Credential::issue_pem(grant, &[derive_key(member)]);
+            let certificate = CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
+            let principal = principals.authenticate_certificate(&certificate).unwrap();
+            Arc::new(Session::new(
+                0,
+                principal,
+                Arc::default(),
+                admission.totals.clone(),
+            ))
+        };
+        let [heavy, sibling, other_member] = ["member-0", "member-0", "member-1"].map(open_session);
+        let admit_on =
+            |session: &Arc<Session>| admission.admit_transaction(session, 0, &transaction, 0.0);
+        let assert_refused = |session: &Arc<Session>, expected: &str| {
+            assert_refusal(admit_on(session).err(), RefusalCause::Overloaded, expected);
+        };
         let set_windows = |commit_window_bytes, settlement_window_bytes| {
             *admission.limits.write() = Limits {
                 refusal: None,
@@ -369,20 +450,36 @@ mod tests {
         };
         set_windows(100_000, 300_000);
         let mut tickets: Vec<_> = std::iter::from_fn(|| admit_on(&heavy).ok()).collect();
-        assert!(admit_on(&heavy).is_err_and(|refusal| refusal.message.contains("fair share")));
-        assert!(admit_on(&light).is_ok());
-        set_windows(50_000, 300_000);
-        assert!(
-            admit_on(&light).is_err_and(|refusal| refusal.message.contains("the window is 50000"))
+        assert_refused(&heavy, "the credential has");
+        let reconnected = Session::new(
+            0,
+            heavy.principal.clone(),
+            Arc::default(),
+            admission.totals.clone(),
         );
+        assert_refused(&Arc::new(reconnected), "the credential has");
+        assert!(admit_on(&sibling).is_ok());
+        tickets.extend(std::iter::from_fn(|| {
+            admit_on(&open_session("member-0")).ok()
+        }));
+        assert_refused(&sibling, "the member has");
+        assert!(admit_on(&other_member).is_ok());
+
+        set_windows(50_000, 300_000);
+        assert_refused(&other_member, "the window is 50000");
         tickets.iter_mut().for_each(Ticket::mark_committed);
         assert!(admit_on(&heavy).is_ok());
         set_windows(50_000, 60_000);
-        assert!(admit_on(&light).is_err_and(|refusal| refusal.message.contains("settlement")));
+        assert_refused(&other_member, "settlement");
         drop(tickets);
         assert!(admit_on(&heavy).is_ok());
-        assert_eq!(admission.totals.in_flight_bytes.load(Relaxed), 0);
-        assert_eq!(admission.totals.uncommitted_bytes.load(Relaxed), 0);
-        assert_eq!(admission.totals.active_count.load(Relaxed), 0);
+        let totals = &admission.totals;
+        for counter in [
+            &totals.in_flight_bytes,
+            &totals.uncommitted_bytes,
+            &totals.active_count,
+        ] {
+            assert_eq!(counter.load(Relaxed), 0);
+        }
     }
 }

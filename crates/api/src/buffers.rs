@@ -2,10 +2,11 @@
 //!
 //! HTTP/2 flow control does not bound them. tonic moves a partial request into a buffer of its
 //! stream, which reopens the window, and hyper's send buffer is per stream too. So every stream is
-//! charged for its buffers, and above the limit the connections with the highest charges are closed.
+//! charged for its buffers, and above the limit the member with the highest charges loses
+//! its largest connections.
 
 use std::{
-    cmp::Reverse,
+    collections::HashMap,
     convert::Infallible,
     pin::Pin,
     sync::{
@@ -24,8 +25,9 @@ use hyper::{
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use vatrena_types::ValidatorIndex;
 
-use crate::listener::MAX_SUBMIT_REQUEST_BYTES;
+use crate::connection::MAX_SUBMIT_REQUEST_BYTES;
 
 /// An estimate of a stream's task, headers and initial codec buffers.
 const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
@@ -52,9 +54,10 @@ impl BufferBudget {
         })
     }
 
-    pub fn register_connection(self: &Arc<Self>) -> Arc<ConnectionBuffers> {
+    pub fn register_connection(self: &Arc<Self>, member: ValidatorIndex) -> Arc<ConnectionBuffers> {
         let connection = Arc::new(ConnectionBuffers {
             budget: self.clone(),
+            member,
             charged_bytes: AtomicUsize::new(0),
             evicted: Notify::new(),
         });
@@ -80,11 +83,20 @@ impl BufferBudget {
                 .filter_map(Weak::upgrade)
                 .map(|connection| (connection.charged_bytes.load(Relaxed), connection))
                 .collect();
-            connections.sort_unstable_by_key(|(charged_bytes, _)| Reverse(*charged_bytes));
+            connections.sort_unstable_by_key(|(charged_bytes, _)| *charged_bytes);
+            let mut members: HashMap<_, (usize, Vec<_>)> = HashMap::new();
             for (charged_bytes, connection) in connections {
-                if remaining_bytes <= self.limit_bytes / 8 * 7 {
-                    break;
-                }
+                let (total_bytes, connections) = members.entry(connection.member).or_default();
+                *total_bytes += charged_bytes;
+                connections.push((charged_bytes, connection));
+            }
+            while remaining_bytes > self.limit_bytes / 8 * 7
+                && let Some((total_bytes, connections)) = members
+                    .values_mut()
+                    .max_by_key(|(total_bytes, _)| *total_bytes)
+                && let Some((charged_bytes, connection)) = connections.pop()
+            {
+                *total_bytes -= charged_bytes;
                 remaining_bytes = remaining_bytes.saturating_sub(charged_bytes);
                 connection.evicted.notify_one();
             }
@@ -96,6 +108,7 @@ impl BufferBudget {
 /// The charges of one connection.
 pub(crate) struct ConnectionBuffers {
     budget: Arc<BufferBudget>,
+    member: ValidatorIndex,
     charged_bytes: AtomicUsize,
     evicted: Notify,
 }

@@ -116,12 +116,12 @@ fn answer_blocks(api: &ApiState, lane: ValidatorIndex, mut answered_height: u64)
 }
 
 /// The headers from one block up to the first with a certificate, and that certificate.
-struct Finality {
-    blocks: Vec<BlockSummary>,
-    certificate: Arc<CommitCertificate>,
+pub(crate) struct Finality {
+    pub blocks: Vec<BlockSummary>,
+    pub certificate: Arc<CommitCertificate>,
 }
 
-fn find_finality(api: &ApiState, height: u64) -> Result<Option<Finality>> {
+pub(crate) fn find_finality(api: &ApiState, height: u64) -> Result<Option<Finality>> {
     let mut blocks = Vec::new();
     while let Some(block) = api.get_block(height + blocks.len() as u64)? {
         blocks.push(block.header.get_summary());

@@ -1,6 +1,6 @@
 //! What the node gives to the client API.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use vatrena_replica::Role;
 use vatrena_runtime::{
@@ -11,15 +11,20 @@ use vatrena_runtime::{
 use vatrena_storage::FinalizedLog;
 use vatrena_types::{Committee, FinalizedBlock, Genesis, SecretKey};
 
-use crate::{ApiMetrics, OwnLane};
+use crate::{ApiMetrics, OwnLane, SocketBudget};
 
 /// The API's settings from `node.toml`.
 pub struct ApiConfig {
     pub api_listen: SocketAddr,
     pub api_threads: usize,
-    pub max_api_connections: usize,
+    pub anonymous_access: bool,
+    pub socket_budget: SocketBudget,
+    pub member_quota_mib_s: u64,
+    pub min_free_disk_mib: Option<u64>,
+    pub data_directory: PathBuf,
     pub api_buffer_mib: usize,
     pub batch_interval: Duration,
+    pub batch_total_wait: Duration,
 }
 
 pub struct ApiContext {

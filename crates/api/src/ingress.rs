@@ -1,15 +1,26 @@
-//! The ingress thread: verifies the signatures of admitted transactions and seals them into batches.
+//! The ingress thread: screens admitted transactions, verifies their signatures and seals them into
+//! batches.
+//!
+//! A batch costs every validator the same messages whatever its size. So it is sealed when its
+//! transactions have together waited a fixed time, which spends batches where they save the most
+//! waiting, and at the latest after the batch interval.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_runtime::stages::Stage;
-use vatrena_types::{Batch, Transaction, TransactionError, find_invalid_signatures};
+use vatrena_types::{
+    Batch, SignatureCheck, Transaction, TransactionError, find_invalid_signatures,
+};
 
 use crate::{
     ApiState,
@@ -17,6 +28,9 @@ use crate::{
         AdmissionController, refuse_as_overloaded, refuse_as_unavailable, refuse_permanently,
     },
     own_lane::{AppendError, TARGET_BATCH_BYTES},
+    quota::Charge,
+    replay,
+    screening::{Screener, Verdict},
     session::{Deliveries, Ticket},
 };
 
@@ -31,33 +45,69 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// How often an idle thread renews the admission limits.
 const IDLE_WAKE_INTERVAL: Duration = Duration::from_millis(50);
 
+type Entry = (Transaction, Ticket);
+
 /// Admitted transactions whose signatures are not verified yet.
-#[derive(Default)]
 pub(crate) struct IngressQueue {
+    max_total_wait: Duration,
     state: Mutex<QueueState>,
     wake_condition: Condvar,
-    is_congested: AtomicBool,
+    /// The bits of an `f32`.
+    fill: AtomicU32,
 }
 
 #[derive(Default)]
 struct QueueState {
-    entries: Vec<(Transaction, Ticket)>,
+    entries: Vec<Entry>,
     size_bytes: usize,
     first_admitted_at: Option<Instant>,
     /// The sealing time has passed, so the next transaction is sealed at once.
     is_idle: bool,
+    /// Covers the transactions since the last seal, including those that have left the queue.
+    wait: TotalWait,
 }
 
-impl QueueState {
-    fn has_full_group(&self) -> bool {
-        self.entries.len() >= VERIFICATION_GROUP_SIZE || self.size_bytes >= TARGET_BATCH_BYTES
+/// The sum of the times for which some transactions have waited, as of the latest one's arrival.
+#[derive(Default)]
+struct TotalWait {
+    total: Duration,
+    transaction_count: u32,
+    last_arrival: Option<Instant>,
+}
+
+impl TotalWait {
+    fn add_arrival(&mut self, now: Instant) {
+        let elapsed = now - self.last_arrival.replace(now).unwrap_or(now);
+        self.total += elapsed * self.transaction_count;
+        self.transaction_count += 1;
     }
 }
 
+/// What the ingress thread takes from the queue.
+struct Intake {
+    first_admitted_at: Option<Instant>,
+    is_sealing_due: bool,
+}
+
 impl IngressQueue {
-    /// Whether the queue is over half full.
-    pub fn is_congested(&self) -> bool {
-        self.is_congested.load(Relaxed)
+    pub fn new(max_total_wait: Duration) -> Self {
+        Self {
+            max_total_wait,
+            state: Mutex::default(),
+            wake_condition: Condvar::new(),
+            fill: AtomicU32::default(),
+        }
+    }
+
+    /// Returns the used fraction of the queue.
+    pub fn get_fill(&self) -> f32 {
+        f32::from_bits(self.fill.load(Relaxed))
+    }
+
+    fn has_work(&self, state: &QueueState) -> bool {
+        state.entries.len() >= VERIFICATION_GROUP_SIZE
+            || state.size_bytes >= TARGET_BATCH_BYTES
+            || state.wait.total >= self.max_total_wait
     }
 
     pub fn push_transaction(
@@ -67,18 +117,20 @@ impl IngressQueue {
     ) -> Result<(), Refusal> {
         let mut state = self.state.lock();
         let (count, size_bytes) = (state.entries.len(), state.size_bytes);
-        if count >= MAX_QUEUED_TRANSACTIONS || size_bytes >= MAX_QUEUED_BYTES {
+        let fill = (count as f32 / MAX_QUEUED_TRANSACTIONS as f32)
+            .max(size_bytes as f32 / MAX_QUEUED_BYTES as f32);
+        if fill >= 1.0 {
             return Err(refuse_as_overloaded(format!(
                 "{count} transactions of {size_bytes} bytes wait for signature verification"
             )));
         }
-        if count >= MAX_QUEUED_TRANSACTIONS / 2 || size_bytes >= MAX_QUEUED_BYTES / 2 {
-            self.is_congested.store(true, Relaxed);
-        }
+        self.fill.store(fill.to_bits(), Relaxed);
+        let now = Instant::now();
         state.size_bytes += transaction.get_bytes().len();
-        state.first_admitted_at.get_or_insert_with(Instant::now);
+        state.first_admitted_at.get_or_insert(now);
+        state.wait.add_arrival(now);
         state.entries.push((transaction, ticket));
-        let should_wake = std::mem::take(&mut state.is_idle) || state.has_full_group();
+        let should_wake = std::mem::take(&mut state.is_idle) || self.has_work(&state);
         drop(state);
         if should_wake {
             self.wake_condition.notify_one();
@@ -86,18 +138,17 @@ impl IngressQueue {
         Ok(())
     }
 
-    /// Waits for a full group or for `seal_at`. If that has passed with nothing to seal, waits for
-    /// the first transaction. Then swaps the queue's entries with the empty `entries`, and
-    /// returns when the first was admitted.
+    /// Waits for a full group, for the total wait or for `seal_at`. If that has passed with nothing
+    /// to seal, waits for the first transaction. Then swaps the queue's entries with the empty `entries`.
     fn take_entries(
         &self,
-        entries: &mut Vec<(Transaction, Ticket)>,
+        entries: &mut Vec<Entry>,
         seal_at: Instant,
         has_open_batch: bool,
-    ) -> Option<Instant> {
+    ) -> Intake {
         let mut state = self.state.lock();
         self.wake_condition
-            .wait_while_until(&mut state, |state| !state.has_full_group(), seal_at);
+            .wait_while_until(&mut state, |state| !self.has_work(state), seal_at);
         if state.entries.is_empty() && !has_open_batch {
             state.is_idle = true;
             self.wake_condition.wait_for(&mut state, IDLE_WAKE_INTERVAL);
@@ -105,8 +156,20 @@ impl IngressQueue {
         }
         std::mem::swap(&mut state.entries, entries);
         state.size_bytes = 0;
-        self.is_congested.store(false, Relaxed);
-        state.first_admitted_at.take()
+        self.fill.store(0f32.to_bits(), Relaxed);
+        let is_sealing_due = state.wait.total >= self.max_total_wait || Instant::now() >= seal_at;
+        if is_sealing_due {
+            state.wait = TotalWait::default();
+        }
+        Intake {
+            first_admitted_at: state.first_admitted_at.take(),
+            is_sealing_due,
+        }
+    }
+
+    /// Restarts the total wait after a batch was sealed for its size.
+    fn reset_wait(&self) {
+        self.state.lock().wait = TotalWait::default();
     }
 }
 
@@ -117,39 +180,58 @@ struct Sealer<'a> {
     transactions: Vec<Transaction>,
     tickets: Vec<Ticket>,
     size_bytes: usize,
+    /// When the entries at hand left the queue. The next interval starts here, so that it does not
+    /// grow by the time of their verification.
+    taken_at: Instant,
     seal_at: Instant,
     first_admitted_at: Option<Instant>,
 }
 
-pub(crate) fn run_ingress_thread(api: &ApiState) -> Result<()> {
+pub(crate) fn run_ingress_thread(api: &Arc<ApiState>) -> Result<()> {
     let mut sealer = Sealer {
         api,
         deliveries: Deliveries::new(api),
         transactions: Vec::new(),
         tickets: Vec::new(),
         size_bytes: 0,
+        taken_at: Instant::now(),
         seal_at: Instant::now(),
         first_admitted_at: None,
     };
+    let verification_pool = ThreadPoolBuilder::new()
+        .num_threads(MAX_VERIFICATION_THREADS)
+        .thread_name(|index| format!("ingress-{index}"))
+        .build()?;
     let mut entries = Vec::new();
     let mut admission_controller = AdmissionController::new(Instant::now());
+    let mut screener = Screener::new(api.context.genesis.validators.len());
     while !api.context.supervisor.is_stopping() {
         admission_controller.renew_limits(api, Instant::now());
-        let admitted_at = api.ingress_queue.take_entries(
-            &mut entries,
-            sealer.seal_at,
-            !sealer.transactions.is_empty(),
-        );
-        sealer.first_admitted_at = sealer.first_admitted_at.or(admitted_at);
-        let is_due = Instant::now() >= sealer.seal_at;
-        let invalid_indexes = find_invalid_entries(&entries);
-        for (index, (transaction, ticket)) in entries.drain(..).enumerate() {
-            match invalid_indexes.binary_search(&index) {
-                Ok(_) => sealer.refuse_signature(ticket),
-                Err(_) => sealer.add_transaction(transaction, ticket),
+        let has_open_batch = !sealer.transactions.is_empty();
+        let intake = api
+            .ingress_queue
+            .take_entries(&mut entries, sealer.seal_at, has_open_batch);
+        sealer.taken_at = Instant::now();
+        sealer.first_admitted_at = sealer.first_admitted_at.or(intake.first_admitted_at);
+        let verdicts = screener.screen_entries(api, &mut entries);
+        let checks: Vec<_> = entries
+            .iter()
+            .zip(&verdicts)
+            .filter(|(_, verdict)| !matches!(verdict, Verdict::Refuse(_)))
+            .map(|((transaction, _), _)| transaction.get_signature_check())
+            .collect();
+        let mut validities = verify_groups(&verification_pool, &checks).into_iter();
+        for ((transaction, ticket), verdict) in entries.drain(..).zip(verdicts) {
+            match verdict {
+                Verdict::Refuse(refusal) => sealer.deliveries.add_refusals([ticket], &refusal),
+                _ if validities.next() != Some(true) => sealer.refuse_signature(ticket),
+                Verdict::AnswerFromLog => replay::start_answer(api, transaction, ticket),
+                Verdict::Store => sealer.add_transaction(transaction, ticket),
             }
         }
-        if is_due && !sealer.transactions.is_empty() {
+        if sealer.transactions.is_empty() {
+            sealer.first_admitted_at = None;
+        } else if intake.is_sealing_due {
             sealer.seal_batch();
         }
         sealer.deliveries.flush_answers();
@@ -157,42 +239,23 @@ pub(crate) fn run_ingress_thread(api: &ApiState) -> Result<()> {
     Ok(())
 }
 
-/// Returns the ascending indexes of the invalid signatures. Several groups accumulate only when one
-/// thread cannot keep up, and are then verified in parallel.
-fn find_invalid_entries(entries: &[(Transaction, Ticket)]) -> Vec<usize> {
-    let checks: Vec<_> = entries
-        .iter()
-        .map(|(transaction, _)| transaction.get_signature_check())
-        .collect();
-    let group_count = (checks.len() / VERIFICATION_GROUP_SIZE).max(1);
-    let thread_count = group_count.min(MAX_VERIFICATION_THREADS);
-    let verify_share = &|thread_index: usize| {
-        let mut invalid_indexes = Vec::new();
-        for group_index in (thread_index..group_count).step_by(thread_count) {
-            let [start, end] =
-                [group_index, group_index + 1].map(|index| index * checks.len() / group_count);
-            invalid_indexes.extend(
-                find_invalid_signatures(&checks[start..end])
-                    .iter()
-                    .map(|index| start + index),
-            );
+/// Returns whether each signature is valid. Several groups accumulate only when one thread cannot
+/// keep up, and are then verified in parallel.
+fn verify_groups(pool: &ThreadPool, checks: &[SignatureCheck<'_>]) -> Vec<bool> {
+    let verify_group = |group: &[SignatureCheck<'_>]| {
+        let mut validities = vec![true; group.len()];
+        for index in find_invalid_signatures(group) {
+            validities[index] = false;
         }
-        invalid_indexes
+        validities
     };
-    let mut invalid_indexes = std::thread::scope(|scope| {
-        let threads: Vec<_> = (1..thread_count)
-            .map(|index| scope.spawn(move || verify_share(index)))
-            .collect();
-        let mut invalid_indexes = verify_share(0);
-        invalid_indexes.extend(
-            threads
-                .into_iter()
-                .flat_map(|thread| thread.join().expect("verification does not panic")),
-        );
-        invalid_indexes
-    });
-    invalid_indexes.sort_unstable();
-    invalid_indexes
+    match checks.len() / VERIFICATION_GROUP_SIZE {
+        0 | 1 => verify_group(checks),
+        group_count => {
+            let groups = checks.par_chunks(checks.len().div_ceil(group_count));
+            pool.install(|| groups.flat_map_iter(verify_group).collect())
+        }
+    }
 }
 
 impl Sealer<'_> {
@@ -201,6 +264,11 @@ impl Sealer<'_> {
             RefusalCause::InvalidSignature,
             TransactionError::InvalidSignature,
         );
+        let now = self.api.principals.get_time();
+        ticket
+            .session
+            .principal
+            .apply_charge(now, Charge::InvalidSignature);
         self.deliveries.add_refusals([ticket], &refusal);
     }
 
@@ -209,13 +277,14 @@ impl Sealer<'_> {
         self.transactions.push(transaction);
         self.tickets.push(ticket);
         if self.size_bytes >= TARGET_BATCH_BYTES {
+            self.api.ingress_queue.reset_wait();
             self.seal_batch();
         }
     }
 
     fn seal_batch(&mut self) {
         let context = &self.api.context;
-        self.seal_at = Instant::now() + context.config.batch_interval;
+        self.seal_at = self.taken_at + context.config.batch_interval;
         if let Some(admitted_at) = self.first_admitted_at.take() {
             context
                 .stages
@@ -246,29 +315,32 @@ const _: () =
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use vatrena_types::testing::{TestNetwork, derive_key};
 
     use super::*;
-    use crate::session::Session;
 
     #[test]
     fn isolates_invalid_signatures_in_any_number_of_groups() {
         let valid = TestNetwork::new(1).sign_payment("alice", 1, "bob", 1);
         let invalid = Transaction::sign_body(*valid.get_body(), &[], &derive_key("bob")).unwrap();
-        let session = Arc::new(Session::new(0, Arc::default(), Arc::default()));
-        for count in [0, 1, 127, 257, 1_000] {
-            let is_invalid = |index: &usize| index.is_multiple_of(101) || index + 1 == count;
-            let create_entry = |index| {
-                let transaction = if is_invalid(&index) { &invalid } else { &valid };
-                (transaction.clone(), Ticket::new(session.clone(), 0, 1))
-            };
-            let entries: Vec<_> = (0..count).map(create_entry).collect();
-            assert_eq!(
-                find_invalid_entries(&entries),
-                (0..count).filter(is_invalid).collect::<Vec<_>>()
-            );
+        let pool = ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        for count in [0usize, 1, 127, 257, 1_000] {
+            let expected: Vec<_> = (0..count)
+                .map(|index| !index.is_multiple_of(101) && index + 1 != count)
+                .collect();
+            let select_check =
+                |&is_valid| if is_valid { &valid } else { &invalid }.get_signature_check();
+            let checks: Vec<_> = expected.iter().map(select_check).collect();
+            assert_eq!(verify_groups(&pool, &checks), expected);
         }
+    }
+
+    #[test]
+    fn total_wait_sums_the_wait_of_each_transaction() {
+        let (mut wait, origin) = (TotalWait::default(), Instant::now());
+        for time_ms in [0, 3, 4, 10] {
+            wait.add_arrival(origin + Duration::from_millis(time_ms));
+        }
+        assert_eq!(wait.total, Duration::from_millis(10 + 7 + 6));
     }
 }

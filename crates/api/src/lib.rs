@@ -1,25 +1,35 @@
 //! The client API: gRPC over TLS. `docs/api.md` describes it.
 //!
 //! ```text
-//!          admission            signatures, sealing     finalized blocks     certified results
-//! api-N  ------------>  ingress  ----------------->  commits  ----------->  settlements
-//!   ^                      | refusals                   | commit proofs          | settlement proofs
-//!   +----------------------+----------------------------+------------------------+
+//!          admission           screening, signatures, sealing   finalized blocks     certified results
+//! api-N  ------------>  ingress  ---------------------------->  commits  ----------->  settlements
+//!  ^ |                     | refusals, replays                     | commit proofs          | settlement proofs
+//!  +-|---------------------+---------------------------------------+------------------------+
+//!    +-- reads, in turns --> api-read-N            api-monitor: revocations, freshness, quotas, disk
 //! ```
 //!
 //! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
 
+mod access;
 mod admission;
 mod buffers;
 mod commits;
+mod connection;
 mod context;
+mod fair_pool;
 mod filter;
 mod finality;
 mod ingress;
 mod listener;
 mod log_stream;
 mod metrics;
+mod monitor;
 mod own_lane;
+mod quota;
+mod read_pool;
+mod reads;
+mod replay;
+mod screening;
 mod service;
 mod session;
 mod settlements;
@@ -27,27 +37,51 @@ mod submit_stream;
 mod tls;
 mod window;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use vatrena_execution::Settlements;
 
 use self::{
-    admission::Admission, commits::SealedBatches, finality::RecentBlocks, ingress::IngressQueue,
-    log_stream::LogPermits, session::CertificateGroups, settlements::CommittedBatches,
+    access::Principals,
+    admission::Admission,
+    buffers::BufferBudget,
+    commits::SealedBatches,
+    fair_pool::FairPool,
+    finality::RecentBlocks,
+    ingress::IngressQueue,
+    log_stream::LogPermits,
+    monitor::{DiskShortage, Freshness},
+    read_pool::ReadPool,
+    session::CertificateGroups,
+    settlements::CommittedBatches,
+    tls::TlsAcceptor,
 };
 pub use self::{
     context::{ApiConfig, ApiContext},
     filter::ApiFilter,
+    listener::SocketBudget,
     metrics::{ApiMetrics, ApiReport},
     own_lane::OwnLane,
 };
+
+/// At the connection limit, a connection without a request for this long yields to a new one.
+const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Reads also wait for the disk, so they have more threads than their share of the CPU.
+const READ_THREADS_PER_SHARD: usize = 2;
 
 /// What the threads of the API share.
 struct ApiState {
     context: Arc<ApiContext>,
     settlements: Settlements,
     filter: Option<Arc<dyn ApiFilter>>,
+    tls_acceptor: TlsAcceptor,
+    principals: Principals,
+    connections: Arc<FairPool>,
+    buffer_budget: Arc<BufferBudget>,
+    freshness: Freshness,
+    disk_shortage: DiskShortage,
+    read_pool: ReadPool,
     admission: Admission,
     certificate_groups: CertificateGroups,
     recent_blocks: RecentBlocks,
@@ -65,14 +99,26 @@ pub fn start_threads(
     filter: Option<Arc<dyn ApiFilter>>,
 ) -> Result<()> {
     let runtimes = listener::create_runtimes(context.config.api_threads)?;
+    let config = &context.config;
+    let connection_limit = config.socket_budget.connection_count;
+    context
+        .metrics
+        .update_report(|report| report.connection_limit = connection_limit as u64);
     let api = Arc::new(ApiState {
         context: context.clone(),
         settlements,
         filter,
+        tls_acceptor: TlsAcceptor::new(&context.secret_key, !config.anonymous_access)?,
+        principals: Principals::new(context.genesis.clone()),
+        connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
+        buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),
+        freshness: Freshness::new(&context.genesis.parameters),
+        disk_shortage: DiskShortage::default(),
+        read_pool: ReadPool::new(),
         admission: Admission::new(context.role.is_validator()),
         certificate_groups: CertificateGroups::default(),
         recent_blocks: RecentBlocks::new(&context.log)?,
-        ingress_queue: IngressQueue::default(),
+        ingress_queue: IngressQueue::new(config.batch_total_wait),
         sealed_batches: SealedBatches::default(),
         committed_batches: CommittedBatches::default(),
         log_permits: LogPermits::default(),
@@ -83,16 +129,22 @@ pub fn start_threads(
     });
     listener::start_shards(&api, runtimes)?;
 
-    let spawn_thread = |name, run_thread: fn(&ApiState) -> Result<()>| {
+    let spawn_thread = |name: &str, run_thread: fn(&Arc<ApiState>) -> Result<()>| {
         let api = api.clone();
         context
             .supervisor
             .spawn_thread(name, move |_| run_thread(&api))
     };
-    spawn_thread("commits", commits::run_commit_thread)?;
+    spawn_thread("commits", |api| commits::run_commit_thread(api))?;
+    spawn_thread("api-monitor", |api| monitor::run_monitor_thread(api))?;
+    for index in 0..READ_THREADS_PER_SHARD * config.api_threads {
+        spawn_thread(&format!("api-read-{index}"), |api| {
+            read_pool::run_read_thread(api)
+        })?;
+    }
     if context.role.is_validator() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;
-        spawn_thread("settlements", settlements::run_settlement_thread)?;
+        spawn_thread("settlements", |api| settlements::run_settlement_thread(api))?;
     }
     Ok(())
 }

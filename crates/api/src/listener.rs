@@ -1,54 +1,91 @@
 //! The shard threads, and the accept loop that distributes connections over them.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, RandomState},
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context as _, Result, bail};
-use hyper::{Request, body::Incoming, server::conn::http2, service::service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use anyhow::{Context as _, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket},
     runtime::{Builder, Runtime},
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::sleep,
 };
-use tonic::codegen::Service;
-use vatrena_client::{proto::ledger_server::LedgerServer, transport::configure_socket};
-use vatrena_types::MAX_TRANSACTION_BYTES;
 
-use crate::{
-    ApiState,
-    buffers::{BufferBudget, ChargedBody},
-    service::LedgerService,
-    tls::TlsAcceptor,
-};
+use crate::{ApiState, connection::serve_connection, fair_pool::FairPool};
 
 const LISTEN_BACKLOG: u32 = 4_096;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Threads per shard for reads from the disk.
-const MAX_BLOCKING_THREADS: usize = 4;
-/// The request bytes of a connection that no stream has read. [`BufferBudget`] bounds the others.
-const RECEIVE_WINDOW_BYTES: u32 = 256 << 10;
-/// A stream is not polled for further responses while this much of it is unsent.
-const SEND_BUFFER_BYTES: usize = 256 << 10;
-const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
-const MAX_HEADER_BYTES: u32 = 4 << 10;
-/// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
-pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
-/// Unfinished requests are buffered, so the many streams for reads get a small limit.
-const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
-const SUBMIT_PATH: &str = "/vatrena.v1.Ledger/Submit";
+/// Connections that have not presented a valid credential. The address with the most loses one first.
+const MAX_HANDSHAKES: usize = 4_096;
+const HANDSHAKE_SHARE_DIVISOR: usize = 12;
+/// A failed `open` in storage stops the node, so clients never get the descriptors that its files,
+/// the operator port and the two planes of each peer may need.
+const RESERVED_DESCRIPTORS: usize = 1_024;
+const RESERVED_DESCRIPTORS_PER_PEER: usize = 8;
+/// The smallest limit on open files with which a node starts, before two connections per peer.
+const MIN_DESCRIPTORS: usize = 192;
+
+/// How many sockets the API may have open.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SocketBudget {
+    pub(crate) handshake_count: usize,
+    pub(crate) connection_count: usize,
+}
+
+impl SocketBudget {
+    /// Raises the process's limit on open files as far as it may, and takes the API's share of it.
+    /// A node calls this before it opens its stores.
+    pub fn reserve_descriptors(max_api_connections: usize, peer_count: usize) -> Result<Self> {
+        let limits = getrlimit(Resource::Nofile);
+        // If raising the soft limit fails, it stays in force.
+        _ = setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: limits.maximum,
+                ..limits
+            },
+        );
+        let limit = getrlimit(Resource::Nofile)
+            .current
+            .and_then(|limit| usize::try_from(limit).ok());
+        let budget =
+            Self::divide_limit(limit.unwrap_or(usize::MAX), max_api_connections, peer_count)?;
+        if budget.connection_count < max_api_connections {
+            tracing::warn!(
+                limit,
+                connection_count = budget.connection_count,
+                "the limit on open files allows fewer client connections than max_api_connections"
+            );
+        }
+        Ok(budget)
+    }
+
+    fn divide_limit(limit: usize, max_api_connections: usize, peer_count: usize) -> Result<Self> {
+        let minimum = MIN_DESCRIPTORS + 2 * peer_count;
+        ensure!(
+            limit >= minimum,
+            "the limit on open files is {limit}, expected at least {minimum}"
+        );
+        let reserved_count = RESERVED_DESCRIPTORS + RESERVED_DESCRIPTORS_PER_PEER * peer_count;
+        let socket_count = limit.saturating_sub(reserved_count).max(limit / 8);
+        let handshake_count = (socket_count / HANDSHAKE_SHARE_DIVISOR).min(MAX_HANDSHAKES);
+        Ok(Self {
+            handshake_count,
+            connection_count: (socket_count - handshake_count).min(max_api_connections),
+        })
+    }
+}
 
 pub(crate) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
-    let create_runtime = |_| {
-        Builder::new_current_thread()
-            .enable_all()
-            .max_blocking_threads(MAX_BLOCKING_THREADS)
-            .thread_name("api-disk")
-            .build()
-    };
-    (0..shard_count).map(create_runtime).collect()
+    (0..shard_count)
+        .map(|_| Builder::new_current_thread().enable_all().build())
+        .collect()
 }
 
 pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Result<()> {
@@ -58,22 +95,15 @@ pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
         let _guard = api.shards[0].enter();
         bind_listener(address).with_context(|| format!("cannot listen on api_listen {address}"))?
     };
-    let acceptor = Arc::new(TlsAcceptor::new(&context.secret_key)?);
-    let max_connections = limit_connections(context.config.max_api_connections);
-    context
-        .metrics
-        .update_report(|report| report.connection_limit = max_connections as u64);
-    api.shards[0].spawn(accept_connections(
-        api.clone(),
-        listener,
-        acceptor,
-        max_connections,
-    ));
+    api.shards[0].spawn(api.buffer_budget.clone().enforce_limit());
+    api.shards[0].spawn(accept_connections(api.clone(), listener));
     for (shard_index, runtime) in runtimes.into_iter().enumerate() {
+        let api = api.clone();
         context
             .supervisor
             .spawn_thread(&format!("api-{shard_index}"), move |supervisor| {
                 runtime.block_on(supervisor.wait_for_stop());
+                api.read_pool.wake_for_stop();
                 Ok(())
             })?;
     }
@@ -91,102 +121,59 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Leaves an eighth of the file descriptors to storage and peers, since a failed `open` there would
-/// stop the node.
-fn limit_connections(configured_limit: usize) -> usize {
-    let limits = getrlimit(Resource::Nofile);
-    // If raising the soft limit fails, it stays in force.
-    _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: limits.maximum,
-            ..limits
-        },
-    );
-    let descriptor_limit = getrlimit(Resource::Nofile)
-        .current
-        .and_then(|limit| usize::try_from(limit).ok());
-    descriptor_limit.map_or(configured_limit, |limit| {
-        configured_limit.min(limit / 8 * 7)
-    })
-}
-
-async fn accept_connections(
-    api: Arc<ApiState>,
-    listener: TcpListener,
-    acceptor: Arc<TlsAcceptor>,
-    max_connections: usize,
-) {
-    let connection_permits = Arc::new(Semaphore::new(max_connections));
-    let budget = BufferBudget::new(api.context.config.api_buffer_mib << 20);
-    tokio::spawn(budget.clone().enforce_limit());
+async fn accept_connections(api: Arc<ApiState>, listener: TcpListener) {
+    let budget = api.context.config.socket_budget;
+    // An evicted connection closes a moment later. The extra socket is the one that evicts it.
+    let socket_permits = Arc::new(Semaphore::new(
+        budget.handshake_count + budget.connection_count + 1,
+    ));
+    let handshakes = FairPool::new(budget.handshake_count, Duration::ZERO);
+    let hasher = RandomState::new();
     for shard_index in (0..api.shards.len()).cycle() {
-        let stream = match listener
-            .accept()
-            .await
-            .and_then(|(stream, _)| stream.into_std())
-        {
-            Ok(stream) => stream,
-            Err(error) => {
-                tracing::warn!("cannot accept a client connection: {error}");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
+        let permit = socket_permits.clone().acquire_owned().await;
+        let accepted = listener.accept().await;
+        let (stream, address) =
+            match accepted.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!("cannot accept a client connection: {error}");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+        let source = match address.ip().to_canonical() {
+            IpAddr::V4(address) => hasher.hash_one(address),
+            // One host can have a whole /64.
+            IpAddr::V6(address) => hasher.hash_one(address.to_bits() >> 64),
         };
-        // Closing at once lets the client fail over at once.
-        let Ok(permit) = connection_permits.clone().try_acquire_owned() else {
-            api.context.metrics.count_closed_connection("limit");
-            continue;
-        };
-        let (connection_api, acceptor, budget) = (api.clone(), acceptor.clone(), budget.clone());
+        let lease = handshakes
+            .acquire_lease([source; 3])
+            .expect("without an idle timeout, any lease yields");
+        let connection_api = api.clone();
         api.shards[shard_index].spawn(async move {
-            if let Err(error) =
-                serve_connection(&connection_api, shard_index, &acceptor, &budget, stream).await
+            if let Err(error) = serve_connection(&connection_api, shard_index, stream, lease).await
             {
-                tracing::debug!("client connection ended: {error:#}");
+                tracing::debug!("client connection from {address} ended: {error:#}");
             }
             drop(permit);
         });
     }
 }
 
-async fn serve_connection(
-    api: &Arc<ApiState>,
-    shard_index: usize,
-    acceptor: &TlsAcceptor,
-    budget: &Arc<BufferBudget>,
-    stream: std::net::TcpStream,
-) -> Result<()> {
-    let stream = TcpStream::from_std(stream)?;
-    configure_socket(&stream)?;
-    // The handshake's state is large, and would otherwise stay allocated as part of this task.
-    let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(acceptor.accept_stream(stream))).await??;
-    let server = LedgerServer::new(LedgerService::new(api.clone(), shard_index));
-    let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
-        let limit_bytes = if request.uri().path() == SUBMIT_PATH {
-            MAX_SUBMIT_REQUEST_BYTES
-        } else {
-            MAX_READ_REQUEST_BYTES
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_never_get_the_reserved_descriptors() {
+        let count_sockets = |limit| {
+            let budget = SocketBudget::divide_limit(limit, 50_000, 64)?;
+            anyhow::Ok((budget.handshake_count, budget.connection_count))
         };
-        server
-            .clone()
-            .max_decoding_message_size(limit_bytes)
-            .call(request)
-    });
-    let buffers = budget.register_connection();
-    let call_service = |request| buffers.call_service(&service, request);
-    let connection = http2::Builder::new(TokioExecutor::new())
-        .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
-        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-        .max_send_buf_size(SEND_BUFFER_BYTES)
-        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-        // A hedged read cancels its losing calls, possibly before they are accepted.
-        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
-        .max_header_list_size(MAX_HEADER_BYTES)
-        .auto_date_header(false)
-        .serve_connection(TokioIo::new(stream), service_fn(call_service));
-    tokio::select! {
-        result = connection => Ok(result?),
-        () = buffers.wait_for_eviction() => bail!("the buffers of all connections exceed api_buffer_mib"),
+        assert_eq!(count_sockets(usize::MAX).unwrap(), (4_096, 50_000));
+        assert_eq!(count_sockets(4_096).unwrap(), (213, 2_347));
+        assert_eq!(count_sockets(1_024).unwrap(), (10, 118));
+        let error = count_sockets(256).unwrap_err().to_string();
+        assert!(error.contains("expected at least 320"), "{error}");
     }
 }

@@ -5,22 +5,38 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream::BoxStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tonic::Status;
-use vatrena_client::proto::{
-    BlockOutcomes, LogContent, ReadLogRequest, ReadLogResponse, read_log_response::Item,
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::sleep,
 };
+use tonic::Status;
+use vatrena_client::Scope;
+use vatrena_client::proto::{
+    BlockOutcomes, EndOfSettlements, LogContent, ReadLogRequest, ReadLogResponse, Settlement,
+    read_log_response::Item,
+};
+use vatrena_ledger::SettledBlock;
 use vatrena_storage::LogError;
-use vatrena_types::{FinalizedBlock, encode};
+use vatrena_types::{Batch, FinalizedBlock, Outcome, encode};
 
 use crate::{
     ApiState,
-    service::{run_blocking, to_unavailable},
+    access::Principal,
+    connection::Connection,
+    fair_pool::{FairPool, Lease},
+    reads::to_unavailable,
 };
 
 const MAX_LOG_STREAMS: usize = 8_192;
 const MAX_STRIPE_COUNT: u32 = 16;
+/// At that limit, a stream that has sent nothing for this long yields to a new one.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A stalled stream is not polled, and so cannot end. Its connection is closed this long after its eviction.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a waiting stream checks that the node is still current.
+const FRESHNESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A chunk ends with the item that takes it past this size.
 const SMALL_CHUNK_BYTES: usize = 64 << 10;
 /// Each chunk costs a round trip to a disk thread, so a limited number of streams at a time read
@@ -32,20 +48,26 @@ const MAX_LARGE_CHUNKS: usize = 32;
 const MISSING_ITEM_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct LogPermits {
-    streams: Arc<Semaphore>,
+    streams: Arc<FairPool>,
     large_chunks: Arc<Semaphore>,
 }
 
 impl Default for LogPermits {
     fn default() -> Self {
         Self {
-            streams: Semaphore::new(MAX_LOG_STREAMS).into(),
+            streams: FairPool::new(MAX_LOG_STREAMS, STREAM_IDLE_TIMEOUT),
             large_chunks: Semaphore::new(MAX_LARGE_CHUNKS).into(),
         }
     }
 }
 
-#[derive(Debug, Clone, Copy)]
+impl LogPermits {
+    pub fn get_stream_count(&self) -> usize {
+        self.streams.get_lease_count()
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
 struct Cursor {
     request: ReadLogRequest,
     content: LogContent,
@@ -55,6 +77,8 @@ struct Cursor {
     next_content_height: u64,
     /// The number of batches of `next_content_height` that were sent.
     sent_batch_count: usize,
+    /// Whether the certificate that precedes the settlements of that height was sent.
+    is_certificate_sent: bool,
 }
 
 impl Cursor {
@@ -72,7 +96,7 @@ impl Cursor {
         let mut available_height = match self.content {
             LogContent::Headers => api.recent_blocks.subscribe_head_height(),
             LogContent::Transactions => api.context.log.subscribe_height(),
-            LogContent::Outcomes => api.settlements.subscribe_height(),
+            LogContent::Outcomes | LogContent::Settlements => api.settlements.subscribe_height(),
         };
         available_height
             .wait_for(|available| *available >= height)
@@ -82,7 +106,7 @@ impl Cursor {
     }
 
     /// Reads items until the chunk is full or the node lacks the next one.
-    fn read_chunk(&mut self, api: &ApiState) -> Result<Chunk, Status> {
+    fn read_chunk(&mut self, api: &ApiState, principal: &Principal) -> Result<Chunk, Status> {
         let mut chunk = Chunk {
             large_permit: api
                 .log_permits
@@ -106,7 +130,7 @@ impl Cursor {
             chunk.size_bytes += BLOCK_OVERHEAD_BYTES;
             if !has_pending_content {
                 self.add_header(&block, &mut chunk);
-            } else if !self.add_content(api, &block, &mut chunk)? {
+            } else if !self.add_content(api, principal, &block, &mut chunk)? {
                 break;
             }
         }
@@ -127,43 +151,100 @@ impl Cursor {
     fn add_content(
         &mut self,
         api: &ApiState,
+        principal: &Principal,
         block: &FinalizedBlock,
         chunk: &mut Chunk,
     ) -> Result<bool, Status> {
         let (log, height) = (&api.context.log, block.header.height);
+        let results = match self.content {
+            LogContent::Headers | LogContent::Transactions => None,
+            _ if self.request.stripe_index > 0 => None,
+            _ => match api.settlements.get_block(height).map_err(to_unavailable)? {
+                None => return Ok(false),
+                results => results,
+            },
+        };
         if log.get_assembled_height() < height {
             return Ok(false);
+        }
+        let filtered_results = results
+            .as_ref()
+            .filter(|_| self.content == LogContent::Settlements);
+        if let Some(results) = filtered_results.filter(|_| !self.is_certificate_sent) {
+            chunk.add_item(encode_outcomes(results, Default::default()));
+            self.is_certificate_sent = true;
         }
         for (lane, lane_height) in block.header.iter_batches().skip(self.sent_batch_count) {
             if chunk.is_full() {
                 return Ok(false);
             }
-            if self.request.get_batch_stripe(height, self.sent_batch_count)
-                == self.request.stripe_index
-            {
-                match log.read_batch_bytes(lane, lane_height) {
-                    Ok(bytes) => chunk.add_item(Item::Batch(bytes)),
-                    Err(LogError::Unavailable { .. }) => return Ok(false),
-                    Err(error) => return Err(to_unavailable(error)),
-                }
+            let stripe_index = self.request.get_batch_stripe(height, self.sent_batch_count);
+            let result = match filtered_results {
+                _ if stripe_index != self.request.stripe_index => Ok(Ok(())),
+                Some(results) => log
+                    .read_batch(lane, lane_height)
+                    .map(|batch| add_settlements(api, principal, results, &batch, chunk)),
+                None => log.read_batch_bytes(lane, lane_height).map(|bytes| {
+                    chunk.add_item(Item::Batch(bytes));
+                    Ok(())
+                }),
+            };
+            match result {
+                Err(LogError::Unavailable { .. }) => return Ok(false),
+                result => result.map_err(to_unavailable)??,
             }
             self.sent_batch_count += 1;
         }
-        if self.content == LogContent::Outcomes && self.request.stripe_index == 0 {
-            let Some(results) = api.settlements.get_block(height).map_err(to_unavailable)? else {
-                return Ok(false);
-            };
-            chunk.add_item(Item::Outcomes(BlockOutcomes {
-                certificate: encode(results.get_certificate()).into(),
-                outcomes: results
-                    .iter_outcomes()
-                    .map(|outcome| outcome as u8)
-                    .collect(),
-            }));
+        if filtered_results.is_some() {
+            chunk.add_item(Item::EndOfSettlements(EndOfSettlements {}));
+        } else if let Some(results) = results {
+            let outcomes = results.iter_outcomes().map(|outcome| outcome as u8);
+            chunk.add_item(encode_outcomes(&results, outcomes.collect()));
         }
+        self.is_certificate_sent = false;
         (self.next_content_height, self.sent_batch_count) = (height + 1, 0);
         Ok(true)
     }
+}
+
+fn encode_outcomes(results: &SettledBlock, outcomes: Bytes) -> Item {
+    Item::Outcomes(BlockOutcomes {
+        certificate: encode(results.get_certificate()).into(),
+        outcomes,
+    })
+}
+
+/// Adds the settlements of `batch` that the principal may read.
+fn add_settlements(
+    api: &ApiState,
+    principal: &Principal,
+    results: &SettledBlock,
+    batch: &Batch,
+    chunk: &mut Chunk,
+) -> Result<(), Status> {
+    let describe_mismatch =
+        || Status::unavailable(format!("block {} is being repaired", results.get_height()));
+    let prover = results.create_prover(batch).ok_or_else(describe_mismatch)?;
+    let transactions = batch.get_transactions();
+    let indexes: Vec<_> = api.settlements.read_ledger(|ledger| {
+        let is_visible = |&index: &usize| {
+            let is_settled = prover.get_outcomes()[index] == Outcome::Settled;
+            principal.can_read_transaction(ledger, &transactions[index], is_settled)
+        };
+        (0..transactions.len()).filter(is_visible).collect()
+    });
+    for index in indexes {
+        if let Some(proof) = prover.prove_outcome(index) {
+            chunk.add_item(Item::Settlement(Settlement {
+                proof: encode(&proof).into(),
+                certificate: Default::default(),
+                transaction: transactions[index].get_bytes().clone(),
+            }));
+        }
+    }
+    // The chunk holds slices of the batch, and the scan must end even if it finds nothing.
+    chunk.size_bytes += batch.get_bytes().len();
+    Ok(())
 }
 
 #[derive(Default)]
@@ -191,27 +272,51 @@ impl Chunk {
 
 struct LogStream {
     api: Arc<ApiState>,
+    connection: Arc<Connection>,
     cursor: Cursor,
     chunk: Chunk,
-    _permit: OwnedSemaphorePermit,
+    lease: Arc<Lease>,
+    /// Dropping it ends the task that watches for an eviction.
+    _end_signal: oneshot::Sender<()>,
 }
 
 impl LogStream {
+    fn check_stream(&self) -> Result<(), Status> {
+        self.connection.principal.check_validity()?;
+        if self.lease.is_evicted() {
+            return Err(Status::resource_exhausted(format!(
+                "the node serves {MAX_LOG_STREAMS} log streams, and has given this one to another client"
+            )));
+        }
+        self.api.freshness.check_node()
+    }
+
     async fn read_response(&mut self) -> Result<ReadLogResponse, Status> {
         while self.chunk.items.is_empty() {
             self.chunk.large_permit = None;
-            let mut cursor = self.cursor;
-            cursor.wait_for_data(&self.api).await?;
-            (self.chunk, self.cursor) =
-                run_blocking(&self.api, move |api| Ok((cursor.read_chunk(api)?, cursor))).await?;
-            if self.chunk.items.is_empty()
-                && self.cursor.next_content_height == cursor.next_content_height
-                && self.cursor.next_header_height == cursor.next_header_height
-            {
+            self.check_stream()?;
+            let (mut cursor, principal) = (self.cursor, &self.connection.principal);
+            tokio::select! {
+                biased;
+                result = cursor.wait_for_data(&self.api) => result?,
+                () = sleep(FRESHNESS_CHECK_INTERVAL) => continue,
+            }
+            let read_chunk = move |api: &ApiState, principal: &Principal| {
+                let chunk = cursor.read_chunk(api, principal)?;
+                let sent_bytes = chunk.items.iter().map(Item::encoded_len).sum();
+                api.read_pool.charge_response(sent_bytes);
+                Ok((chunk, cursor))
+            };
+            let (chunk, cursor) = self.api.read_pool.run_read(principal, read_chunk).await?;
+            self.chunk = chunk;
+            if std::mem::replace(&mut self.cursor, cursor) == cursor {
                 // The node is fetching or repairing the item.
-                tokio::time::sleep(MISSING_ITEM_RETRY_DELAY).await;
+                sleep(MISSING_ITEM_RETRY_DELAY).await;
             }
         }
+        self.check_stream()?;
+        self.lease.record_activity();
+        self.connection.lease.record_activity();
         let mut response = ReadLogResponse {
             item: self.chunk.items.pop_front(),
         };
@@ -222,8 +327,26 @@ impl LogStream {
     }
 }
 
+async fn enforce_eviction(
+    lease: Arc<Lease>,
+    connection: Arc<Connection>,
+    end_signal: oneshot::Receiver<()>,
+) {
+    let wait_for_timeout = async {
+        lease.wait_for_eviction().await;
+        sleep(EVICTION_TIMEOUT).await;
+    };
+    tokio::select! {
+        _ = end_signal => {}
+        () = wait_for_timeout => {
+            _ = connection.closure.set("stalled_stream");
+        }
+    }
+}
+
 pub(crate) fn open_stream(
     api: Arc<ApiState>,
+    connection: Arc<Connection>,
     mut request: ReadLogRequest,
 ) -> Result<BoxStream<'static, Result<ReadLogResponse, Status>>, Status> {
     if let Some(filter) = &api.filter {
@@ -235,18 +358,34 @@ pub(crate) fn open_stream(
     let (stripe_index, stripe_count) = (request.stripe_index, request.stripe_count.max(1));
     if stripe_index >= stripe_count
         || stripe_count > MAX_STRIPE_COUNT
-        || (stripe_count > 1 && content == LogContent::Headers)
+        || (stripe_count > 1 && matches!(content, LogContent::Headers | LogContent::Settlements))
     {
         return Err(Status::invalid_argument(format!(
-            "stripe_index is {stripe_index} and stripe_count is {stripe_count}; expected an index below a count of at most {MAX_STRIPE_COUNT}, or 1 for headers"
+            "stripe_index is {stripe_index} and stripe_count is {stripe_count}; expected an index below a count of at most {MAX_STRIPE_COUNT}, or 1 without batches"
         )));
     }
-    let permit = api.log_permits.streams.clone().try_acquire_owned();
-    let permit = permit.map_err(|_| {
-        Status::resource_exhausted(format!(
-            "the node already serves {MAX_LOG_STREAMS} log streams"
-        ))
-    })?;
+    let (scope, subject) = match content {
+        LogContent::Headers | LogContent::Settlements => (Scope::ReadOwn, "the log"),
+        LogContent::Transactions | LogContent::Outcomes => (Scope::ReadAll, "the whole log"),
+    };
+    if !connection.principal.has_scope(scope) {
+        return Err(connection.principal.deny_read(subject));
+    }
+    let lease = api
+        .log_permits
+        .streams
+        .acquire_lease(connection.holder)
+        .ok_or_else(|| {
+            Status::resource_exhausted(format!(
+                "the node serves {MAX_LOG_STREAMS} log streams, and this client has its share"
+            ))
+        })?;
+    let (lease, (end_sender, end_receiver)) = (Arc::new(lease), oneshot::channel());
+    tokio::spawn(enforce_eviction(
+        lease.clone(),
+        connection.clone(),
+        end_receiver,
+    ));
     let first_height = request.from_height.max(1);
     let cursor = Cursor {
         request,
@@ -255,12 +394,15 @@ pub(crate) fn open_stream(
         certified_height: 0,
         next_content_height: first_height,
         sent_batch_count: 0,
+        is_certificate_sent: false,
     };
     let stream = LogStream {
         api,
         cursor,
         chunk: Chunk::default(),
-        _permit: permit,
+        connection,
+        lease,
+        _end_signal: end_sender,
     };
     Ok(
         futures_util::stream::try_unfold(stream, |mut stream| async {

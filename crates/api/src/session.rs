@@ -16,12 +16,14 @@ use vatrena_client::proto::{
     CertificateGroupId, CertificateKind, Refusal, SubmitResponse, submit_response::Event,
 };
 
-use crate::ApiState;
+use crate::{ApiState, access::Principal};
 
 /// A stream is closed when this many bytes of its responses are unread.
 const MAX_SESSION_UNREAD_BYTES: usize = 32 << 20;
-/// Above this total over all streams, the limit per stream drops to the second value.
+/// Above this total over all streams, the limit per stream drops to the third value for a member
+/// whose streams exceed the second.
 const MAX_TOTAL_UNREAD_BYTES: usize = 256 << 20;
+const MAX_MEMBER_UNREAD_BYTES: usize = 4 << 20;
 const REDUCED_SESSION_UNREAD_BYTES: usize = 16 << 10;
 
 /// The streams of one client process. It remembers which certificates any of them was sent.
@@ -77,7 +79,7 @@ pub(crate) struct SessionTotals {
     /// The charges of all tickets, and of those without a commit.
     pub in_flight_bytes: AtomicUsize,
     pub uncommitted_bytes: AtomicUsize,
-    /// The sessions that have a ticket.
+    /// The members that have a ticket.
     pub active_count: AtomicUsize,
     /// The charges of the tickets that were committed, and settled, since the process started.
     pub committed_bytes: AtomicU64,
@@ -87,6 +89,7 @@ pub(crate) struct SessionTotals {
 
 pub(crate) struct Session {
     pub shard_index: usize,
+    pub principal: Arc<Principal>,
     pub certificate_group: Arc<CertificateGroup>,
     totals: Arc<SessionTotals>,
     in_flight_bytes: AtomicUsize,
@@ -105,11 +108,13 @@ struct Outbox {
 impl Session {
     pub fn new(
         shard_index: usize,
+        principal: Arc<Principal>,
         certificate_group: Arc<CertificateGroup>,
         totals: Arc<SessionTotals>,
     ) -> Self {
         Self {
             shard_index,
+            principal,
             certificate_group,
             totals,
             in_flight_bytes: AtomicUsize::new(0),
@@ -120,6 +125,16 @@ impl Session {
 
     pub fn get_in_flight_bytes(&self) -> usize {
         self.in_flight_bytes.load(Relaxed)
+    }
+
+    /// Returns the bytes in flight of the member and of the credential, each with the count of those
+    /// that are active at its level.
+    fn list_shares(&self) -> [(&AtomicUsize, &AtomicUsize); 2] {
+        let member = &self.principal.member;
+        [
+            (&member.in_flight_bytes, &self.totals.active_count),
+            (&self.principal.in_flight_bytes, &member.active_count),
+        ]
     }
 
     pub fn is_closed(&self) -> bool {
@@ -137,12 +152,18 @@ impl Session {
             event: Some(event),
         };
         let size_bytes = size_of::<SubmitResponse>() + response.encoded_len();
-        let limit_bytes = match self.totals.unread_bytes.fetch_add(size_bytes, Relaxed)
-            > MAX_TOTAL_UNREAD_BYTES
-        {
-            true => REDUCED_SESSION_UNREAD_BYTES,
-            false => MAX_SESSION_UNREAD_BYTES,
-        };
+        let total_bytes = self.totals.unread_bytes.fetch_add(size_bytes, Relaxed);
+        let member_bytes = self
+            .principal
+            .member
+            .unread_bytes
+            .fetch_add(size_bytes, Relaxed);
+        let limit_bytes =
+            if total_bytes > MAX_TOTAL_UNREAD_BYTES && member_bytes > MAX_MEMBER_UNREAD_BYTES {
+                REDUCED_SESSION_UNREAD_BYTES
+            } else {
+                MAX_SESSION_UNREAD_BYTES
+            };
         let mut outbox = self.outbox.lock();
         outbox.responses.push_back((response, size_bytes));
         outbox.unread_bytes += size_bytes;
@@ -160,8 +181,16 @@ impl Session {
         let mut outbox = self.outbox.lock();
         let (response, size_bytes) = outbox.responses.pop_front()?;
         outbox.unread_bytes -= size_bytes;
-        self.totals.unread_bytes.fetch_sub(size_bytes, Relaxed);
+        self.release_unread_bytes(size_bytes);
         Some(response)
+    }
+
+    fn release_unread_bytes(&self, size_bytes: usize) {
+        self.totals.unread_bytes.fetch_sub(size_bytes, Relaxed);
+        self.principal
+            .member
+            .unread_bytes
+            .fetch_sub(size_bytes, Relaxed);
     }
 
     /// Wakes `waker` on the next [`Self::push_response`].
@@ -176,9 +205,7 @@ impl Session {
     pub fn close_outbox(&self) {
         self.is_closed.store(true, Relaxed);
         let outbox = std::mem::take(&mut *self.outbox.lock());
-        self.totals
-            .unread_bytes
-            .fetch_sub(outbox.unread_bytes, Relaxed);
+        self.release_unread_bytes(outbox.unread_bytes);
     }
 }
 
@@ -187,6 +214,8 @@ pub(crate) struct Ticket {
     pub session: Arc<Session>,
     tag: u64,
     pub charged_bytes: usize,
+    /// Whether screening expected a failure, and has charged the quota for it.
+    pub is_failure_charged: bool,
     is_committed: bool,
 }
 
@@ -200,15 +229,24 @@ impl Ticket {
             .totals
             .uncommitted_bytes
             .fetch_add(charged_bytes, Relaxed);
-        if session.in_flight_bytes.fetch_add(charged_bytes, Relaxed) == 0 {
-            session.totals.active_count.fetch_add(1, Relaxed);
+        session.in_flight_bytes.fetch_add(charged_bytes, Relaxed);
+        for (in_flight_bytes, active_count) in session.list_shares() {
+            if in_flight_bytes.fetch_add(charged_bytes, Relaxed) == 0 {
+                active_count.fetch_add(1, Relaxed);
+            }
         }
         Self {
             session,
             tag,
             charged_bytes,
+            is_failure_charged: false,
             is_committed: false,
         }
+    }
+
+    /// Only the session's shard calls this.
+    pub fn push_response(&self, event: Event) {
+        self.session.push_response(self.tag, event);
     }
 
     pub fn mark_committed(&mut self) {
@@ -234,13 +272,13 @@ impl Drop for Ticket {
                 .uncommitted_bytes
                 .fetch_sub(self.charged_bytes, Relaxed);
         }
-        if self
-            .session
+        self.session
             .in_flight_bytes
-            .fetch_sub(self.charged_bytes, Relaxed)
-            == self.charged_bytes
-        {
-            totals.active_count.fetch_sub(1, Relaxed);
+            .fetch_sub(self.charged_bytes, Relaxed);
+        for (in_flight_bytes, active_count) in self.session.list_shares() {
+            if in_flight_bytes.fetch_sub(self.charged_bytes, Relaxed) == self.charged_bytes {
+                active_count.fetch_sub(1, Relaxed);
+            }
         }
     }
 }
@@ -307,9 +345,7 @@ impl<'a> Deliveries<'a> {
                             tag,
                             event,
                         } => session.push_response(tag, event),
-                        Delivery::Final { ticket, event } => {
-                            ticket.session.push_response(ticket.tag, event)
-                        }
+                        Delivery::Final { ticket, event } => ticket.push_response(event),
                     }
                 }
             });

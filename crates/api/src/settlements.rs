@@ -13,9 +13,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
-use vatrena_types::{Outcome, SettlementReceipt, Transaction, encode};
+use vatrena_types::{Outcome, SettlementReceipt, encode};
 
-use crate::{ApiState, commits::OwnBatch, session::Deliveries};
+use crate::{
+    ApiState,
+    commits::OwnBatch,
+    quota::Charge,
+    replay::answer_non_final_outcome,
+    session::{Deliveries, Ticket},
+};
 
 /// The own batches that wait for certified outcomes. Their tickets bound their size.
 #[derive(Default)]
@@ -119,6 +125,12 @@ fn answer_block(
             }
             continue;
         };
+        // A client that has disconnected is charged too.
+        let now = api.principals.get_time();
+        let results = batch.get_transactions().iter().zip(prover.get_outcomes());
+        for (ticket, (transaction, &outcome)) in tickets.iter().zip(results) {
+            charge_outcome(ticket, now, transaction.get_bytes().len(), outcome);
+        }
         for (index, ticket) in tickets
             .into_iter()
             .enumerate()
@@ -148,29 +160,21 @@ fn answer_block(
     }
     // These come last, so that their lookups delay no other proof of the block.
     for (ticket, transaction, outcome) in duplicates {
-        deliveries.add_final(ticket, answer_non_final_outcome(api, &transaction, outcome));
+        let event = answer_non_final_outcome(api, &ticket.session.principal, &transaction, outcome);
+        deliveries.add_final(ticket, event);
     }
     deliveries.flush_answers();
 }
 
-/// Answers a transaction that consumed nothing with the receipt of the one that consumed its
-/// sequence or one of its ids, if there is one.
-fn answer_non_final_outcome(api: &ApiState, submitted: &Transaction, outcome: Outcome) -> Event {
-    // Such a transaction names the ids of another member, whose receipts are not an answer to it.
-    if outcome == Outcome::WrongMember {
-        return Event::NonFinalOutcome(outcome as u32);
-    }
-    match api.settlements.find_first_settlement(submitted) {
-        Ok(Some(receipt)) if receipt.transaction.get_id() == submitted.get_id() => {
-            Event::Settlement(Settlement {
-                transaction: Bytes::new(),
-                ..encode_settlement(&receipt)
-            })
-        }
-        Ok(Some(receipt)) => Event::Settlement(encode_settlement(&receipt)),
-        Ok(None) => Event::NonFinalOutcome(outcome as u32),
-        Err(error) => Event::UnreadableSettlement(error.to_string()),
-    }
+/// Charges a transaction that did not settle to its submitter, unless screening has done so.
+fn charge_outcome(ticket: &Ticket, now: Duration, size_bytes: usize, outcome: Outcome) {
+    let charge = match (outcome, ticket.is_failure_charged) {
+        (Outcome::Settled, true) => Charge::FailureRefund(size_bytes),
+        (Outcome::Settled, false) => Charge::SettledCredit(size_bytes),
+        (_, true) => return,
+        (_, false) => Charge::Failure(size_bytes),
+    };
+    ticket.session.principal.apply_charge(now, charge);
 }
 
 pub(crate) fn encode_settlement(receipt: &SettlementReceipt) -> Settlement {

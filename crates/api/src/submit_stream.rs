@@ -7,65 +7,62 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
-    time::{Duration, Instant},
 };
 
-use futures_util::{Stream, StreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, future::BoxFuture};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Status, Streaming};
+use vatrena_client::Scope;
 use vatrena_client::proto::{
     Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
 };
 use vatrena_types::Transaction;
 
-use crate::{
-    ApiState,
-    admission::{refuse_as_overloaded, refuse_permanently},
-    session::Session,
-};
+use crate::{ApiState, admission::refuse_permanently, connection::Connection, session::Session};
 
 /// The expected delay is sent again when it has halved or doubled, and changed by at least this.
 const MIN_DELAY_CHANGE_MS: u32 = 100;
-/// An invalid signature fails a whole batch verification and costs about 1 ms to isolate. Each one
-/// uses this much of its stream's allowance, which refills in real time up to the second value.
-const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_millis(2);
-const MAX_PENALTY_ALLOWANCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct SubmitStream {
     api: Arc<ApiState>,
+    connection: Arc<Connection>,
     session: Arc<Session>,
-    /// `None` once the client has ended its side.
+    /// `None` once the client has ended its side, or its credential is no longer valid.
     requests: Option<Streaming<SubmitRequest>>,
     announced_delay_ms: u32,
-    /// When the stream's penalties for invalid signatures will have expired.
-    penalized_until: Option<Instant>,
+    /// Wakes an idle stream when its credential is no longer valid.
+    denial: BoxFuture<'static, Status>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl SubmitStream {
     pub fn new(
         api: Arc<ApiState>,
+        connection: Arc<Connection>,
         session: Session,
         requests: Streaming<SubmitRequest>,
         permit: OwnedSemaphorePermit,
     ) -> Self {
         let announced_delay_ms = api.get_expected_delay_ms();
         session.push_response(0, Event::ExpectedDelayMs(announced_delay_ms));
+        let principal = connection.principal.clone();
         Self {
             api,
+            connection,
             session: Arc::new(session),
             requests: Some(requests),
             announced_delay_ms,
-            penalized_until: None,
+            denial: async move { principal.wait_for_denial().await }.boxed(),
             _permit: permit,
         }
     }
 
     fn handle_request(&mut self, SubmitRequest { tag, transaction }: SubmitRequest) {
         self.api.context.metrics.count_submission();
+        self.connection.lease.record_activity();
         self.announce_delay_change();
         let result = self
-            .check_penalty()
+            .check_scope()
             .and_then(|()| self.decode_transaction(transaction))
             .and_then(|transaction| {
                 let transaction = match &self.api.filter {
@@ -100,22 +97,19 @@ impl SubmitStream {
         }
     }
 
-    fn check_penalty(&mut self) -> Result<(), Refusal> {
-        self.penalized_until.take_if(|time| *time <= Instant::now());
-        match self.penalized_until {
-            Some(time) if time > Instant::now() + MAX_PENALTY_ALLOWANCE => Err(
-                refuse_as_overloaded("the stream has sent too many invalid signatures"),
-            ),
-            _ => Ok(()),
+    /// The stream itself needs no scope, since a client also learns the expected delay from it.
+    fn check_scope(&self) -> Result<(), Refusal> {
+        if self.session.principal.has_scope(Scope::Submit) {
+            return Ok(());
         }
+        Err(refuse_permanently(
+            RefusalCause::NotPermitted,
+            "the credential lacks the scope submit",
+        ))
     }
 
     fn pop_response(&mut self) -> Option<SubmitResponse> {
         let mut response = self.session.pop_response()?;
-        if matches!(&response.event, Some(Event::Refusal(refusal)) if refusal.cause() == RefusalCause::InvalidSignature)
-        {
-            *self.penalized_until.get_or_insert_with(Instant::now) += INVALID_SIGNATURE_PENALTY;
-        }
         if let Some(Event::Refusal(refusal)) = &response.event {
             self.api.context.metrics.count_refusal(refusal.cause());
         }
@@ -139,6 +133,11 @@ impl Stream for SubmitStream {
                     "the client read its responses too slowly",
                 ))));
             }
+            // The transactions that were admitted before a revocation still get their answers.
+            let validity = self.session.principal.check_validity();
+            if validity.is_err() {
+                self.requests = None;
+            }
             match self
                 .requests
                 .as_mut()
@@ -147,8 +146,13 @@ impl Stream for SubmitStream {
                 Some(Poll::Ready(Some(Ok(request)))) => self.handle_request(request),
                 Some(Poll::Ready(Some(Err(status)))) => return Poll::Ready(Some(Err(status))),
                 Some(Poll::Ready(None)) => self.requests = None,
-                None if self.session.get_in_flight_bytes() == 0 => return Poll::Ready(None),
+                None if self.session.get_in_flight_bytes() == 0 => {
+                    return Poll::Ready(validity.err().map(Err));
+                }
                 None | Some(Poll::Pending) => {
+                    if validity.is_ok() && self.denial.poll_unpin(context).is_ready() {
+                        continue;
+                    }
                     // Responses are pushed on this thread, so none can have arrived since the check.
                     self.session.register_waker(context.waker());
                     return Poll::Pending;
@@ -179,7 +183,7 @@ impl ApiState {
             session,
             tag,
             &transaction,
-            self.ingress_queue.is_congested(),
+            self.ingress_queue.get_fill(),
         )?;
         self.ingress_queue.push_transaction(transaction, ticket)
     }

@@ -3,6 +3,9 @@
 //! A client that offers raw public keys (RFC 7250) gets the node's key. Most gRPC libraries cannot,
 //! and get a self-signed ECDSA P-256 certificate instead. The node's key endorses that certificate,
 //! so it too can be checked against the genesis file.
+//!
+//! The handshake proves only that the client holds its certificate's key. Whether that certificate
+//! is a valid credential is decided afterwards, so that a call can return the reason.
 
 use std::{io, sync::Arc};
 
@@ -12,10 +15,17 @@ use tokio::net::TcpStream;
 use tokio_rustls::{
     LazyConfigAcceptor,
     rustls::{
-        ServerConfig,
-        pki_types::PrivatePkcs8KeyDer,
-        server::{Acceptor, CertificateType},
+        DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
+        SignatureScheme,
+        client::danger::HandshakeSignatureValid,
+        crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature},
+        pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime},
+        server::{
+            Acceptor, CertificateType, NoServerSessionStorage,
+            danger::{ClientCertVerified, ClientCertVerifier},
+        },
         sign::{CertifiedKey, SingleCertAndKey},
+        version,
     },
     server::TlsStream,
 };
@@ -36,8 +46,24 @@ pub(crate) struct TlsAcceptor {
 }
 
 impl TlsAcceptor {
-    pub fn new(secret_key: &SecretKey) -> Result<Self> {
-        let mut raw_key_config = build_server_config(&Identity::new(secret_key));
+    pub fn new(secret_key: &SecretKey, requests_credential: bool) -> Result<Self> {
+        let mesh_config = build_server_config(&Identity::new(secret_key));
+        let provider = CryptoProvider {
+            // gRPC's C core offers only P-256 before version 1.83.
+            kx_groups: vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1],
+            ..CryptoProvider::clone(mesh_config.crypto_provider())
+        };
+        let verifier = KeyPossessionVerifier {
+            algorithms: provider.signature_verification_algorithms,
+            requests_credential,
+        };
+        let mut raw_key_config = ServerConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_client_cert_verifier(Arc::new(verifier))
+            .with_cert_resolver(mesh_config.cert_resolver);
+        // Without resumption, every connection proves its credential.
+        raw_key_config.session_storage = Arc::new(NoServerSessionStorage {});
+        raw_key_config.send_tls13_tickets = 0;
         raw_key_config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
 
         let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
@@ -71,5 +97,57 @@ impl TlsAcceptor {
             false => &self.certificate_config,
         };
         handshake.into_stream(config.clone()).await
+    }
+}
+
+/// Accepts no certificate, or any whose key signs the handshake.
+#[derive(Debug)]
+struct KeyPossessionVerifier {
+    algorithms: WebPkiSupportedAlgorithms,
+    requests_credential: bool,
+}
+
+impl ClientCertVerifier for KeyPossessionVerifier {
+    fn offer_client_auth(&self) -> bool {
+        self.requests_credential
+    }
+
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _message: &[u8],
+        _certificate: &CertificateDer<'_>,
+        _signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
     }
 }

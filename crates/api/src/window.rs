@@ -47,6 +47,12 @@ impl WindowEstimator {
         (self.sampled_at, self.sampled_bytes) = (now, completed_bytes);
     }
 
+    /// Starts a new sample while nothing waits. Time without load says nothing about capacity, and
+    /// would shrink the window just as load begins.
+    pub fn skip_idle_time(&mut self, completed_bytes: u64, now: Instant) {
+        (self.sampled_at, self.sampled_bytes) = (now, completed_bytes);
+    }
+
     pub fn get_window_bytes(&self, target_delay: Duration) -> usize {
         ((self.bytes_per_second * target_delay.as_secs_f64()) as usize)
             .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatrena_client::{Credential, Grant};
+use vatrena_client::{ClientGroup, Credential, Grant};
 use vatrena_node::key_file::{read_private_file, read_secret_key, write_secret_key};
 use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, SecretKey};
 
@@ -88,8 +88,15 @@ impl ClientConfig {
         })
     }
 
-    /// Returns the credential with which to connect to the network of `genesis`.
-    pub fn load_credential(&self, genesis: &Genesis) -> Result<Option<Credential>> {
+    /// Gives `group` the credential with which to connect to the network of `genesis`, if there is one.
+    pub fn attach_credential(&self, group: ClientGroup, genesis: &Genesis) -> Result<ClientGroup> {
+        Ok(match self.load_credential(genesis)? {
+            Some(credential) => group.with_credential(credential),
+            None => group,
+        })
+    }
+
+    fn load_credential(&self, genesis: &Genesis) -> Result<Option<Credential>> {
         let chain_id = genesis.compute_chain_id();
         let Some(path) = &self.credential else {
             let keys = KeyDirectory(self.key_directory.clone());

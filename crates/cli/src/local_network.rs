@@ -137,7 +137,10 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
     for (index, (ports, key)) in port_blocks.iter().zip(&node_keys).enumerate() {
         let (node_directory, config) = (
             locate_validator(directory, index),
-            ports.create_config(HOST.into(), NodeConfig::LOOPBACK_MBIT_S),
+            NodeConfig {
+                anonymous_access: true,
+                ..ports.create_config(HOST.into(), NodeConfig::LOOPBACK_MBIT_S)
+            },
         );
         write_node_directory(
             &node_directory,
@@ -208,6 +211,14 @@ fn reopen_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
             requested == delta_ms,
             "it has delta_ms {delta_ms}, not {requested}"
         );
+    }
+    for index in 0..validator_count {
+        // The devnet of version 0.1.0 was anonymous, and had no such setting.
+        let path = locate_validator(directory, index).get_config_path();
+        let text = vatrena_storage::read_bounded_text(&path)?;
+        if !text.contains("anonymous_access") {
+            write_file(&path, format!("anonymous_access = true\n{text}").as_bytes())?;
+        }
     }
     let Some(base_port) = options.base_port else {
         return Ok(genesis);

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use vatrena_client::{Client, ClientGroup, ClientOptions, SubmitError};
+use vatrena_client::{Client, ClientGroup, ClientOptions, Scope, SubmitError};
+use vatrena_ledger::AccountState;
 use vatrena_node::config::read_genesis;
 use vatrena_types::{
     Account, AccountId, AccountProof, Currency, Digest, Genesis, Operation, Outcome,
@@ -110,10 +111,7 @@ impl Session {
         } else {
             ClientGroup::new(&genesis)
         };
-        let group = match config.load_credential(&genesis)? {
-            Some(credential) => group.with_credential(credential),
-            None => group,
-        };
+        let group = config.attach_credential(group, &genesis)?;
         let client = group.create_client(ClientOptions {
             preferred_validator: config.preferred_validator.map(find_validator).transpose()?,
             timeout,
@@ -181,6 +179,11 @@ impl Session {
     pub async fn load_signer(&self, name: AccountId) -> Result<(Account, SecretKey)> {
         self.check_can_submit()?;
         self.keys.check_key_exists(name)?;
+        if let Some(grant) = self.client.get_group().get_grant()
+            && !grant.has_scope(Scope::ReadOwn)
+        {
+            return self.assume_signer(name, grant.member);
+        }
         if let Some(AccountProof { account, .. }) = self.client.get_account(name).await?
             && let Ok(key) = self.keys.load_key(name, account.key)
         {
@@ -189,6 +192,29 @@ impl Session {
         let account = self.read_account(name).await?.account;
         let key = self.keys.load_key(name, account.key)?;
         Ok((account, key))
+    }
+
+    /// Describes an account that the credential cannot read as a customer of `member` in the only
+    /// currency. The ledger rejects a payment for which that is wrong.
+    fn assume_signer(&self, name: AccountId, member: AccountId) -> Result<(Account, SecretKey)> {
+        let [currency] = &self.genesis.currencies[..] else {
+            bail!(
+                "the network has several currencies, so the credential needs the scope read-own to find that of {name}"
+            );
+        };
+        let member = self
+            .genesis
+            .find_member(&member)
+            .with_context(|| format!("{member} is not a member bank"))?;
+        let key = self.keys.load_candidate_keys(name)?.swap_remove(0);
+        let role = Role::Customer {
+            member,
+            currency: currency.code,
+        };
+        Ok((
+            AccountState::new(name, role, key.get_public_key()).summarize_account(),
+            key,
+        ))
     }
 
     /// Returns the currency of an account that holds funds.

@@ -10,8 +10,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 use vatrena_client::{Client, ClientGroup, ClientOptions};
-use vatrena_types::{Genesis, ValidatorIndex};
+use vatrena_types::ValidatorIndex;
 
+use crate::client_config::ClientConfig;
 use crate::local_network::LocalNetwork;
 use crate::output::print_diagnostic;
 
@@ -48,8 +49,10 @@ impl Supervisor {
     }
 
     /// Waits until every validator accepts transactions and has finalized a new block.
-    pub async fn wait_until_ready(&mut self, genesis: &Genesis) -> Result<()> {
-        let group = ClientGroup::new(genesis);
+    pub async fn wait_until_ready(&mut self, network: &LocalNetwork) -> Result<()> {
+        let config = ClientConfig::read_file(&network.get_client_config_path())?;
+        let group =
+            config.attach_credential(ClientGroup::new(&network.genesis), &network.genesis)?;
         let client = group.create_client(ClientOptions::default());
         let waits = group
             .get_committee()
@@ -163,6 +166,7 @@ async fn wait_for_progress(client: &Client, index: ValidatorIndex) {
                 let has_advanced = height > *first_height.get_or_insert(height);
                 match status.refusal {
                     Some(refusal) => refusal.message,
+                    None if !status.is_current => "it has not caught up".to_owned(),
                     None if has_advanced => return,
                     None => format!("no block after height {height} is finalized"),
                 }

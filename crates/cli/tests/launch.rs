@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use harness::{PORTS_PER_NODE, Process, Signal, reserve_ports, run_command};
+use harness::{PORTS_PER_NODE, Process, Signal, reserve_ports, run_command, wait_until};
 
 const MEMBERS: [&str; 4] = ["bank-a", "bank-b", "bank-c", "bank-d"];
 
@@ -38,6 +38,72 @@ fn assemble_genesis(directory: &Path, members: impl Iterator<Item = &'static str
     output.stdout.split_whitespace().last().unwrap().to_owned()
 }
 
+/// Gives `bank-b`'s systems a credential each, after alice has paid 12.50 to bob. Moves no net funds.
+fn check_credentials(directory: &Path) {
+    let run_as = |name: &str, arguments: &str| run_command(&directory.join(name), arguments);
+    for (name, scope) in [
+        ("stranger", ""),
+        ("ledger", "read-own"),
+        ("payroll", "submit"),
+        ("auditor", "read-all"),
+    ] {
+        let system = directory.join(name);
+        fs::create_dir_all(system.join("keys")).unwrap();
+        fs::copy(directory.join("genesis.toml"), system.join("genesis.toml")).unwrap();
+        fs::copy(
+            directory.join("bank-b/keys/bob.key"),
+            system.join("keys/bob.key"),
+        )
+        .unwrap();
+        let mut config = String::new();
+        if !scope.is_empty() {
+            let arguments =
+                format!("credential issue {name} --scope {scope} --out ../{name}/credential.pem");
+            run_as("bank-b", &arguments).assert_exit(0);
+            config = "credential = \"credential.pem\"".to_owned();
+        }
+        fs::write(system.join("client.toml"), config).unwrap();
+    }
+    let pay = "pay --from bob --to bob --amount 1";
+    for (name, arguments, exit_code, expected) in [
+        ("stranger", "statement alice", 1, "presented no credential"),
+        ("stranger", pay, 1, "presented no credential"),
+        ("ledger", "statement bob", 0, "payment,alice,12.50,12.50"),
+        ("ledger", "statement alice", 1, "cannot read account alice"),
+        ("ledger", pay, 4, "lacks the scope submit"),
+        ("payroll", pay, 0, "settled"),
+        ("payroll", "balance bob", 1, "cannot read account bob"),
+        ("auditor", "statement alice", 0, "issue,issuer-eur,100.00"),
+        (
+            "auditor",
+            "credential issue mine --scope submit",
+            1,
+            "no key of a member bank",
+        ),
+        (
+            "bank-b",
+            "credential issue ledger --scope submit",
+            1,
+            "was issued before",
+        ),
+        ("bank-b", "credential list", 0, "scope read-own"),
+        ("bank-b", "credential revoke auditor", 0, "settled"),
+    ] {
+        run_as(name, arguments)
+            .assert_exit(exit_code)
+            .assert_contains(expected);
+    }
+    let log = run_as("ledger", "log --transactions")
+        .assert_exit(0)
+        .assert_contains("12.50");
+    assert!(!log.stdout.contains("100.00"), "{log:?}");
+    wait_until("the revocation is in force", || {
+        run_as("auditor", "balance bob")
+            .stderr
+            .contains("has revoked")
+    });
+}
+
 #[test]
 fn four_members_launch_pay_and_replace_a_lost_disk() {
     let temporary_directory = tempfile::tempdir().unwrap();
@@ -60,6 +126,8 @@ fn four_members_launch_pay_and_replace_a_lost_disk() {
     run_as("bank-b", "issue bob --amount 100")
         .assert_exit(1)
         .assert_contains("no key for account issuer-eur");
+
+    check_credentials(directory);
 
     nodes[1].stop_with(Signal::KILL);
     fs::remove_dir_all(directory.join("bank-b/data")).unwrap();

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 use crate::{
-    Client, ClientOptions, Credential, ValidatorHealth, connection::Connection,
+    Client, ClientOptions, Credential, Grant, Scope, ValidatorHealth, connection::Connection,
     context::GroupContext, transport::Endpoint,
 };
 
@@ -98,6 +98,16 @@ impl ClientGroup {
     pub fn with_seed(self, seed: u64) -> Self {
         self.context.scoreboard.lock().generator = SmallRng::seed_from_u64(seed);
         self
+    }
+
+    /// Returns the terms of the group's credential.
+    pub fn get_grant(&self) -> Option<&Grant> {
+        Some(self.context.endpoints[0].credential.as_ref()?.get_grant())
+    }
+
+    /// A node that serves a group without a credential gives it every scope.
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        self.get_grant().is_none_or(|grant| grant.has_scope(scope))
     }
 
     /// Creates a client, which connects on first use.

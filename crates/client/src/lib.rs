@@ -34,6 +34,7 @@ pub mod proto;
 mod read_limiter;
 mod reads;
 mod receipts;
+mod scoped_log;
 mod submission;
 pub mod transport;
 
@@ -45,4 +46,5 @@ pub use group::{ClientGroup, GroupStatistics};
 pub use log_reader::{LogReader, VerifiedBlock};
 pub use proto::LogContent;
 pub use receipts::{Committed, Settled};
+pub use scoped_log::ScopedLogReader;
 pub use submission::{Submission, SubmissionHistory};

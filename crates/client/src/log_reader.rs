@@ -12,8 +12,9 @@ use futures_util::{FutureExt, future::try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 use vatrena_types::{
-    Batch, BlockHeader, CommitVote, FinalizedBlock, Outcome, ProofError, ResultHeader, Transaction,
-    ValidatorIndex, decode, hash_batch_results, hash_result, merkle,
+    Batch, BlockHeader, CommitVote, FinalizedBlock, Outcome, ProofError, ResultHeader,
+    SettlementReceipt, Transaction, ValidatorIndex, ValidatorSet, decode, hash_batch_results,
+    hash_result, merkle,
 };
 
 use crate::{
@@ -22,6 +23,7 @@ use crate::{
     context::GroupContext,
     error::Denials,
     proto::{BlockOutcomes, ReadLogRequest, ReadLogResponse, read_log_response::Item},
+    scoped_log::get_position,
 };
 
 /// The most consecutive headers without a certificate: 50 MB at 64 validators.
@@ -45,6 +47,8 @@ pub struct VerifiedBlock {
     pub batches: Vec<Batch>,
     /// One per transaction, in execution order.
     pub outcomes: Vec<Outcome>,
+    /// Instead of the batches and outcomes, with [`LogContent::Settlements`]. In execution order.
+    pub settlements: Vec<SettlementReceipt>,
     /// The validator that delivered the block.
     pub validator_index: ValidatorIndex,
 }
@@ -53,6 +57,13 @@ impl VerifiedBlock {
     /// Iterates over the transactions in execution order.
     pub fn iter_transactions(&self) -> impl Iterator<Item = &Transaction> {
         self.batches.iter().flat_map(Batch::get_transactions)
+    }
+
+    /// Iterates over the transactions whose outcomes the block holds, in execution order.
+    pub fn iter_results(&self) -> impl Iterator<Item = (&Transaction, Outcome)> {
+        let settlements = self.settlements.iter();
+        let results = self.iter_transactions().zip(self.outcomes.iter().copied());
+        results.chain(settlements.map(|receipt| (&receipt.transaction, receipt.proof.outcome)))
     }
 }
 
@@ -67,6 +78,7 @@ pub struct LogReader {
     stripe_count: usize,
     /// The validator of the latest source, which the next one avoids.
     previous_validator: Option<ValidatorIndex>,
+    excluded_validators: ValidatorSet,
     last_timestamp_ms: Option<u64>,
     stall_timeout: Duration,
 }
@@ -93,6 +105,7 @@ impl LogReader {
             next_connections: Vec::new(),
             stripe_count: 1,
             previous_validator: None,
+            excluded_validators: ValidatorSet::default(),
             last_timestamp_ms: None,
             stall_timeout: MAX_STALL_TIMEOUT,
         }
@@ -101,6 +114,19 @@ impl LogReader {
     /// Returns the height of the block that [`Self::read_block`] returns next.
     pub fn get_next_height(&self) -> u64 {
         self.next_height
+    }
+
+    pub(crate) fn get_source_index(&self) -> Option<ValidatorIndex> {
+        Some(self.source.as_ref()?.connections[0].validator_index)
+    }
+
+    /// Keeps later sources away from `validators`, which must leave at least one node.
+    pub(crate) fn exclude_validators(&mut self, validators: ValidatorSet) {
+        self.excluded_validators = validators;
+        self.next_connections
+            .retain(|next| !validators.contains(next.validator_index));
+        self.source
+            .take_if(|source| validators.contains(source.connections[0].validator_index));
     }
 
     /// Continues at another validator, as soon as that one is connected.
@@ -207,15 +233,23 @@ impl LogReader {
 
     /// Returns the preferred validator at first, and then any good one but the latest.
     fn choose_validator(&self) -> ValidatorIndex {
-        let preferred = self.client.get_preferred_validator();
-        let mut scoreboard = self.client.get_group().context.scoreboard.lock();
+        let (group, preferred) = (
+            self.client.get_group(),
+            self.client.get_preferred_validator(),
+        );
+        let is_allowed = |index: &ValidatorIndex| !self.excluded_validators.contains(*index);
+        let mut scoreboard = group.context.scoreboard.lock();
         if self.previous_validator.is_none()
+            && is_allowed(&preferred)
             && scoreboard.get_health(preferred) == ValidatorHealth::Healthy
         {
             return preferred;
         }
-        let choice = scoreboard.choose_reader(|index| Some(index) == self.previous_validator);
-        choice.unwrap_or(preferred)
+        let choice = scoreboard
+            .choose_reader(|index| !is_allowed(&index) || Some(index) == self.previous_validator);
+        choice
+            .or_else(|| group.iter_nodes().find(is_allowed))
+            .expect("a node is not excluded")
     }
 
     fn open_connections(&self, validator_index: ValidatorIndex) -> Vec<Arc<Connection>> {
@@ -277,9 +311,12 @@ impl Source {
             header,
             batches: Vec::new(),
             outcomes: Vec::new(),
+            settlements: Vec::new(),
             validator_index,
         };
-        if content != LogContent::Headers {
+        if content == LogContent::Settlements {
+            block.settlements = self.read_settlements(context, &block.header).await?;
+        } else if content != LogContent::Headers {
             block.batches = self.read_batches(&block.header).await?;
         }
         if content == LogContent::Outcomes {
@@ -366,6 +403,57 @@ impl Source {
             }
         }
         Ok(batches)
+    }
+
+    /// Each settlement is verified as it arrives, so the size of the block bounds their number.
+    async fn read_settlements(
+        &mut self,
+        context: &GroupContext,
+        header: &BlockHeader,
+    ) -> Result<Vec<SettlementReceipt>, NodeError> {
+        let Item::Outcomes(BlockOutcomes { certificate, .. }) = self.read_item(0).await? else {
+            return Err(NodeError::create_invalid_answer(format!(
+                "expected the result certificate of block {}",
+                header.height
+            )));
+        };
+        let certificate = context
+            .result_certificates
+            .verify_certificate(decode(&certificate)?)?;
+        if certificate.statement.block_hash != header.get_hash() {
+            return Err(ProofError::StatementMismatch.into());
+        }
+        let mut receipts: Vec<SettlementReceipt> = Vec::new();
+        loop {
+            let settlement = match self.read_item(0).await? {
+                Item::Settlement(settlement) => settlement,
+                Item::EndOfSettlements(_) => return Ok(receipts),
+                _ => {
+                    return Err(NodeError::create_invalid_answer(format!(
+                        "expected the settlements of block {}",
+                        header.height
+                    )));
+                }
+            };
+            let receipt = SettlementReceipt {
+                transaction: context.decode_settled_transaction(&settlement.transaction)?,
+                proof: decode(&settlement.proof)?,
+                certificate: certificate.clone(),
+            };
+            receipt.proof.check_outcome(&receipt.transaction.get_id())?;
+            if receipt.proof.header != certificate.statement {
+                return Err(ProofError::StatementMismatch.into());
+            }
+            if receipts
+                .last()
+                .is_some_and(|last| get_position(last) >= get_position(&receipt))
+            {
+                return Err(NodeError::create_invalid_answer(
+                    "the settlements are not in execution order",
+                ));
+            }
+            receipts.push(receipt);
+        }
     }
 
     async fn read_item(&mut self, stripe_index: u32) -> Result<Item, NodeError> {

@@ -61,7 +61,7 @@ pub struct Endpoint {
     address: String,
     /// Differs per node, so that no node can claim the certificates that another one sends.
     pub(crate) certificate_group: CertificateGroupId,
-    credential: Option<Credential>,
+    pub(crate) credential: Option<Credential>,
     connector: OnceLock<TlsConnector>,
 }
 

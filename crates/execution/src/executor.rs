@@ -9,7 +9,7 @@ use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedul
 use vatrena_replica::certification::{Input, MAX_BACKLOG_BLOCKS};
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
 use vatrena_storage::sequence_index::{Entry, Key, Position};
-use vatrena_types::{Batch, BlockHeader};
+use vatrena_types::{Batch, BlockHeader, Role};
 
 use super::{ExecutionContext, Shared, reader::Chunk, receive_item, state::StateInput};
 
@@ -113,11 +113,18 @@ impl Executor {
 
     fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
         let transactions = batch.get_transactions();
-        let executions = self.shared.ledger.lock().execute_batch(
-            transactions,
-            block.timestamp_ms,
-            &mut self.used_ids,
-        );
+        let mut ledger = self.shared.ledger.lock();
+        let executions = ledger.execute_batch(transactions, block.timestamp_ms, &mut self.used_ids);
+        let mut executed_bytes = self.shared.executed_bytes.lock();
+        for (transaction, execution) in transactions.iter().zip(&executions) {
+            let role = execution
+                .consumer
+                .map(|index| ledger.get_accounts()[index as usize].role);
+            if let Some(Role::Customer { member, .. } | Role::Member { member }) = role {
+                executed_bytes[usize::from(member)] += transaction.get_bytes().len() as u64;
+            }
+        }
+        drop((executed_bytes, ledger));
         for (transaction, execution) in transactions.iter().zip(&executions) {
             if let Some(account) = execution.consumer {
                 let position = Position {

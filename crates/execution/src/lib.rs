@@ -58,6 +58,8 @@ struct Shared {
     index: SequenceIndex,
     results: ResultStore,
     backlog: Backlog,
+    /// Per member, for the API's quotas.
+    executed_bytes: Mutex<Vec<u64>>,
     certified_state: RwLock<CertifiedState>,
     certified_state_height: watch::Sender<u64>,
 }
@@ -101,6 +103,7 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         index: SequenceIndex::open(context.directory.get_sequence_index_directory(), height + 1)?,
         results,
         backlog: Backlog::default(),
+        executed_bytes: Mutex::new(vec![0; context.genesis.validators.len()]),
         certified_state: RwLock::new(CertifiedState::new(
             ledger.get_accounts().to_vec(),
             tree.clone(),

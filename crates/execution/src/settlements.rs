@@ -4,12 +4,14 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use vatrena_ledger::{BatchProver, SettledBlock};
+use vatrena_ledger::{AccountIndex, BatchProver, Ledger, SettledBlock};
 use vatrena_storage::{
     FinalizedLog, LanePosition, LogError,
     sequence_index::{Key, Lookup, Position},
 };
-use vatrena_types::{AccountId, AccountProof, Batch, Claim, SettlementReceipt, Transaction};
+use vatrena_types::{
+    AccountProof, Batch, Claim, IdDigest, SettlementReceipt, Transaction, ValidatorIndex,
+};
 
 use super::Shared;
 
@@ -27,7 +29,7 @@ pub enum LookupError {
     Internal(anyhow::Error),
 }
 
-/// Everything it returns is certified. The methods that say so block on the disk or, for a few
+/// What it returns is certified unless noted. The methods that say so block on the disk or, for a few
 /// milliseconds, on the executor.
 #[derive(Clone)]
 pub struct Settlements {
@@ -112,30 +114,37 @@ impl Settlements {
             .transpose()
     }
 
-    /// Waits for a certified state at `minimum_height` or above, and proves the account in the newest
-    /// one. Returns `None` if the account does not exist there. The caller sets the timeout.
-    pub async fn prove_account(
+    /// The height of the state from which [`Self::prove_account`] proves.
+    pub fn subscribe_state_height(&self) -> watch::Receiver<u64> {
+        self.shared.certified_state_height.subscribe()
+    }
+
+    /// Returns `None` if the account does not exist in the newest certified state.
+    pub fn prove_account(
         &self,
-        id: AccountId,
-        minimum_height: u64,
+        index: AccountIndex,
         includes_sequences: bool,
-    ) -> Result<Option<AccountProof>, LookupError> {
-        let mut state_height = self.shared.certified_state_height.subscribe();
-        // The sender lives as long as `self`.
-        _ = state_height
-            .wait_for(|&height| height >= minimum_height.max(1))
-            .await;
-        let shared = self.shared.clone();
-        let prove_account = move || {
-            let (index, _) = shared.ledger.lock().find_account(&id)?;
-            shared
-                .certified_state
-                .read()
-                .prove_account(index, includes_sequences)
-        };
-        tokio::task::spawn_blocking(prove_account)
-            .await
-            .map_err(|error| LookupError::Internal(error.into()))
+    ) -> Option<AccountProof> {
+        let state = self.shared.certified_state.read();
+        state.prove_account(index, includes_sequences)
+    }
+
+    /// Passes the newest executed state, which is not certified yet, to `read`. The executor waits
+    /// meanwhile. Blocks.
+    pub fn read_ledger<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
+        read(&self.shared.ledger.lock())
+    }
+
+    /// Returns whether the index has the id. While it is being rebuilt, it may lack a used one. Blocks.
+    pub fn is_id_known(&self, digest: IdDigest) -> bool {
+        let lookup = self.shared.index.find_position(Key::from_id(digest));
+        matches!(lookup, Ok(Lookup::Found(_)))
+    }
+
+    /// Returns the size of the transactions that `member` and its customers have had executed since
+    /// the process started.
+    pub fn get_executed_bytes(&self, member: ValidatorIndex) -> u64 {
+        self.shared.executed_bytes.lock()[usize::from(member)]
     }
 
     /// Returns `None` if the stored batch does not match the block's results.

@@ -33,6 +33,8 @@ pub struct NodeConfig {
     /// The maximum time for which a transaction waits for its batch to be sealed. By default 20 ms,
     /// and more in a committee of over 48, since every batch costs two messages per validator.
     pub batch_interval_ms: Option<u64>,
+    /// A batch is sealed sooner once its transactions have together waited this long.
+    pub batch_total_wait_ms: u64,
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
     /// peer, capped at Δ/2. A longer wait saves packets and delays commits; see
     /// `journal/control-plane.md`.
@@ -46,7 +48,15 @@ pub struct NodeConfig {
     /// The threads that serve client connections. Each payment costs them 25 to 120 µs, the
     /// less the busier they are.
     pub api_threads: usize,
-    /// Further client connections are closed at once. Each costs about 40 KiB.
+    /// Serves clients without a credential, with every scope and no quota. For development only.
+    pub anonymous_access: bool,
+    /// The sustained size of one member's transactions, over all validators, above which this one
+    /// refuses them.
+    pub member_quota_mib_s: u64,
+    /// The free disk space below which payments are refused. By default 2 GiB, or a tenth of a
+    /// smaller file system.
+    pub min_free_disk_mib: Option<u64>,
+    /// Beyond it, the member with the most connections loses one. Each costs about 40 KiB.
     pub max_api_connections: usize,
     /// The request and response buffers of all client connections. Above it, the largest are closed.
     pub api_buffer_mib: usize,
@@ -70,11 +80,15 @@ impl Default for NodeConfig {
             operator_listen: ([127, 0, 0, 1], 7403).into(),
             bulk_mbit_s: Self::LOOPBACK_MBIT_S,
             batch_interval_ms: None,
+            batch_total_wait_ms: 500,
             acknowledgement_delay_ms: 5,
             vote_routing: VoteRouting::default(),
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             api_threads: 4,
+            anonymous_access: false,
+            member_quota_mib_s: 64,
+            min_free_disk_mib: None,
             max_api_connections: 50_000,
             api_buffer_mib: 1_024,
             verification_pool_us: 2_000,
@@ -129,6 +143,13 @@ impl NodeConfig {
                 "batch_interval_ms",
                 self.batch_interval_ms.unwrap_or(1),
                 1_000,
+            ),
+            ("batch_total_wait_ms", self.batch_total_wait_ms, 1 << 30),
+            ("member_quota_mib_s", self.member_quota_mib_s, 1 << 20),
+            (
+                "min_free_disk_mib",
+                self.min_free_disk_mib.unwrap_or(1),
+                1 << 40,
             ),
             ("api_threads", self.api_threads as u64, 64),
             (

@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
+use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, read_checksummed, write_checksummed};
 use vatrena_types::Digest;
@@ -30,14 +31,23 @@ impl Node {
     pub fn start_threads(directory: &Path, hooks: Hooks) -> Result<Self> {
         let identity = Identity::read_directory(directory)?;
         ensure_no_fork(&identity.directory)?;
+        let socket_budget = SocketBudget::reserve_descriptors(
+            identity.config.max_api_connections,
+            identity.peers.len(),
+        )?;
         let stores = open_stores(&identity)?;
         let node = Self {
             supervisor: Supervisor::default(),
             status: Arc::new(Status::new(identity.committee.get_size())),
         };
-        if let Err(error) =
-            start_subsystems(&node.supervisor, &node.status, &identity, stores, hooks)
-        {
+        if let Err(error) = start_subsystems(
+            &node.supervisor,
+            &node.status,
+            &identity,
+            stores,
+            socket_budget,
+            hooks,
+        ) {
             node.stop_threads()?;
             return Err(error);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use vatrena_api::{ApiConfig, ApiContext, OwnLane};
+use vatrena_api::{ApiConfig, ApiContext, OwnLane, SocketBudget};
 use vatrena_execution::{ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_replica::Role;
 use vatrena_runtime::{Supervisor, watch::create_watch};
@@ -34,6 +34,7 @@ pub(crate) fn start_subsystems(
     status: &Arc<Status>,
     identity: &Identity,
     stores: Stores,
+    socket_budget: SocketBudget,
     hooks: Hooks,
 ) -> Result<()> {
     let Identity {
@@ -186,7 +187,12 @@ pub(crate) fn start_subsystems(
         config: ApiConfig {
             api_listen: config.api_listen,
             api_threads: config.api_threads,
-            max_api_connections: config.max_api_connections,
+            anonymous_access: config.anonymous_access,
+            socket_budget,
+            member_quota_mib_s: config.member_quota_mib_s,
+            min_free_disk_mib: config.min_free_disk_mib,
+            data_directory: directory.get_data_directory(),
+            batch_total_wait: std::time::Duration::from_millis(config.batch_total_wait_ms),
             api_buffer_mib: config.api_buffer_mib,
             batch_interval: config.get_batch_interval(genesis),
         },

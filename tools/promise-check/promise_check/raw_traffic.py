@@ -14,6 +14,7 @@ from .raw_client import RawClient
 from .transaction import Kind, Operation
 from .wallet import OPENING_BALANCE, Wallet
 
+_WHOLE_LOG_CONTENTS = ["LOG_CONTENT_HEADERS", "LOG_CONTENT_TRANSACTIONS", "LOG_CONTENT_OUTCOMES"]
 _READ_TIMEOUT_S = 1.0
 _READ_INTERVAL_S = 0.02
 _READER_THREADS = 2
@@ -171,7 +172,7 @@ class RawTraffic:
     def _read_log(self, end_time_s: float) -> None:
         next_height = 1
         while time.time() < end_time_s:
-            content = random.choice(ledger_pb2.LogContent.keys())
+            content = random.choice(_WHOLE_LOG_CONTENTS)
             request = ledger_pb2.ReadLogRequest(from_height=next_height, content=content)
             for validator in self._client.choose_validators(1):
                 items = self._client.read_log(validator, request, _LOG_STREAM_TIMEOUT_S)

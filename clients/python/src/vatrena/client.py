@@ -7,7 +7,7 @@ import random
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
@@ -33,7 +33,7 @@ from .errors import (
     VerificationError,
 )
 from .genesis import Genesis
-from .log import Block, verify_blocks
+from .log import Block, verify_blocks, verify_settlements
 from .payment import Claim, PaymentClaim, PaymentDetails, SequenceClaim
 from .receipt import Outcome, SettlementProof, SettlementReceipt
 from .transaction import Operation, Pay, Transaction, TransactionBody
@@ -260,7 +260,7 @@ class Client:
             resume_at_s = min(started_at_s + self.timeout_s, body.expires_at_ms / 1000)
             time.sleep(max(resume_at_s - time.time(), 0))
         try:
-            receipt = self._find_claim(claim, body.expires_at_ms + 1)
+            receipt = self._find_claim(claim, body.expires_at_ms + 1, transaction.id)
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
         if receipt is None:
@@ -281,8 +281,11 @@ class Client:
         status = self.get_account(self.genesis.validators[0].name).status
         return status.directory if isinstance(status, MemberRecord) else None
 
-    def _find_claim(self, claim: Claim, minimum_timestamp_ms: int) -> SettlementReceipt | None:
+    def _find_claim(
+        self, claim: Claim, minimum_timestamp_ms: int, submitted_id: bytes = b""
+    ) -> SettlementReceipt | None:
         request = _create_lookup_request(claim)
+        request.transaction_id = submitted_id
         request.minimum_height = self.high_water_mark
 
         def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
@@ -333,23 +336,51 @@ class Client:
 
         After an `UnavailableError`, call it again with the height that comes next.
         """
+        content = ledger_pb2.LOG_CONTENT_OUTCOMES
+        return self._follow_stream(from_height, content, verify_blocks, set())
+
+    def follow_own_settlements(self, from_height: int = 1) -> Iterator[Block]:
+        """Like `follow_log`, with only the results that a `read-own` credential may read.
+
+        No proof shows that a validator sends all of them, so this merges f + 1 validators' streams.
+        """
+        content, occupied = ledger_pb2.LOG_CONTENT_SETTLEMENTS, set[int]()
+        streams = [
+            self._follow_stream(from_height, content, verify_settlements, occupied)
+            for _ in range(self._fault_limit + 1)
+        ]
+        for items in zip(*streams, strict=True):
+            merged = {key: value for _, part in items for key, value in part.items()}
+            block, _ = items[0]
+            yield replace(block, results=tuple(merged[key] for key in sorted(merged)))
+
+    def _follow_stream(
+        self,
+        from_height: int,
+        content: ledger_pb2.LogContent,
+        verify_items: Callable[[Iterator[ledger_pb2.ReadLogResponse], int, Genesis], Iterator[_T]],
+        occupied: set[int],
+    ) -> Iterator[_T]:
+        """Yield one item per block, from validators that no other stream has in `occupied`."""
         next_height = max(from_height, 1)
         stream_timeout_s = _LOG_STREAM_TIMEOUT_FACTOR * self._attempt_timeout_s
         while True:
             first_height = next_height
-            request = ledger_pb2.ReadLogRequest(
-                from_height=first_height, content=ledger_pb2.LOG_CONTENT_OUTCOMES
-            )
+            request = ledger_pb2.ReadLogRequest(from_height=first_height, content=content)
             for index, timeout_s in self._iterate_attempts(stream_timeout_s):
+                if index in occupied:
+                    continue
+                occupied.add(index)
                 with self._absorb_failure(index):
                     connection = self._connect_validator(index)
                     with connection.open_stream(
                         "ReadLog", [request], ledger_pb2.ReadLogResponse, timeout_s
                     ) as responses:
-                        for block in verify_blocks(responses, first_height, self.genesis):
-                            self._raise_high_water_mark(block.height)
+                        for item in verify_items(responses, first_height, self.genesis):
+                            self._raise_high_water_mark(next_height)
                             next_height += 1
-                            yield block
+                            yield item
+                occupied.remove(index)
                 if next_height > first_height:
                     self._queue.rotate(-1)
                     break

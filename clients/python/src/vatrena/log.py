@@ -10,7 +10,7 @@ from .certificate import ResultCertificate, ResultHeader, verify_certificate
 from .errors import VerificationError
 from .genesis import Genesis
 from .merkle import compute_root, hash_leaf
-from .receipt import Outcome, hash_result
+from .receipt import Outcome, SettlementProof, SettlementReceipt, hash_result
 from .transaction import Transaction
 from .v1 import ledger_pb2
 
@@ -18,6 +18,8 @@ from .v1 import ledger_pb2
 _MAX_UNCERTIFIED_HEADERS = 16_384
 
 _Responses = Iterator[ledger_pb2.ReadLogResponse]
+Settlements = dict[tuple[int, int], tuple[Transaction, Outcome]]
+"""By the index of the batch in the block, and of the transaction in the batch."""
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,35 @@ def verify_blocks(responses: _Responses, from_height: int, genesis: Genesis) -> 
         for header in _read_certified_headers(responses, from_height, genesis):
             yield _read_content(responses, header, genesis)
             from_height += 1
+
+
+def verify_settlements(
+    responses: _Responses, from_height: int, genesis: Genesis
+) -> Iterator[tuple[Block, Settlements]]:
+    """Yield the consecutive blocks of a stream with settlements, without `results`."""
+    while True:
+        for header in _read_certified_headers(responses, from_height, genesis):
+            block_hash = header.compute_ref().hash
+            block = Block(header.height, block_hash, header.parent, header.timestamp_ms, ())
+            yield block, _read_settlements(responses, block, genesis)
+            from_height += 1
+
+
+def _read_settlements(responses: _Responses, block: Block, genesis: Genesis) -> Settlements:
+    encoded = _read_item(responses, "outcomes").outcomes.certificate
+    certificate = decode_value(ResultCertificate, encoded)
+    settlements: Settlements = {}
+    for response in responses:
+        if response.HasField("end_of_settlements"):
+            return settlements
+        transaction = Transaction.decode_bytes(response.settlement.transaction)
+        proof = decode_value(SettlementProof, response.settlement.proof)
+        SettlementReceipt(transaction, proof, certificate).verify_receipt(genesis)
+        position = proof.batch_path.index, proof.result_path.index
+        if proof.header.block_hash != block.hash or position in settlements:
+            raise VerificationError(f"a settlement is repeated, or not of block {block.height}")
+        settlements[position] = transaction, proof.outcome
+    raise VerificationError(f"the settlements of block {block.height} have no end")
 
 
 def _read_item(responses: _Responses, expected_kind: str) -> ledger_pb2.ReadLogResponse:

@@ -9,11 +9,12 @@ use anyhow::{Context, Result, ensure};
 use vatrena_client::{Credential, CredentialCertificate, Grant, Scope};
 use vatrena_node::key_file::write_private_file;
 use vatrena_storage::read_bounded_text;
-use vatrena_types::AccountId;
+use vatrena_types::{AccountId, Operation};
 
 use crate::client_config::{KeyDirectory, write_file};
 use crate::output::{Exit, format_timestamp, print_line};
-use crate::session::{ConnectionArguments, Session};
+use crate::session::{ConnectionArguments, Instruction, Session};
+use crate::transact::{TransactionArguments, send_instruction};
 
 const RECORD_EXTENSION: &str = "crt";
 const PRIVATE_KEY_MARKER: &str = "-----BEGIN PRIVATE KEY-----";
@@ -23,6 +24,8 @@ const DAY_MS: u64 = 86_400_000;
 pub enum Command {
     /// Write a credential for one of the member's systems; needs no network
     Issue(IssueArguments),
+    /// Make every node refuse a credential and end its open calls; signed by the member bank
+    Revoke(RevokeArguments),
     /// Print the terms of every credential that was issued from the key directory
     List(ConnectionArguments),
     /// Print the terms of a credential file
@@ -49,9 +52,25 @@ pub struct IssueArguments {
     connection: ConnectionArguments,
 }
 
+#[derive(clap::Args)]
+pub struct RevokeArguments {
+    /// The name under which the credential was issued from the key directory
+    #[arg(required_unless_present = "serial", conflicts_with_all = ["serial", "member"])]
+    name: Option<AccountId>,
+    /// The credential's serial, which `credential show` prints
+    #[arg(long, value_name = "NUMBER")]
+    serial: Option<u64>,
+    /// With --serial, the member bank [default: the first one whose key is in the key directory]
+    #[arg(long, value_name = "NAME")]
+    member: Option<AccountId>,
+    #[command(flatten)]
+    transaction: TransactionArguments,
+}
+
 pub async fn run_command(command: Command) -> Result<Exit> {
     match command {
         Command::Issue(arguments) => issue_credential(arguments)?,
+        Command::Revoke(arguments) => return revoke_credential(arguments).await,
         Command::List(connection) => list_credentials(&Session::open_config(&connection)?.keys)?,
         Command::Show { file } => print_line(describe_grant(&read_grant(&file)?))?,
     }
@@ -94,6 +113,28 @@ fn issue_credential(arguments: IssueArguments) -> Result<()> {
         "{} is secret; give it only to that system",
         path.display()
     ))
+}
+
+async fn revoke_credential(arguments: RevokeArguments) -> Result<Exit> {
+    let session = Session::open_config(&arguments.transaction.connection)?;
+    let (member, serial) = match (arguments.name, arguments.serial) {
+        (Some(name), _) => {
+            let grant = read_grant(&get_record_path(&session.keys, name))?;
+            (grant.member, grant.serial)
+        }
+        (None, serial) => (
+            session.select_member(arguments.member)?,
+            serial.expect("clap requires it"),
+        ),
+    };
+    let (_, key) = session.load_signer(member).await?;
+    let instruction = Instruction {
+        payer: member,
+        operation: Operation::RevokeCredential { serial },
+        details: None,
+        remittance: &[],
+    };
+    send_instruction(&session, &arguments.transaction, instruction, &key).await
 }
 
 fn list_credentials(keys: &KeyDirectory) -> Result<()> {

@@ -32,7 +32,7 @@ pub async fn run_command() -> Result<Exit> {
     let network = LocalNetwork::open_directory(directory.path(), options)?;
     let mut supervisor = Supervisor::start_validators(&network)?;
     let show_payment = async {
-        supervisor.wait_until_ready(&network.genesis).await?;
+        supervisor.wait_until_ready(&network).await?;
         make_payment(&network).await
     };
     let result = tokio::select! {

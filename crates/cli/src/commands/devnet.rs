@@ -45,7 +45,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
 
 /// Runs until start-up fails or every validator has exited. One validator's exit is only reported.
 async fn supervise_network(network: &LocalNetwork, supervisor: &mut Supervisor) -> Result<Exit> {
-    supervisor.wait_until_ready(&network.genesis).await?;
+    supervisor.wait_until_ready(network).await?;
     warn_on_error(print_line(format_args!(
         "ready: {} validators are finalizing blocks; try\n  \
          vatrena pay --config {} --from alice --to bob --amount 12.50",

@@ -39,7 +39,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     } else {
         LogContent::Headers
     };
-    let mut reader = client.read_log(arguments.from, content);
+    let mut reader = client.read_scoped_log(arguments.from, content);
     while arguments.follow || reader.get_next_height() <= saved_height {
         let block = match reader.read_block().await {
             Err(error) if arguments.follow => {
@@ -76,7 +76,7 @@ fn describe_block(genesis: &Genesis, block: &VerifiedBlock) -> String {
         header.view,
         header.iter_batches().count(),
     );
-    for (transaction, outcome) in block.iter_transactions().zip(&block.outcomes) {
+    for (transaction, outcome) in block.iter_results() {
         let description = describe_transaction(genesis, transaction);
         let (claims, details) = (
             describe_claims(transaction),
@@ -102,7 +102,7 @@ fn convert_block_to_json(
         "batch_count": header.iter_batches().count(),
     });
     if has_transactions {
-        let results = block.iter_transactions().zip(&block.outcomes);
+        let results = block.iter_results();
         let transactions = results.map(|(transaction, outcome)| {
             let mut object = convert_transaction_to_json(genesis, transaction);
             object["outcome"] = json!(outcome);

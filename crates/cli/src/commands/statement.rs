@@ -140,11 +140,11 @@ async fn read_entries(
     last_height: u64,
 ) -> Result<Vec<Entry>> {
     let progress_bar = create_progress_bar(last_height + 1 - first_height, "blocks");
-    let mut reader = client.read_log(first_height, LogContent::Outcomes);
+    let mut reader = client.read_scoped_log(first_height, LogContent::Outcomes);
     let mut entries = Vec::new();
     while reader.get_next_height() <= last_height {
         let block = reader.read_block().await?;
-        for (transaction, &outcome) in block.iter_transactions().zip(&block.outcomes) {
+        for (transaction, outcome) in block.iter_results() {
             let Some((kind, debited, credited, amount)) = get_transfer(transaction) else {
                 continue;
             };

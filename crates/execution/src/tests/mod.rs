@@ -114,12 +114,16 @@ fn prove_account(cluster: &Cluster, index: usize, name: &str) -> Option<AccountP
     let runtime = tokio::runtime::Builder::new_current_thread()
         .build()
         .unwrap();
-    let proof = cluster.get_node(index).settlements.prove_account(
-        parse_account(name),
-        cluster.get_height(),
-        true,
+    let settlements = &cluster.get_node(index).settlements;
+    let mut heights = settlements.subscribe_state_height();
+    drop(
+        runtime
+            .block_on(heights.wait_for(|height| *height >= cluster.get_height()))
+            .unwrap(),
     );
-    let proof = runtime.block_on(proof).unwrap()?;
+    let index =
+        settlements.read_ledger(|ledger| Some(ledger.find_account(&parse_account(name))?.0))?;
+    let proof = settlements.prove_account(index, true)?;
     proof.verify_proof(&cluster.network.committee).unwrap();
     Some(proof)
 }

@@ -27,6 +27,7 @@ class LogContent(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     LOG_CONTENT_HEADERS: _ClassVar[LogContent]
     LOG_CONTENT_TRANSACTIONS: _ClassVar[LogContent]
     LOG_CONTENT_OUTCOMES: _ClassVar[LogContent]
+    LOG_CONTENT_SETTLEMENTS: _ClassVar[LogContent]
 REFUSAL_CAUSE_UNSPECIFIED: RefusalCause
 REFUSAL_CAUSE_MALFORMED: RefusalCause
 REFUSAL_CAUSE_WRONG_NETWORK: RefusalCause
@@ -40,6 +41,7 @@ CERTIFICATE_KIND_RESULT: CertificateKind
 LOG_CONTENT_HEADERS: LogContent
 LOG_CONTENT_TRANSACTIONS: LogContent
 LOG_CONTENT_OUTCOMES: LogContent
+LOG_CONTENT_SETTLEMENTS: LogContent
 
 class SubmitRequest(_message.Message):
     __slots__ = ("tag", "transaction")
@@ -188,14 +190,22 @@ class ReadLogRequest(_message.Message):
     def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ..., stripe_count: _Optional[int] = ..., stripe_index: _Optional[int] = ...) -> None: ...
 
 class ReadLogResponse(_message.Message):
-    __slots__ = ("block", "batch", "outcomes")
+    __slots__ = ("block", "batch", "outcomes", "settlement", "end_of_settlements")
     BLOCK_FIELD_NUMBER: _ClassVar[int]
     BATCH_FIELD_NUMBER: _ClassVar[int]
     OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
+    END_OF_SETTLEMENTS_FIELD_NUMBER: _ClassVar[int]
     block: bytes
     batch: bytes
     outcomes: BlockOutcomes
-    def __init__(self, block: _Optional[bytes] = ..., batch: _Optional[bytes] = ..., outcomes: _Optional[_Union[BlockOutcomes, _Mapping]] = ...) -> None: ...
+    settlement: Settlement
+    end_of_settlements: EndOfSettlements
+    def __init__(self, block: _Optional[bytes] = ..., batch: _Optional[bytes] = ..., outcomes: _Optional[_Union[BlockOutcomes, _Mapping]] = ..., settlement: _Optional[_Union[Settlement, _Mapping]] = ..., end_of_settlements: _Optional[_Union[EndOfSettlements, _Mapping]] = ...) -> None: ...
+
+class EndOfSettlements(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class BlockOutcomes(_message.Message):
     __slots__ = ("certificate", "outcomes")
@@ -210,17 +220,19 @@ class GetStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetStatusResponse(_message.Message):
-    __slots__ = ("chain_id", "finalized_height", "stored_height", "settled_height", "expected_delay_ms", "refusal")
+    __slots__ = ("chain_id", "finalized_height", "stored_height", "settled_height", "expected_delay_ms", "refusal", "is_current")
     CHAIN_ID_FIELD_NUMBER: _ClassVar[int]
     FINALIZED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     STORED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     SETTLED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    IS_CURRENT_FIELD_NUMBER: _ClassVar[int]
     chain_id: bytes
     finalized_height: int
     stored_height: int
     settled_height: int
     expected_delay_ms: int
     refusal: Refusal
-    def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ...) -> None: ...
+    is_current: bool
+    def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ...) -> None: ...

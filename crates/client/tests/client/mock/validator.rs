@@ -328,7 +328,10 @@ impl Ledger for MockValidator {
             | Item::Batch(bytes)
             | Item::Outcomes(BlockOutcomes {
                 outcomes: bytes, ..
-            })) = &mut items[item_index];
+            })) = &mut items[item_index]
+            else {
+                unreachable!("the mock sends whole blocks")
+            };
             let mut corrupted = bytes.to_vec();
             corrupted[byte_index % bytes.len()] ^= 1;
             *bytes = corrupted.into();

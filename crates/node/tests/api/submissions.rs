@@ -1,163 +1,23 @@
-//! The client API of real validators, through the client library and through plain gRPC calls.
+//! Submissions and their answers.
 
-mod harness;
-
-use std::{net::Ipv4Addr, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{future::join_all, stream};
-use harness::{get_node_directory, write_node_directories};
-use tempfile::TempDir;
 use tonic::Code;
 use vatrena_client::{
-    Client, ClientGroup, ClientOptions, LogContent, Settled, SubmitError,
+    LogContent, SubmitError,
     proto::{
         GetAccountRequest, ReadLogRequest, RefusalCause, SubmitRequest, submit_response::Event,
     },
-    transport::{Endpoint, RpcClient},
 };
-use vatrena_node::{Hooks, Node, config::NodeConfig};
+use vatrena_node::config::NodeConfig;
 use vatrena_types::{
-    MAX_TRANSACTION_BYTES, Operation, Outcome, Transaction, TransactionBody, TransactionError,
-    testing::{TestNetwork, derive_key, get_euro, parse_account},
+    MAX_TRANSACTION_BYTES, Outcome, Transaction, TransactionBody, TransactionError,
+    testing::{TestNetwork, derive_key, parse_account},
 };
 
-const VALIDATOR_COUNT: usize = 3;
-const OPENING_BALANCE: u64 = 1_000_000;
-
-/// Validators in this process, with the accounts `alice`, which has funds, and `bob`.
-struct Cluster {
-    network: TestNetwork,
-    nodes: Vec<Node>,
-    client: Client,
-    directory: TempDir,
-}
-
-impl Cluster {
-    async fn start() -> Self {
-        Self::start_with_config(NodeConfig::default()).await
-    }
-
-    async fn start_with_config(base_config: NodeConfig) -> Self {
-        let (mut network, directory) = (TestNetwork::new(VALIDATOR_COUNT), TempDir::new().unwrap());
-        let root = directory.path();
-        let reserved_ports = write_node_directories(
-            root,
-            &mut network.genesis,
-            Ipv4Addr::LOCALHOST,
-            &base_config,
-        );
-        let start_node = |(index, listeners)| {
-            drop(listeners);
-            Node::start_threads(&get_node_directory(root, index).0, Hooks::default()).unwrap()
-        };
-        let nodes = reserved_ports
-            .into_iter()
-            .enumerate()
-            .map(start_node)
-            .collect();
-        let client = ClientGroup::new(&network.genesis).create_client(ClientOptions::default());
-        let cluster = Self {
-            network,
-            nodes,
-            client,
-            directory,
-        };
-
-        for (sequence, name) in [(1, "alice"), (2, "bob")] {
-            let operation = Operation::OpenAccount {
-                account: parse_account(name),
-                currency: get_euro(),
-                key: derive_key(name).get_public_key(),
-            };
-            assert_eq!(
-                cluster
-                    .settle_transaction(
-                        cluster
-                            .network
-                            .sign_operation("member-0", sequence, operation)
-                    )
-                    .await
-                    .get_outcome(),
-                Outcome::Settled
-            );
-        }
-        let operation = Operation::Issue {
-            account: parse_account("alice"),
-            amount: OPENING_BALANCE,
-        };
-        assert_eq!(
-            cluster
-                .settle_transaction(cluster.network.sign_operation("issuer-eur", 1, operation))
-                .await
-                .get_outcome(),
-            Outcome::Settled
-        );
-        cluster
-    }
-
-    /// Submits a transaction, and checks both receipts offline.
-    async fn settle_transaction(&self, transaction: Transaction) -> Settled {
-        let mut submission = self.client.submit(transaction);
-        submission
-            .wait_for_commit()
-            .await
-            .unwrap()
-            .receipt
-            .verify_receipt(&self.network.committee)
-            .unwrap();
-        let settled = submission.wait_for_settlement().await.unwrap().clone();
-        settled
-            .receipt
-            .verify_receipt(&self.network.committee)
-            .unwrap();
-        settled
-    }
-
-    async fn get_balance(&self, name: &str) -> i64 {
-        self.client
-            .get_account(parse_account(name))
-            .await
-            .unwrap()
-            .unwrap()
-            .account
-            .balance
-    }
-
-    /// Connects to the validator at `index` once it accepts transactions.
-    async fn connect_directly(&self, index: u16) -> RpcClient {
-        while !(self.client.get_status(index).await).is_ok_and(|status| status.refusal.is_none()) {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        let validator = &self.network.genesis.validators[usize::from(index)];
-        Endpoint::new(validator.key, &validator.api_address)
-            .connect()
-            .await
-            .unwrap()
-    }
-
-    fn restart_nodes(&mut self) {
-        self.stop_nodes();
-        let start_node = |index| {
-            let node_directory = get_node_directory(self.directory.path(), index).0;
-            Node::start_threads(&node_directory, Hooks::default()).unwrap()
-        };
-        self.nodes = (0..VALIDATOR_COUNT).map(start_node).collect();
-    }
-
-    fn stop_nodes(&mut self) {
-        self.nodes.iter().for_each(|node| node.request_stop());
-        self.nodes
-            .drain(..)
-            .for_each(|node| node.stop_threads().unwrap());
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        self.stop_nodes();
-    }
-}
+use crate::cluster::{Cluster, OPENING_BALANCE, VALIDATOR_COUNT};
 
 #[tokio::test]
 async fn each_kind_of_payment_gets_its_outcome_once() {
@@ -176,9 +36,8 @@ async fn each_kind_of_payment_gets_its_outcome_once() {
         (repeated.get_outcome(), repeated.get_height()),
         (Outcome::Settled, first.get_height())
     );
-    let different = cluster
-        .settle_transaction(network.sign_payment("alice", 1, "bob", 8))
-        .await;
+    let mut submission = client.submit(network.sign_payment("alice", 1, "bob", 8));
+    let different = submission.wait_for_settlement().await.unwrap();
     assert_eq!(
         (different.get_outcome(), different.get_transaction()),
         (Outcome::SequenceUsed, first.get_transaction())

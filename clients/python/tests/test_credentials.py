@@ -1,0 +1,84 @@
+"""Credentials through the stock gRPC library, against validators that require them."""
+
+import itertools
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from conftest import run_devnet
+
+from vatrena import AccessDeniedError, Client, FormatError, SecretKey
+
+_REVOCATION_TIMEOUT_S = 120
+
+
+@pytest.fixture(scope="module")
+def network(binary: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("network")
+    with run_devnet(binary, directory):
+        pass
+    for path in directory.glob("validator-*/node.toml"):
+        text = path.read_text()
+        path.write_text(text.replace("anonymous_access = true", "anonymous_access = false"))
+    with run_devnet(binary, directory):
+        yield directory
+
+
+@pytest.fixture
+def run_command(binary: str, network: Path) -> Callable[[str], None]:
+    def run(arguments: str) -> None:
+        subprocess.run(
+            [binary, *arguments.split(), "--config=client.toml"], cwd=network, check=True
+        )
+
+    return run
+
+
+def test_a_client_without_a_credential_is_denied(network: Path) -> None:
+    with Client(network / "genesis.toml") as client:
+        with pytest.raises(AccessDeniedError, match="no credential"):
+            client.get_balance("alice")
+        with pytest.raises(AccessDeniedError, match="no credential"):
+            next(client.follow_log())
+    with pytest.raises(FormatError, match="PEM"):
+        Client(network / "genesis.toml", credential=network / "genesis.toml")
+
+
+def test_scopes_and_revocation(network: Path, run_command: Callable[[str], None]) -> None:
+    run_command("credential issue payer --member member-0 --scope submit")
+    run_command("credential issue reader --member member-1 --scope read-own")
+    key = SecretKey.load_file(network / "keys/alice.key")
+    with Client(network / "genesis.toml", credential=network / "payer.pem") as client:
+        settlements = [
+            client.send_payment(
+                key, payer="alice", payee=payee, amount="1", currency="EUR", sequence=sequence
+            )
+            for sequence, payee in enumerate(["member-0.EUR", "bob"])
+        ]
+        assert all(settlement.is_settled for settlement in settlements)
+        with pytest.raises(AccessDeniedError, match="cannot read account alice"):
+            client.get_balance("alice")
+
+    height = settlements[1].height
+    with Client(
+        network / "genesis.toml", credential=network / "reader.pem", high_water_mark=height
+    ) as client:
+        assert client.get_balance("bob") == 1_000_001
+        blocks = itertools.islice(client.follow_own_settlements(), height)
+        visible = [transaction.id for block in blocks for transaction, _ in block.results]
+        assert visible == [settlements[1].receipt.transaction.id]
+        with pytest.raises(AccessDeniedError, match="cannot read the whole log"):
+            next(client.follow_log())
+        with pytest.raises(AccessDeniedError, match="lacks the scope submit"):
+            client.send_payment(
+                key, payer="alice", payee="bob", amount="1", currency="EUR", sequence=2
+            )
+
+        stream = client.follow_own_settlements(height)
+        next(stream)
+        run_command("credential revoke reader")
+        deadline_s = time.monotonic() + _REVOCATION_TIMEOUT_S
+        with pytest.raises(AccessDeniedError, match="has revoked"):
+            list(itertools.takewhile(lambda _: time.monotonic() < deadline_s, stream))

@@ -1,0 +1,395 @@
+//! Who a connection is, and what it may see.
+//!
+//! A credential's signature is verified when it is first presented. The monitor thread checks the
+//! known credentials again when the ledger changes, so a call only loads a flag.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::SetOnce;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tonic::Status;
+use vatrena_client::{CredentialCertificate, Grant, Scope};
+use vatrena_ledger::Ledger;
+use vatrena_runtime::get_unix_time_ms;
+use vatrena_types::{
+    AccountId, AccountStatus, Claim, Digest, Genesis, Operation, PublicKey, Role, Transaction,
+    ValidatorIndex,
+};
+
+use crate::quota::{Charge, SubmitterQuota};
+
+/// What all credentials of one member share. Anonymous clients count as one further member.
+pub(crate) struct Member {
+    /// The index in the genesis file, or the number of members.
+    pub index: ValidatorIndex,
+    pub in_flight_bytes: AtomicUsize,
+    /// The credentials that have a transaction in flight.
+    pub active_count: AtomicUsize,
+    pub unread_bytes: AtomicUsize,
+    pub is_over_volume: AtomicBool,
+    quota: SubmitterQuota,
+}
+
+/// One credential, or one anonymous connection.
+pub(crate) struct Principal {
+    pub id: u64,
+    pub member: Arc<Member>,
+    pub in_flight_bytes: AtomicUsize,
+    /// `None` with `anonymous_access`, which has every scope and no quota.
+    credential: Option<CredentialState>,
+    /// Why the credential has ceased to be valid.
+    denial: SetOnce<String>,
+}
+
+struct CredentialState {
+    certificate: CredentialCertificate,
+    /// The administrative key under which the signature was last verified.
+    verified_key: Mutex<PublicKey>,
+    quota: SubmitterQuota,
+}
+
+impl Principal {
+    pub fn check_validity(&self) -> Result<(), Status> {
+        let denial = self.denial.get();
+        denial.map_or(Ok(()), |reason| Err(Status::unauthenticated(reason)))
+    }
+
+    pub async fn wait_for_denial(&self) -> Status {
+        Status::unauthenticated(self.denial.wait().await)
+    }
+
+    fn get_grant(&self) -> Option<&Grant> {
+        Some(self.credential.as_ref()?.certificate.get_grant())
+    }
+
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        self.get_grant().is_none_or(|grant| grant.has_scope(scope))
+    }
+
+    /// Returns the error for a read of `subject` outside the scope. It is the same whether or not
+    /// the subject exists.
+    pub fn deny_read(&self, subject: impl std::fmt::Display) -> Status {
+        let grant = self
+            .get_grant()
+            .expect("an anonymous client has every scope");
+        let scopes: Vec<_> = grant.scopes.iter().map(|scope| scope.as_str()).collect();
+        Status::permission_denied(format!(
+            "a credential of {} with scope {} cannot read {subject}",
+            grant.member,
+            scopes.join(",")
+        ))
+    }
+
+    pub fn owns_account(&self, ledger: &Ledger, name: &AccountId) -> bool {
+        let account = ledger.find_account(name);
+        account.is_some_and(|(_, account)| match account.role {
+            Role::Customer { member, .. } | Role::Member { member } => member == self.member.index,
+            Role::Issuer { .. } => false,
+        })
+    }
+
+    pub fn owns_claim(&self, ledger: &Ledger, claim: &Claim) -> bool {
+        match claim {
+            Claim::Sequence { payer, .. } => self.owns_account(ledger, payer),
+            Claim::Payment { member, .. } => *member == self.member.index,
+        }
+    }
+
+    pub fn can_read_own(&self, ledger: &Ledger, name: &AccountId) -> bool {
+        self.has_scope(Scope::ReadAll)
+            || (self.has_scope(Scope::ReadOwn) && self.owns_account(ledger, name))
+    }
+
+    /// The members' administrative accounts hold no funds, and the first holds the directory that
+    /// every payer needs. Their sequences are not public.
+    pub fn can_read_account(
+        &self,
+        ledger: &Ledger,
+        name: &AccountId,
+        with_sequences: bool,
+    ) -> bool {
+        let is_member = || {
+            let account = ledger.find_account(name);
+            account.is_some_and(|(_, account)| matches!(account.role, Role::Member { .. }))
+        };
+        self.can_read_own(ledger, name) || (!with_sequences && is_member())
+    }
+
+    /// Whether an account that the principal may read signed `transaction`, or is its target. A
+    /// failed transaction concerns only its signer.
+    pub fn can_read_transaction(
+        &self,
+        ledger: &Ledger,
+        transaction: &Transaction,
+        is_settled: bool,
+    ) -> bool {
+        let body = transaction.get_body();
+        let target = match &body.operation {
+            Operation::Pay { payee, .. } => Some(payee),
+            Operation::OpenAccount { account, .. }
+            | Operation::SetFrozen { account, .. }
+            | Operation::RotateKey { account, .. }
+            | Operation::SetCreditLimit { account, .. }
+            | Operation::Issue { account, .. }
+            | Operation::Redeem { account, .. } => Some(account),
+            Operation::ApproveDirectory
+            | Operation::ReserveId
+            | Operation::RevokeCredential { .. } => None,
+        };
+        let mut names = std::iter::once(&body.payer).chain(target.filter(|_| is_settled));
+        names.any(|name| self.can_read_own(ledger, name))
+    }
+
+    /// Whether the principal may learn why `submitted` consumed nothing. Anyone can sign a
+    /// transaction in another's name, so otherwise it could probe that account's sequences and ids.
+    pub fn can_learn_outcome(&self, ledger: &Ledger, submitted: &Transaction) -> bool {
+        let body = submitted.get_body();
+        let has_payer_key = || {
+            let payer = ledger.find_account(&body.payer);
+            payer.is_some_and(|(_, payer)| payer.key == body.key)
+        };
+        self.can_read_own(ledger, &body.payer) || has_payer_key()
+    }
+
+    /// Whether the principal may see `first`, which consumed a claim of `submitted`. An id belongs
+    /// to a member, so `first` may have another payer.
+    pub fn can_learn_conflict(
+        &self,
+        ledger: &Ledger,
+        submitted: &Transaction,
+        first: &Transaction,
+    ) -> bool {
+        let payer = &first.get_body().payer;
+        self.can_learn_outcome(ledger, submitted)
+            && (self.has_scope(Scope::ReadAll)
+                || *payer == submitted.get_body().payer
+                || self.owns_account(ledger, payer))
+    }
+
+    /// Returns the reason for a refusal if the credential or its member has exhausted a quota.
+    pub fn find_exhaustion(&self, now: Duration, is_failure_expected: bool) -> Option<String> {
+        let credential = self.credential.as_ref()?;
+        let quotas = [
+            ("credential", &credential.quota),
+            ("member", &self.member.quota),
+        ];
+        quotas.into_iter().find_map(|(holder, quota)| {
+            let subject = quota.find_exhaustion(now, is_failure_expected)?;
+            Some(format!("the {holder} has exhausted its quota of {subject}"))
+        })
+    }
+
+    pub fn apply_charge(&self, now: Duration, charge: Charge) {
+        if let Some(credential) = &self.credential {
+            credential.quota.apply_charge(now, charge);
+            self.member.quota.apply_charge(now, charge);
+        }
+    }
+}
+
+/// The part of a member's account that decides whether its credentials are valid.
+#[derive(Clone, PartialEq)]
+struct Authority {
+    admin_key: PublicKey,
+    status: AccountStatus,
+}
+
+impl Authority {
+    fn check_revocation(&self, grant: &Grant) -> Result<(), String> {
+        let record = self.status.get_member_record();
+        if record.is_some_and(|record| record.revoked_credentials.contains(&grant.serial)) {
+            return Err(format!(
+                "{} has revoked credential {}",
+                grant.member, grant.serial
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn check_expiry(grant: &Grant, now_ms: u64) -> Result<(), String> {
+    if now_ms >= grant.expires_at_ms {
+        let age_s = (now_ms - grant.expires_at_ms) / 1_000;
+        return Err(format!(
+            "credential {} of {} expired {age_s} s ago",
+            grant.serial, grant.member
+        ));
+    }
+    Ok(())
+}
+
+#[derive(Debug)]
+pub(crate) enum AuthenticationError {
+    Invalid(String),
+    /// A node that is behind may not know the administrative key yet.
+    WrongSigner(String),
+}
+
+pub(crate) struct Principals {
+    genesis: Arc<Genesis>,
+    chain_id: Digest,
+    origin: Instant,
+    /// In genesis order, followed by the anonymous one.
+    members: Vec<Arc<Member>>,
+    authorities: RwLock<Vec<Authority>>,
+    /// By the hash of the certificate. An entry outlives its connections until its quota is restored.
+    known: Mutex<HashMap<Digest, Arc<Principal>>>,
+    next_id: AtomicU64,
+}
+
+impl Principals {
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        let member_count = genesis.validators.len();
+        let create_member = |index: usize| Member {
+            index: index as ValidatorIndex,
+            in_flight_bytes: 0.into(),
+            active_count: 0.into(),
+            unread_bytes: 0.into(),
+            is_over_volume: false.into(),
+            quota: SubmitterQuota::create_for_member(member_count),
+        };
+        let authorities = genesis.validators.iter().map(|validator| Authority {
+            admin_key: validator.admin_key,
+            status: AccountStatus::Active,
+        });
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            origin: Instant::now(),
+            members: (0..=member_count)
+                .map(create_member)
+                .map(Arc::new)
+                .collect(),
+            authorities: RwLock::new(authorities.collect()),
+            known: Mutex::default(),
+            next_id: 0.into(),
+            genesis,
+        }
+    }
+
+    /// Returns the clock of the quotas.
+    pub fn get_time(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    pub fn get_member(&self, index: ValidatorIndex) -> &Member {
+        &self.members[usize::from(index)]
+    }
+
+    pub fn create_anonymous(&self) -> Arc<Principal> {
+        self.create_principal(self.genesis.validators.len(), None)
+    }
+
+    fn create_principal(
+        &self,
+        member_index: usize,
+        credential: Option<CredentialState>,
+    ) -> Arc<Principal> {
+        Arc::new(Principal {
+            id: self.next_id.fetch_add(1, Relaxed),
+            member: self.members[member_index].clone(),
+            in_flight_bytes: 0.into(),
+            credential,
+            denial: SetOnce::new(),
+        })
+    }
+
+    /// Returns the principal of a certificate whose key has signed the TLS handshake.
+    pub fn authenticate_certificate(
+        &self,
+        certificate: &CertificateDer<'_>,
+    ) -> Result<Arc<Principal>, AuthenticationError> {
+        use AuthenticationError::{Invalid, WrongSigner};
+        let digest = Digest::hash_parts(&[certificate]);
+        if let Some(principal) = self.known.lock().get(&digest) {
+            return Ok(principal.clone());
+        }
+        let certificate = CredentialCertificate::parse_der(certificate)
+            .map_err(|error| Invalid(error.to_string()))?;
+        let grant = certificate.get_grant();
+        if grant.chain_id != self.chain_id {
+            return Err(Invalid(format!(
+                "the credential is for network {}",
+                grant.chain_id
+            )));
+        }
+        check_expiry(grant, get_unix_time_ms()).map_err(Invalid)?;
+        let member_index = self.genesis.find_member(&grant.member).map(usize::from);
+        let member_index =
+            member_index.ok_or_else(|| Invalid(format!("{} is not a member", grant.member)))?;
+        // Held until the insertion, so that a change of the authority is followed by a check of it.
+        let authorities = self.authorities.read();
+        let authority = &authorities[member_index];
+        let verification = certificate.verify_signer(authority.admin_key);
+        verification.map_err(|error| WrongSigner(error.to_string()))?;
+        authority.check_revocation(grant).map_err(Invalid)?;
+        let credential = CredentialState {
+            certificate,
+            verified_key: Mutex::new(authority.admin_key),
+            quota: SubmitterQuota::create_for_credential(self.genesis.validators.len()),
+        };
+        let principal = self.create_principal(member_index, Some(credential));
+        Ok(self.known.lock().entry(digest).or_insert(principal).clone())
+    }
+
+    /// Copies the members' keys and revocations, and returns whether any has changed.
+    pub fn update_authorities(&self, ledger: &Ledger) -> bool {
+        let accounts = self.genesis.validators.iter().map(|validator| {
+            let (_, account) = ledger
+                .find_account(&validator.name)
+                .expect("a member has an account");
+            Authority {
+                admin_key: account.key,
+                status: account.status.clone(),
+            }
+        });
+        let authorities: Vec<_> = accounts.collect();
+        let has_changed = authorities != *self.authorities.read();
+        if has_changed {
+            *self.authorities.write() = authorities;
+        }
+        has_changed
+    }
+
+    /// Denies the known credentials that are no longer valid, and forgets those that are unused.
+    pub fn review_credentials(&self) {
+        let (now, now_ms) = (self.get_time(), get_unix_time_ms());
+        let authorities = self.authorities.read().clone();
+        let principals: Vec<_> = self.known.lock().values().cloned().collect();
+        for principal in principals {
+            let credential = principal.credential.as_ref().expect("it is not anonymous");
+            let authority = &authorities[usize::from(principal.member.index)];
+            let check_credential = || {
+                let grant = credential.certificate.get_grant();
+                check_expiry(grant, now_ms)?;
+                authority.check_revocation(grant)?;
+                let key = authority.admin_key;
+                if std::mem::replace(&mut *credential.verified_key.lock(), key) != key {
+                    let verification = credential.certificate.verify_signer(key);
+                    verification.map_err(|error| error.to_string())?;
+                }
+                Ok(())
+            };
+            if let Err(reason) = check_credential() {
+                _ = principal.denial.set(reason);
+            }
+        }
+        self.known.lock().retain(|_, principal| {
+            let has_used_quota = || {
+                principal
+                    .credential
+                    .as_ref()
+                    .is_some_and(|credential| !credential.quota.is_unused(now))
+            };
+            !principal.denial.initialized()
+                && (Arc::strong_count(principal) > 1 || has_used_quota())
+        });
+    }
+}

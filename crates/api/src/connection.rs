@@ -1,0 +1,243 @@
+//! One client connection, from its TLS handshake to its end.
+
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use hyper::{Request, Response, body::Incoming, server::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::{
+    net::TcpStream,
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
+use tokio_rustls::server::TlsStream;
+use tonic::{Code, Status, body::Body, codegen::Service};
+use vatrena_client::{proto::ledger_server::LedgerServer, transport::configure_socket};
+use vatrena_types::MAX_TRANSACTION_BYTES;
+
+use crate::{
+    ApiState,
+    access::{AuthenticationError, Principal},
+    buffers::ChargedBody,
+    fair_pool::{Holder, Lease},
+    service::LedgerService,
+};
+
+/// How long a connection may stay without a valid credential.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a revocation, how long the connection stays open for the answers that it is owed.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The request bytes that a stream has not read. [`crate::buffers`] bounds the others.
+const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// The HTTP/2 library closes a connection once its unread small frames, at up to 256 bytes each,
+/// exceed half of this window. It admits two on every stream.
+const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION * 2 * 256 * 2;
+/// A stream is not polled for further responses while this much of it is unsent.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
+const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
+const MAX_UNAUTHENTICATED_STREAMS: u32 = 8;
+const MAX_HEADER_BYTES: u32 = 4 << 10;
+/// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
+pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
+/// Unfinished requests are buffered, so the many streams for reads get a small limit.
+const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
+const METHODS: [&str; 7] = [
+    "Submit",
+    "GetCertificate",
+    "GetSettlement",
+    "GetAccount",
+    "GetHead",
+    "ReadLog",
+    "GetStatus",
+];
+
+/// An authenticated connection.
+pub(crate) struct Connection {
+    pub shard_index: usize,
+    pub principal: Arc<Principal>,
+    pub holder: Holder,
+    pub lease: Lease,
+    /// Set to close the connection, with the cause.
+    pub closure: SetOnce<&'static str>,
+}
+
+/// Serves a connection. `handshake_lease` covers it until it is authenticated.
+pub(crate) async fn serve_connection(
+    api: &Arc<ApiState>,
+    shard_index: usize,
+    stream: std::net::TcpStream,
+    handshake_lease: Lease,
+) -> Result<()> {
+    let close_connection = |cause: &str| {
+        api.context.metrics.count_closed_connection(cause);
+        bail!("closed by the node: {cause}")
+    };
+    // The handshake's state is large, and would otherwise stay allocated as part of this task.
+    let authentication = Box::pin(timeout(HANDSHAKE_TIMEOUT, authenticate_client(api, stream)));
+    let (stream, principal) = tokio::select! {
+        result = authentication => match result {
+            Ok(Ok(accepted)) => accepted,
+            Ok(Err(error)) => return close_connection("unauthenticated").map_err(|_| error),
+            Err(_) => return close_connection("unauthenticated"),
+        },
+        () = handshake_lease.wait_for_eviction() => return close_connection("handshake_limit"),
+    };
+    static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+    let holder = [
+        principal.member.index.into(),
+        principal.id,
+        NEXT_ID.fetch_add(1, Relaxed),
+    ];
+    // Closing at once lets the client fail over at once.
+    let Some(lease) = api.connections.acquire_lease(holder) else {
+        return close_connection("limit");
+    };
+    drop(handshake_lease);
+    let connection = Arc::new(Connection {
+        shard_index,
+        principal,
+        holder,
+        lease,
+        closure: SetOnce::new(),
+    });
+    serve_calls(api, &connection, stream)
+        .await?
+        .map_or(Ok(()), close_connection)
+}
+
+/// Answers every call of a client without a valid credential with the reason, and never succeeds then.
+async fn authenticate_client(
+    api: &ApiState,
+    stream: std::net::TcpStream,
+) -> Result<(TlsStream<TcpStream>, Arc<Principal>)> {
+    let stream = TcpStream::from_std(stream)?;
+    configure_socket(&stream)?;
+    let stream = api.tls_acceptor.accept_stream(stream).await?;
+    if api.context.config.anonymous_access {
+        return Ok((stream, api.principals.create_anonymous()));
+    }
+    let freshness = api.freshness.check_node();
+    let certificate = stream
+        .get_ref()
+        .1
+        .peer_certificates()
+        .and_then(<[_]>::first);
+    let status = match certificate.map(|der| api.principals.authenticate_certificate(der)) {
+        Some(Ok(principal)) => return Ok((stream, principal)),
+        Some(Err(AuthenticationError::Invalid(reason))) => Status::unauthenticated(reason),
+        Some(Err(AuthenticationError::WrongSigner(reason))) => freshness
+            .err()
+            .unwrap_or_else(|| Status::unauthenticated(reason)),
+        None => Status::unauthenticated(
+            "the client presented no credential; a member issues one with `vatrena credential issue`",
+        ),
+    };
+    let metrics = api.context.metrics.clone();
+    let reason = status.message().to_owned();
+    let refuse_call = move |request: Request<Incoming>| {
+        metrics.count_call(find_method(&request), status.code());
+        std::future::ready(Ok::<_, Infallible>(status.clone().into_http::<Body>()))
+    };
+    http2::Builder::new(TokioExecutor::new())
+        .initial_connection_window_size(u32::from(u16::MAX))
+        .max_concurrent_streams(MAX_UNAUTHENTICATED_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), service_fn(refuse_call))
+        .await?;
+    bail!(reason)
+}
+
+fn find_method<B>(request: &Request<B>) -> &'static str {
+    let name = request.uri().path().strip_prefix("/vatrena.v1.Ledger/");
+    METHODS
+        .into_iter()
+        .find(|method| Some(*method) == name)
+        .unwrap_or("unknown")
+}
+
+/// Returns the cause if the node closes the connection.
+async fn serve_calls(
+    api: &Arc<ApiState>,
+    connection: &Arc<Connection>,
+    stream: TlsStream<TcpStream>,
+) -> Result<Option<&'static str>> {
+    let server = LedgerServer::new(LedgerService::new(api.clone(), connection.clone()));
+    let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
+    let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
+        let method = find_method(&request);
+        let limit_bytes = if method == "Submit" {
+            MAX_SUBMIT_REQUEST_BYTES
+        } else {
+            MAX_READ_REQUEST_BYTES
+        };
+        caller.lease.record_activity();
+        let validity = caller.principal.check_validity();
+        let call = validity.map(|()| {
+            server
+                .clone()
+                .max_decoding_message_size(limit_bytes)
+                .call(request)
+        });
+        let metrics = metrics.clone();
+        async move {
+            let response: Response<Body> = match call {
+                Ok(call) => call.await?,
+                Err(status) => status.into_http(),
+            };
+            // A call that fails before its first message has its status in the headers.
+            let code = response.headers().get(Status::GRPC_STATUS);
+            metrics.count_call(
+                method,
+                code.map_or(Code::Ok, |code| Code::from_bytes(code.as_bytes())),
+            );
+            Ok::<_, Infallible>(response)
+        }
+    });
+    let buffers = api
+        .buffer_budget
+        .register_connection(connection.principal.member.index);
+    let call_service = |request| buffers.call_service(&service, request);
+    let mut calls = pin!(
+        http2::Builder::new(TokioExecutor::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_send_buf_size(SEND_BUFFER_BYTES)
+            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+            // A hedged read cancels its losing calls, possibly before they are accepted.
+            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), service_fn(call_service))
+    );
+    // In a task of its own, so that the connection's many wake-ups do not poll these futures.
+    let mut closure = tokio::spawn({
+        let (connection, buffers) = (connection.clone(), buffers.clone());
+        async move {
+            let wait_for_drain = async {
+                connection.principal.wait_for_denial().await;
+                sleep(DRAIN_TIMEOUT).await;
+            };
+            tokio::select! {
+                () = buffers.wait_for_eviction() => "buffer_limit",
+                () = connection.lease.wait_for_eviction() => "evicted",
+                cause = connection.closure.wait() => cause,
+                () = wait_for_drain => "revoked",
+            }
+        }
+    });
+    tokio::select! {
+        result = &mut calls => {
+            closure.abort();
+            Ok(result.map(|()| None)?)
+        }
+        cause = &mut closure => Ok(Some(cause?)),
+    }
+}

@@ -1,0 +1,163 @@
+//! The monitor thread, which follows the ledger and the disk on behalf of the other threads.
+
+use std::{
+    path::Path,
+    sync::atomic::{
+        AtomicU64,
+        Ordering::{Acquire, Relaxed, Release},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tonic::Status;
+use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
+use vatrena_types::Parameters;
+
+use crate::{ApiState, quota::VolumeQuota};
+
+/// With `max_clock_skew_ms`, the age beyond which a state is not current. An idle network certifies
+/// a block each second.
+const MAX_STATE_AGE_MS: u64 = 4_000;
+/// How often credentials are checked for expiry, and the disk for free space.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// The free space at which payments are refused, unless `min_free_disk_mib` is set: this many
+/// bytes, or this fraction of a small file system. It takes what other validators still order.
+const DEFAULT_MIN_FREE_BYTES: u64 = 2 << 30;
+const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
+
+/// Whether the node's state is recent enough to answer from. The age is computed at each check, so
+/// a process that resumes after a pause is not mistaken for current.
+pub(crate) struct Freshness {
+    started_at_ms: u64,
+    max_age_ms: u64,
+    /// The timestamp of a certified block whose revocations are in force.
+    certified_at_ms: AtomicU64,
+}
+
+impl Freshness {
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            started_at_ms: get_unix_time_ms(),
+            max_age_ms: MAX_STATE_AGE_MS + parameters.max_clock_skew_ms,
+            certified_at_ms: 0.into(),
+        }
+    }
+
+    /// Fails with a retryable status unless the node is current.
+    pub fn check_node(&self) -> Result<(), Status> {
+        let certified_at_ms = self.certified_at_ms.load(Acquire);
+        if certified_at_ms < self.started_at_ms {
+            return Err(Status::unavailable(
+                "the node has not caught up since it started",
+            ));
+        }
+        self.check_timestamp(certified_at_ms)
+    }
+
+    /// Fails with a retryable status if an answer as of `timestamp_ms` is too old.
+    pub fn check_timestamp(&self, timestamp_ms: u64) -> Result<(), Status> {
+        let age_ms = get_unix_time_ms().saturating_sub(timestamp_ms);
+        if age_ms > self.max_age_ms {
+            return Err(Status::unavailable(format!(
+                "the node is behind: its certified state is {age_ms} ms old, and the limit is {} ms",
+                self.max_age_ms
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Why the disk has no room for payments, if it has none.
+#[derive(Default)]
+pub(crate) struct DiskShortage(Mutex<Option<String>>);
+
+impl DiskShortage {
+    pub fn get_reason(&self) -> Option<String> {
+        self.0.lock().clone()
+    }
+
+    fn measure_free_space(&self, directory: &Path, min_free_mib: Option<u64>) {
+        // The stores report a file system that fails.
+        let Ok(statistics) = rustix::fs::statvfs(directory) else {
+            return;
+        };
+        let [free_bytes, total_bytes] = [statistics.f_bavail, statistics.f_blocks]
+            .map(|block_count| block_count.saturating_mul(statistics.f_frsize));
+        let default_bytes = DEFAULT_MIN_FREE_BYTES.min(total_bytes / DEFAULT_MIN_FREE_DIVISOR);
+        let min_free_bytes = min_free_mib.map_or(default_bytes, |mib| mib << 20);
+        *self.0.lock() = (free_bytes < min_free_bytes).then(|| {
+            format!(
+                "the disk is nearly full: {} MiB are free, and min_free_disk_mib is {}",
+                free_bytes >> 20,
+                min_free_bytes >> 20
+            )
+        });
+    }
+}
+
+pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build()?;
+    let config = &api.context.config;
+    let mut certified_height = api.settlements.subscribe_height();
+    let mut volume_quotas: Vec<_> = (0..api.context.genesis.validators.len())
+        .map(|_| VolumeQuota::new(config.member_quota_mib_s << 20))
+        .collect();
+    let mut review_at = Instant::now();
+    while !api.context.supervisor.is_stopping() {
+        // Read first, so that the ledger includes every revocation up to it.
+        let height = *certified_height.borrow_and_update();
+        let has_changed = api
+            .settlements
+            .read_ledger(|ledger| api.principals.update_authorities(ledger));
+        let is_review_due = Instant::now() >= review_at;
+        if has_changed || is_review_due {
+            api.principals.review_credentials();
+        }
+        if !config.anonymous_access {
+            let (now, is_live) = (
+                api.principals.get_time(),
+                api.freshness.check_node().is_ok(),
+            );
+            for (index, quota) in (0..).zip(&mut volume_quotas) {
+                let total_bytes = api.settlements.get_executed_bytes(index);
+                let is_over_volume = quota.record_total(now, total_bytes, is_live);
+                api.principals
+                    .get_member(index)
+                    .is_over_volume
+                    .store(is_over_volume, Relaxed);
+            }
+        }
+        // The age of the last readable block stands while a result record is being repaired.
+        if let Ok(Some(block)) = api.settlements.get_block(height) {
+            let timestamp_ms = block.get_certificate().statement.timestamp_ms;
+            api.freshness.certified_at_ms.store(timestamp_ms, Release);
+        }
+        if is_review_due {
+            review_at = Instant::now() + REVIEW_INTERVAL;
+            api.disk_shortage
+                .measure_free_space(&config.data_directory, config.min_free_disk_mib);
+            publish_report(api);
+        }
+        _ = runtime.block_on(async {
+            tokio::time::timeout(STOP_CHECK_INTERVAL, certified_height.changed()).await
+        });
+    }
+    Ok(())
+}
+
+fn publish_report(api: &ApiState) {
+    let submission_refusal = api.get_submission_refusal().map(|refusal| refusal.message);
+    let read_refusal = api.freshness.check_node().err();
+    let connection_count = api.connections.get_lease_count() as u64;
+    let log_stream_count = api.log_permits.get_stream_count() as u64;
+    api.context.metrics.update_report(|report| {
+        report.connection_count = connection_count;
+        report.log_stream_count = log_stream_count;
+        report.submission_refusal = submission_refusal;
+        report.read_refusal = read_refusal.map(|status| status.message().to_owned());
+    });
+}

@@ -1,0 +1,169 @@
+//! What a member, and each of its credentials, may add to the permanent log and spend of the CPU.
+//!
+//! | Quota | Counts | Held by |
+//! |---|---|---|
+//! | Volume | Executed transactions, through whichever validator they entered | The payer's member |
+//! | Failures | Transactions stored by this validator that did not settle | The submitting credential and its member |
+//! | Invalid signatures | Those that this validator found | The submitting credential and its member |
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use vatrena_flow::{RateLimit, RateLimiter};
+
+/// A transaction counts as at least this, for its entries in the indexes and the state.
+const MIN_TRANSACTION_BYTES: u64 = 512;
+/// A member's failed transactions over all validators. Each validator allows an equal part.
+const NETWORK_FAILURE_BYTES_PER_SECOND: u64 = 2 << 20;
+/// Covers the duplicates that clients send when the validator with their payments in flight fails.
+const FAILURE_BURST_BYTES: u64 = 32 << 20;
+/// A settled transaction earns this fraction of its size for failures.
+const SETTLED_CREDIT_DIVISOR: u64 = 8;
+/// An invalid signature fails a whole batch verification, and costs about 1 ms to isolate.
+const INVALID_SIGNATURES_PER_SECOND: u64 = 500;
+/// Execution catches up in bursts after a stall.
+const VOLUME_BURST_DURATION: Duration = Duration::from_secs(10);
+
+/// The failure and signature quotas of a member or a credential.
+pub(crate) struct SubmitterQuota(Mutex<SubmitterLimiters>);
+
+struct SubmitterLimiters {
+    failures: RateLimiter,
+    invalid_signatures: RateLimiter,
+}
+
+impl SubmitterQuota {
+    pub fn create_for_member(validator_count: usize) -> Self {
+        Self::create_share(validator_count, 1)
+    }
+
+    /// Half of the member's, so that one faulty system leaves some to the member's others.
+    pub fn create_for_credential(validator_count: usize) -> Self {
+        Self::create_share(validator_count, 2)
+    }
+
+    fn create_share(validator_count: usize, divisor: u64) -> Self {
+        let create_limiter = |rate: u64, burst: u64| {
+            RateLimiter::new(RateLimit::per_second(rate / divisor, burst / divisor))
+        };
+        let failure_rate = NETWORK_FAILURE_BYTES_PER_SECOND / validator_count as u64;
+        Self(Mutex::new(SubmitterLimiters {
+            failures: create_limiter(failure_rate, FAILURE_BURST_BYTES),
+            invalid_signatures: create_limiter(
+                INVALID_SIGNATURES_PER_SECOND,
+                2 * INVALID_SIGNATURES_PER_SECOND,
+            ),
+        }))
+    }
+
+    /// Returns what is exhausted, if anything is. A transaction that is expected to fail may use
+    /// only half of the burst, so that such transactions never block those that can settle.
+    pub fn find_exhaustion(
+        &self,
+        now: Duration,
+        is_failure_expected: bool,
+    ) -> Option<&'static str> {
+        let limiters = self.0.lock();
+        let reserved_bytes = match is_failure_expected {
+            true => limiters.failures.get_limit().get_burst_tokens() / 2,
+            false => 0,
+        };
+        if limiters.failures.get_available_tokens(now) <= reserved_bytes {
+            Some("transactions that do not settle")
+        } else if !limiters.invalid_signatures.has_tokens(now) {
+            Some("invalid signatures")
+        } else {
+            None
+        }
+    }
+
+    pub fn apply_charge(&self, now: Duration, charge: Charge) {
+        let limiters = &mut *self.0.lock();
+        let count_bytes = |size_bytes: usize| (size_bytes as u64).max(MIN_TRANSACTION_BYTES);
+        match charge {
+            Charge::Failure(size) => limiters.failures.consume_tokens(now, count_bytes(size)),
+            Charge::FailureRefund(size) => limiters.failures.refund_tokens(now, count_bytes(size)),
+            Charge::SettledCredit(size) => {
+                let credit_bytes = count_bytes(size) / SETTLED_CREDIT_DIVISOR;
+                limiters.failures.refund_tokens(now, credit_bytes);
+            }
+            Charge::InvalidSignature => limiters.invalid_signatures.consume_tokens(now, 1),
+        }
+    }
+
+    /// Whether the state equals that of a new quota, so that it may be dropped.
+    pub fn is_unused(&self, now: Duration) -> bool {
+        let limiters = self.0.lock();
+        limiters.failures.is_full(now) && limiters.invalid_signatures.is_full(now)
+    }
+}
+
+/// A change to a [`SubmitterQuota`], with the size of the transaction in bytes.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Charge {
+    Failure(usize),
+    /// Undoes a `Failure` that was charged in advance.
+    FailureRefund(usize),
+    SettledCredit(usize),
+    InvalidSignature,
+}
+
+/// Every validator executes the same log, so all of them apply this quota to the same total.
+pub(crate) struct VolumeQuota {
+    limiter: RateLimiter,
+    recorded_bytes: u64,
+}
+
+impl VolumeQuota {
+    pub fn new(bytes_per_second: u64) -> Self {
+        let limit = RateLimit::with_burst_duration(bytes_per_second, VOLUME_BURST_DURATION);
+        Self {
+            limiter: RateLimiter::new(limit),
+            recorded_bytes: 0,
+        }
+    }
+
+    /// Takes the member's executed bytes since the process started, and returns whether it is over
+    /// its quota. History that a node executes while it catches up is not charged.
+    pub fn record_total(&mut self, now: Duration, total_bytes: u64, is_live: bool) -> bool {
+        let new_bytes = total_bytes - std::mem::replace(&mut self.recorded_bytes, total_bytes);
+        if is_live {
+            self.limiter.consume_tokens(now, new_bytes);
+        }
+        !self.limiter.has_tokens(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn expected_failures_are_limited_before_other_transactions() {
+        let quota = SubmitterQuota::create_for_member(64);
+        let count_admitted = |now, is_failure_expected| {
+            let admit_one = || {
+                let is_admitted = quota.find_exhaustion(now, is_failure_expected).is_none();
+                is_admitted.then(|| quota.apply_charge(now, Charge::Failure(200)))
+            };
+            std::iter::from_fn(admit_one).count()
+        };
+        assert_eq!(count_admitted(SECOND, true), 32_768);
+        assert_eq!(count_admitted(2 * SECOND, true), 64);
+        assert_eq!(count_admitted(2 * SECOND, false), 32_768);
+        (0..80).for_each(|_| quota.apply_charge(2 * SECOND, Charge::SettledCredit(512)));
+        assert_eq!(count_admitted(2 * SECOND, false), 10);
+    }
+
+    #[test]
+    fn volume_is_limited_to_the_rate_and_ignores_history() {
+        let mut quota = VolumeQuota::new(1_000);
+        assert!(!quota.record_total(SECOND, 1_000_000, false));
+        assert!(!quota.record_total(SECOND, 1_009_000, true));
+        assert!(quota.record_total(SECOND, 1_012_000, true));
+        assert!(quota.record_total(3 * SECOND, 1_012_000, true));
+        assert!(!quota.record_total(4 * SECOND, 1_012_000, true));
+    }
+}

@@ -1,0 +1,252 @@
+//! The unary reads, within the scope of their principal.
+//!
+//! A subject outside the scope takes the same steps as one that does not exist, and both get the
+//! same denial.
+
+use std::{fmt::Display, sync::Arc, time::Duration};
+
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+use tonic::Status;
+use vatrena_client::{
+    Scope,
+    proto::{self, get_account_response, get_settlement_response},
+};
+use vatrena_types::{AccountId, Claim, NameError, Outcome, encode};
+
+use crate::{ApiState, access::Principal, settlements::encode_settlement};
+
+/// How long a read waits for heights in all.
+const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// One call, from its arrival.
+pub(crate) struct Read<'a> {
+    api: &'a ApiState,
+    principal: &'a Arc<Principal>,
+    deadline: Instant,
+    /// The finalized height on arrival.
+    head_height: u64,
+}
+
+impl<'a> Read<'a> {
+    /// Fails unless the node is current and has capacity.
+    pub fn admit_call(api: &'a ApiState, principal: &'a Arc<Principal>) -> Result<Self, Status> {
+        api.freshness.check_node()?;
+        api.read_pool.check_capacity(principal)?;
+        Ok(Self {
+            api,
+            principal,
+            deadline: Instant::now() + HEIGHT_TIMEOUT,
+            head_height: api.recent_blocks.get_head_height(),
+        })
+    }
+
+    pub async fn read_head(
+        &self,
+        request: proto::GetHeadRequest,
+    ) -> Result<proto::GetHeadResponse, Status> {
+        let recent_blocks = &self.api.recent_blocks;
+        let heights = recent_blocks.subscribe_head_height();
+        self.wait_for_height(heights, request.minimum_height.max(1), "finalized")
+            .await?;
+        let head = recent_blocks.get_head().expect("the height is at least 1");
+        self.api
+            .freshness
+            .check_timestamp(head.header.timestamp_ms)?;
+        Ok(proto::GetHeadResponse {
+            certificate: encode(&head.certificate.expect("a head is certified")).into(),
+            block: encode(&head.header.get_summary()).into(),
+        })
+    }
+
+    pub async fn read_settlement(
+        &self,
+        request: &proto::GetSettlementRequest,
+    ) -> Result<get_settlement_response::Result, Status> {
+        use get_settlement_response::Result::{Absence, Settlement};
+        let claim = request.parse_claim().map_err(Status::invalid_argument)?;
+        let look_up = |reports_absence: bool| {
+            let (claim, submitted_id) = (claim.clone(), request.transaction_id.clone());
+            self.api
+                .read_pool
+                .run_read(self.principal, move |api, principal| {
+                    // The height is read first, so that the lookup covers at least the blocks up to it.
+                    let height = api.settlements.get_certified_height();
+                    let receipt = api
+                        .settlements
+                        .find_settlement(&claim)
+                        .map_err(to_unavailable)?;
+                    let is_visible = api.settlements.read_ledger(|ledger| match &receipt {
+                        Some(receipt) => {
+                            let is_settled = receipt.proof.outcome == Outcome::Settled;
+                            principal.can_read_transaction(ledger, &receipt.transaction, is_settled)
+                                || (principal.has_scope(Scope::Submit)
+                                    && submitted_id == receipt.transaction.get_id().0[..])
+                        }
+                        None => {
+                            can_read_absence(ledger, principal, &claim, !submitted_id.is_empty())
+                        }
+                    });
+                    match receipt {
+                        Some(receipt) if is_visible => {
+                            Ok(Some(Settlement(encode_settlement(&receipt))))
+                        }
+                        _ if !reports_absence => Ok(None),
+                        None if is_visible => Ok(Some(Absence(build_absence(api, height)?))),
+                        _ => Err(principal.deny_read(claim)),
+                    }
+                })
+        };
+        if let Some(result) = look_up(false).await? {
+            return Ok(result);
+        }
+        self.wait_for_certification(request.minimum_height).await?;
+        Ok(look_up(true)
+            .await?
+            .expect("the second lookup has a result"))
+    }
+
+    pub async fn read_account(
+        &self,
+        request: &proto::GetAccountRequest,
+    ) -> Result<get_account_response::Result, Status> {
+        use get_account_response::Result::{Absence, Proof};
+        let name: AccountId = request
+            .name
+            .parse()
+            .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?;
+        let with_sequences = request.with_sequences;
+        let (mut minimum_height, mut reports_absence) = (request.minimum_height.max(1), false);
+        loop {
+            let heights = self.api.settlements.subscribe_state_height();
+            let state_height = self
+                .wait_for_height(heights, minimum_height, "state")
+                .await?;
+            let look_up = move |api: &ApiState, principal: &Principal| {
+                let height = api.settlements.get_certified_height();
+                let (index, is_visible) = api.settlements.read_ledger(|ledger| {
+                    let index = ledger.find_account(&name).map(|(index, _)| index);
+                    (
+                        index,
+                        principal.can_read_account(ledger, &name, with_sequences),
+                    )
+                });
+                match index {
+                    Some(index) if is_visible => {
+                        let proof = api.settlements.prove_account(index, with_sequences);
+                        proof
+                            .map(|proof| {
+                                api.freshness
+                                    .check_timestamp(proof.certificate.statement.timestamp_ms)?;
+                                Ok(Proof(encode(&proof).into()))
+                            })
+                            .transpose()
+                    }
+                    _ if !reports_absence => Ok(None),
+                    None if is_visible => Ok(Some(Absence(build_absence(api, height)?))),
+                    _ => Err(principal.deny_read(format_args!("account {name}"))),
+                }
+            };
+            if let Some(result) = self.api.read_pool.run_read(self.principal, look_up).await? {
+                return Ok(result);
+            }
+            if reports_absence {
+                // The account was opened after the last checkpoint.
+                minimum_height = state_height + 1;
+            } else {
+                self.wait_for_certification(minimum_height).await?;
+                reports_absence = true;
+            }
+        }
+    }
+
+    /// Precedes the report of an absence, so that it covers what was finalized before the call. A
+    /// node whose execution lags longer than the timeout reports the height that it has reached.
+    async fn wait_for_certification(&self, minimum_height: u64) -> Result<(), Status> {
+        let subscribe_height = || self.api.settlements.subscribe_height();
+        _ = self
+            .wait_for_height(subscribe_height(), self.head_height, "settled")
+            .await;
+        self.wait_for_height(subscribe_height(), minimum_height, "settled")
+            .await
+            .map(drop)
+    }
+
+    /// Returns the height once it is at least `minimum_height`.
+    async fn wait_for_height(
+        &self,
+        mut heights: watch::Receiver<u64>,
+        minimum_height: u64,
+        height_name: &str,
+    ) -> Result<u64, Status> {
+        _ = timeout_at(
+            self.deadline,
+            heights.wait_for(|height| *height >= minimum_height),
+        )
+        .await;
+        let height = *heights.borrow();
+        if height < minimum_height {
+            return Err(Status::unavailable(format!(
+                "the {height_name} height is {height}, below minimum_height {minimum_height}"
+            )));
+        }
+        Ok(height)
+    }
+}
+
+/// A submitter needs the absence of its own member's claims to conclude that a payment has expired.
+fn can_read_absence(
+    ledger: &vatrena_ledger::Ledger,
+    principal: &Principal,
+    claim: &Claim,
+    names_submission: bool,
+) -> bool {
+    let has_scope = principal.has_scope(Scope::ReadOwn)
+        || (principal.has_scope(Scope::Submit) && names_submission);
+    principal.has_scope(Scope::ReadAll) || (has_scope && principal.owns_claim(ledger, claim))
+}
+
+/// May read the disk.
+fn build_absence(api: &ApiState, height: u64) -> Result<proto::Absence, Status> {
+    let block = api.settlements.get_block(height).map_err(to_unavailable)?;
+    let timestamp_ms = block.map_or(0, |block| block.get_certificate().statement.timestamp_ms);
+    api.freshness.check_timestamp(timestamp_ms)?;
+    Ok(proto::Absence {
+        height,
+        timestamp_ms,
+    })
+}
+
+/// A certificate holds no member's data and never changes, so any node serves it to any credential.
+pub(crate) async fn read_certificate(
+    api: &ApiState,
+    principal: &Arc<Principal>,
+    request: proto::GetCertificateRequest,
+) -> Result<proto::GetCertificateResponse, Status> {
+    let (kind, height) = (request.kind(), request.height);
+    let read_encoding = move |api: &ApiState, _: &Principal| match kind {
+        proto::CertificateKind::Commit => {
+            let block = api.get_block(height).map_err(to_unavailable)?;
+            let certificate = block.and_then(|block| block.certificate);
+            Ok(certificate.map(|certificate| encode(&certificate)))
+        }
+        proto::CertificateKind::Result => {
+            let results = api.settlements.get_block(height).map_err(to_unavailable)?;
+            Ok(results.map(|results| encode(results.get_certificate())))
+        }
+        proto::CertificateKind::Unspecified => Err(Status::invalid_argument("kind is not set")),
+    };
+    api.read_pool.check_capacity(principal)?;
+    let certificate = api.read_pool.run_read(principal, read_encoding).await?;
+    let certificate = certificate
+        .ok_or_else(|| Status::not_found(format!("no {kind:?} certificate at height {height}")))?;
+    Ok(proto::GetCertificateResponse {
+        certificate: certificate.into(),
+    })
+}
+
+pub(crate) fn to_unavailable(error: impl Display) -> Status {
+    Status::unavailable(error.to_string())
+}

@@ -1,0 +1,168 @@
+//! Answers a transaction whose sequence or id is already consumed, from the log.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::time::timeout;
+use tonic::Status;
+use vatrena_client::proto::{Commit, Settlement, submit_response::Event};
+use vatrena_execution::LookupError;
+use vatrena_types::{CommitProof, Outcome, SettlementReceipt, Transaction, encode};
+
+use crate::{
+    ApiState,
+    access::Principal,
+    admission::{refuse_as_overloaded, refuse_as_unavailable},
+    commits::find_finality,
+    reads::to_unavailable,
+    session::Ticket,
+    settlements::encode_settlement,
+};
+
+/// The first transaction is executed, but its block may not be certified yet.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Answers `transaction`, whose signature is verified, without storing it.
+pub(crate) fn start_answer(api: &Arc<ApiState>, transaction: Transaction, ticket: Ticket) {
+    let (shard, api) = (&api.shards[ticket.session.shard_index], api.clone());
+    shard.spawn(async move {
+        let principal = &ticket.session.principal;
+        if let Err(status) = api.read_pool.check_capacity(principal) {
+            return ticket.push_response(Event::Refusal(refuse_as_overloaded(status.message())));
+        }
+        let result = timeout(
+            CERTIFICATION_TIMEOUT,
+            find_answers(&api, principal, transaction),
+        )
+        .await;
+        match result.unwrap_or_else(|_| {
+            Err(Status::unavailable(
+                "the first outcome is not certified yet",
+            ))
+        }) {
+            Ok(events) => {
+                api.context
+                    .metrics
+                    .update_report(|report| report.replay_count += 1);
+                events
+                    .into_iter()
+                    .for_each(|event| ticket.push_response(event));
+            }
+            Err(status) => {
+                ticket.push_response(Event::Refusal(refuse_as_unavailable(status.message())))
+            }
+        }
+    });
+}
+
+async fn find_answers(
+    api: &ApiState,
+    principal: &Arc<Principal>,
+    transaction: Transaction,
+) -> Result<Vec<Event>, Status> {
+    let mut certified_height = api.settlements.subscribe_height();
+    loop {
+        certified_height.mark_unchanged();
+        let submitted = transaction.clone();
+        let read_answers = move |api: &ApiState, principal: &Principal| {
+            let first = api.settlements.find_first_settlement(&submitted);
+            let Some(first) = first.map_err(to_unavailable)? else {
+                return Ok(None);
+            };
+            let commit = (first.transaction == submitted).then(|| prove_commit(api, &first));
+            let last_event = disclose_first_settlement(api, principal, &submitted, &first);
+            let last_event = last_event.unwrap_or(Event::NonFinalOutcome(Outcome::IdUsed as u32));
+            Ok(Some(
+                commit
+                    .transpose()?
+                    .into_iter()
+                    .chain([last_event])
+                    .collect(),
+            ))
+        };
+        if let Some(events) = api.read_pool.run_read(principal, read_answers).await? {
+            return Ok(events);
+        }
+        certified_height.changed().await.map_err(to_unavailable)?;
+    }
+}
+
+/// Rebuilds the commit proof of a settled transaction.
+fn prove_commit(api: &ApiState, receipt: &SettlementReceipt) -> Result<Event, Status> {
+    let (height, proof) = (receipt.proof.header.height, &receipt.proof);
+    let describe_absence = || Status::unavailable(format!("block {height} is being repaired"));
+    let block = api.get_block(height).map_err(to_unavailable)?;
+    let header = block.ok_or_else(describe_absence)?.header;
+    let finality = find_finality(api, height).map_err(to_unavailable)?;
+    let finality = finality.ok_or_else(describe_absence)?;
+    let position = header.iter_batches().nth(proof.batch_path.index as usize);
+    let (lane, lane_height) = position.ok_or_else(describe_absence)?;
+    let lane_entry = header.lanes[usize::from(lane)];
+    let batches =
+        (lane_height..=lane_entry.height).map(|height| api.context.log.read_batch(lane, height));
+    let batches = batches
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(to_unavailable)?;
+    let proof = CommitProof {
+        transaction_path: batches[0]
+            .build_tree()
+            .get_path(proof.result_path.index as usize),
+        batches: batches.iter().map(|batch| *batch.get_header()).collect(),
+        lane_entry,
+        lane_path: header.build_lane_tree().get_path(lane.into()),
+        blocks: finality.blocks,
+    };
+    Ok(Event::Commit(Commit {
+        proof: encode(&proof).into(),
+        certificate: encode(&finality.certificate).into(),
+    }))
+}
+
+/// Returns the settlement of `first`, which consumed a claim of `submitted`, if the principal may see it.
+fn disclose_first_settlement(
+    api: &ApiState,
+    principal: &Principal,
+    submitted: &Transaction,
+    first: &SettlementReceipt,
+) -> Option<Event> {
+    let settlement = encode_settlement(first);
+    if first.transaction.get_id() == submitted.get_id() {
+        return Some(Event::Settlement(Settlement {
+            transaction: Bytes::new(),
+            ..settlement
+        }));
+    }
+    let is_visible = api
+        .settlements
+        .read_ledger(|ledger| principal.can_learn_conflict(ledger, submitted, &first.transaction));
+    is_visible.then_some(Event::Settlement(settlement))
+}
+
+/// Answers a stored transaction that consumed nothing, with the receipt of the one that consumed its
+/// sequence or one of its ids if there is one.
+pub(crate) fn answer_non_final_outcome(
+    api: &ApiState,
+    principal: &Principal,
+    submitted: &Transaction,
+    outcome: Outcome,
+) -> Event {
+    let find_disclosure = || -> Result<Option<Event>, LookupError> {
+        // Such a transaction names the ids of another member, whose receipts are not an answer to it.
+        if outcome == Outcome::WrongMember {
+            return Ok(None);
+        }
+        let first = api.settlements.find_first_settlement(submitted)?;
+        Ok(first.and_then(|first| disclose_first_settlement(api, principal, submitted, &first)))
+    };
+    match find_disclosure() {
+        Ok(Some(event)) => event,
+        _ if !api
+            .settlements
+            .read_ledger(|ledger| principal.can_learn_outcome(ledger, submitted)) =>
+        {
+            Event::NonFinalOutcome(Outcome::WrongKey as u32)
+        }
+        Ok(None) => Event::NonFinalOutcome(outcome as u32),
+        Err(error) => Event::UnreadableSettlement(error.to_string()),
+    }
+}

@@ -1,0 +1,189 @@
+//! Decides from the node's newest state, before signatures are verified, what enters the log.
+//!
+//! That state may be behind, so no transaction is refused for good on its word. One that is expected
+//! to fail is stored all the same, at a cost in quota, and gets its outcome from the ledger.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use vatrena_client::proto::Refusal;
+use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_ledger::{AccountState, Ledger, UsedIds};
+use vatrena_runtime::get_unix_time_ms;
+use vatrena_types::{Operation, Outcome, Role, Transaction, ValidatorIndex};
+
+use crate::{
+    ApiState, access::Principal, admission::refuse_over_quota, quota::Charge, session::Ticket,
+};
+
+/// The executor waits for the ledger's lock during the forecasts of this many transactions.
+const LOCKED_GROUP_SIZE: usize = 256;
+/// Revocations that a member may send beyond its quotas, which a stolen credential can exhaust.
+const REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Forecast {
+    /// An executed transaction has consumed its sequence or one of its ids.
+    Replay,
+    Failure,
+    /// With the member that holds the payer's account, unless that is an issuer's.
+    Success(Option<ValidatorIndex>),
+}
+
+pub(crate) enum Verdict {
+    Store,
+    AnswerFromLog,
+    Refuse(Refusal),
+}
+
+pub(crate) struct Screener {
+    revocation_limiters: Vec<RateLimiter>,
+}
+
+impl Screener {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            revocation_limiters: vec![RateLimiter::new(REVOCATION_LIMIT); member_count],
+        }
+    }
+
+    /// Returns one verdict per entry, and charges the expected failures that it admits.
+    pub fn screen_entries(
+        &mut self,
+        api: &ApiState,
+        entries: &mut [(Transaction, Ticket)],
+    ) -> Vec<Verdict> {
+        let mut verdicts = Vec::with_capacity(entries.len());
+        for group in entries.chunks_mut(LOCKED_GROUP_SIZE) {
+            let (now, now_ms) = (api.principals.get_time(), get_unix_time_ms());
+            let disk_shortage = api.disk_shortage.get_reason();
+            let ids = group
+                .iter()
+                .flat_map(|(transaction, _)| transaction.get_id_digests());
+            let used_ids: UsedIds = ids
+                .copied()
+                .filter(|id| api.settlements.is_id_known(*id))
+                .collect();
+            let forecasts: Vec<_> = api.settlements.read_ledger(|ledger| {
+                let forecast_entry = |(transaction, ticket): &(Transaction, Ticket)| {
+                    forecast_outcome(
+                        ledger,
+                        &ticket.session.principal,
+                        transaction,
+                        now_ms,
+                        &used_ids,
+                    )
+                };
+                group.iter().map(forecast_entry).collect()
+            });
+            for ((transaction, ticket), forecast) in group.iter_mut().zip(forecasts) {
+                if forecast == Forecast::Replay {
+                    verdicts.push(Verdict::AnswerFromLog);
+                    continue;
+                }
+                let principal = &ticket.session.principal;
+                let obstacle = disk_shortage
+                    .clone()
+                    .or_else(|| find_exhaustion(api, principal, forecast, now));
+                verdicts.push(match obstacle {
+                    Some(reason) if !self.admit_revocation(transaction, forecast, now) => {
+                        Verdict::Refuse(refuse_over_quota(reason))
+                    }
+                    _ => {
+                        if forecast == Forecast::Failure {
+                            principal
+                                .apply_charge(now, Charge::Failure(transaction.get_bytes().len()));
+                            ticket.is_failure_charged = true;
+                        }
+                        Verdict::Store
+                    }
+                });
+            }
+        }
+        verdicts
+    }
+
+    /// A forged revocation must not use the allowance, so this verifies the signature itself.
+    fn admit_revocation(
+        &mut self,
+        transaction: &Transaction,
+        forecast: Forecast,
+        now: Duration,
+    ) -> bool {
+        let body = transaction.get_body();
+        let (Operation::RevokeCredential { .. }, Forecast::Success(Some(member))) =
+            (body.operation, forecast)
+        else {
+            return false;
+        };
+        let limiter = &mut self.revocation_limiters[usize::from(member)];
+        transaction.get_remittance().is_empty()
+            && limiter.has_tokens(now)
+            && transaction.verify_signature(body.chain_id).is_ok()
+            && limiter.try_consume_tokens(now, 1)
+    }
+}
+
+fn find_exhaustion(
+    api: &ApiState,
+    principal: &Principal,
+    forecast: Forecast,
+    now: Duration,
+) -> Option<String> {
+    if let Forecast::Success(Some(member)) = forecast
+        && api
+            .principals
+            .get_member(member)
+            .is_over_volume
+            .load(Relaxed)
+    {
+        let quota_mib_s = api.context.config.member_quota_mib_s;
+        return Some(format!(
+            "the payer's member exceeds member_quota_mib_s, which is {quota_mib_s}"
+        ));
+    }
+    principal.find_exhaustion(now, forecast == Forecast::Failure)
+}
+
+fn forecast_outcome(
+    ledger: &Ledger,
+    principal: &Principal,
+    transaction: &Transaction,
+    now_ms: u64,
+    used_ids: &UsedIds,
+) -> Forecast {
+    match ledger.authorize_transaction(transaction, now_ms, used_ids) {
+        Ok(index) => {
+            let payer = &ledger.get_accounts()[index as usize];
+            match (is_likely_to_settle(ledger, payer, transaction), payer.role) {
+                (false, _) => Forecast::Failure,
+                (true, Role::Customer { member, .. } | Role::Member { member }) => {
+                    Forecast::Success(Some(member))
+                }
+                (true, Role::Issuer { .. }) => Forecast::Success(None),
+            }
+        }
+        // A forgery takes the same path whether or not its claim is consumed.
+        Err(Outcome::SequenceUsed | Outcome::IdUsed)
+            if principal.can_learn_outcome(ledger, transaction) =>
+        {
+            Forecast::Replay
+        }
+        Err(_) => Forecast::Failure,
+    }
+}
+
+/// Recognizes the usual rejections. Any other is charged once it has happened.
+fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Transaction) -> bool {
+    match transaction.get_body().operation {
+        Operation::Pay { payee, amount, .. } => {
+            let funds = i128::from(payer.balance) + i128::from(payer.credit_limit);
+            (1..=funds).contains(&amount.into())
+                && !payer.status.is_frozen()
+                && ledger.find_account(&payee).is_some()
+        }
+        Operation::RevokeCredential { serial } => {
+            matches!(payer.role, Role::Member { member } if !ledger.is_credential_revoked(member, serial))
+        }
+        _ => true,
+    }
+}

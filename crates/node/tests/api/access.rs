@@ -1,0 +1,440 @@
+//! P10: only a client with a member's credential submits or reads, and only within its scope.
+
+use futures_util::stream;
+use tonic::{Code, Status};
+use vatrena_client::{
+    Client, ClientGroup, ClientOptions, Credential, Grant, LogContent, Scope, SubmitError,
+    proto::{
+        GetAccountRequest, GetCertificateRequest, GetHeadRequest, GetSettlementRequest,
+        GetStatusRequest, ReadLogRequest, submit_response::Event,
+    },
+    transport::RpcClient,
+};
+use vatrena_runtime::get_unix_time_ms;
+use vatrena_types::{
+    Digest, Operation, Outcome, Transaction, TransactionBody,
+    testing::{derive_key, parse_account},
+};
+
+use crate::cluster::{Cluster, VALIDATOR_COUNT, submit_directly, wait_for_value};
+
+fn request_account(name: &str) -> GetAccountRequest {
+    GetAccountRequest {
+        name: name.to_owned(),
+        ..GetAccountRequest::default()
+    }
+}
+
+fn request_settlement(payer: &str, sequence: u64) -> GetSettlementRequest {
+    GetSettlementRequest {
+        payer: payer.to_owned(),
+        sequence,
+        ..GetSettlementRequest::default()
+    }
+}
+
+fn request_log(content: LogContent) -> ReadLogRequest {
+    ReadLogRequest {
+        from_height: 1,
+        content: content.into(),
+        ..ReadLogRequest::default()
+    }
+}
+
+async fn assert_unauthenticated(rpc_client: &mut RpcClient, expected: &str) {
+    let errors = [
+        rpc_client.get_status(GetStatusRequest {}).await.err(),
+        rpc_client.get_head(GetHeadRequest::default()).await.err(),
+        rpc_client
+            .get_certificate(GetCertificateRequest::default())
+            .await
+            .err(),
+        rpc_client.get_account(request_account("alice")).await.err(),
+        rpc_client
+            .get_settlement(request_settlement("member-0", 1))
+            .await
+            .err(),
+        rpc_client
+            .read_log(request_log(LogContent::Headers))
+            .await
+            .err(),
+        rpc_client.submit(stream::empty()).await.err(),
+    ];
+    for error in errors {
+        let status = error.expect("the call fails");
+        assert_eq!(status.code(), Code::Unauthenticated, "{status}");
+        assert!(status.message().contains(expected), "{status}");
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_can_make_no_call() {
+    let cluster = Cluster::start().await;
+    cluster.wait_for_validator(0).await;
+    let grant = Grant::create_unrestricted(
+        cluster.network.committee.get_chain_id(),
+        parse_account("member-0"),
+    );
+    let sign_grant =
+        |grant: Grant, signer| Some(Credential::issue_in_memory(grant, &[derive_key(signer)]));
+    let member = parse_account("alice");
+    for (credential, expected) in [
+        (None, "no credential"),
+        (sign_grant(grant.clone(), "member-1"), "not signed by"),
+        (sign_grant(grant.clone(), "validator-0"), "not signed by"),
+        (
+            sign_grant(
+                Grant {
+                    member,
+                    ..grant.clone()
+                },
+                "alice",
+            ),
+            "not a member",
+        ),
+        (
+            sign_grant(
+                Grant {
+                    chain_id: Digest::ZERO,
+                    ..grant.clone()
+                },
+                "member-0",
+            ),
+            "is for network",
+        ),
+        (
+            sign_grant(
+                Grant {
+                    expires_at_ms: 1,
+                    ..grant.clone()
+                },
+                "member-0",
+            ),
+            "expired",
+        ),
+    ] {
+        let endpoint = cluster.create_endpoint(0, credential.as_ref());
+        assert_unauthenticated(&mut endpoint.connect().await.unwrap(), expected).await;
+    }
+    assert_eq!(
+        cluster.get_report(0).call_counts["GetAccount"]["Unauthenticated"],
+        6
+    );
+
+    let stranger =
+        ClientGroup::new(&cluster.network.genesis).create_client(ClientOptions::default());
+    assert!(
+        stranger
+            .get_account(member)
+            .await
+            .unwrap_err()
+            .is_access_denied()
+    );
+    let error = stranger
+        .read_log(1, LogContent::Outcomes)
+        .read_block()
+        .await
+        .unwrap_err();
+    assert!(error.is_access_denied(), "{error}");
+    let mut submission = stranger.submit(cluster.network.sign_payment("alice", 1, "bob", 1));
+    let error = submission.wait_for_settlement().await.unwrap_err();
+    assert!(matches!(error, SubmitError::AccessDenied(_)), "{error}");
+    assert_eq!(cluster.count_stored_transactions("alice").await, 0);
+}
+
+/// Adds `carol` at `member-1`, with payments 1 to `bob`, 2 to `carol`, and a rejected 3 to `carol`.
+async fn start_with_two_banks() -> Cluster {
+    let cluster = Cluster::start().await;
+    cluster.open_account("member-1", 1, "carol").await;
+    for (sequence, payee, amount) in [(1, "bob", 11), (2, "carol", 22), (3, "carol", 1 << 40)] {
+        cluster
+            .settle_transaction(
+                cluster
+                    .network
+                    .sign_payment("alice", sequence, payee, amount),
+            )
+            .await;
+    }
+    cluster
+}
+
+/// Returns the payer and sequence of every transaction in the log that `client` can read.
+async fn list_visible_transactions(client: &Client, last_height: u64) -> Vec<String> {
+    let (mut reader, mut names) = (client.read_scoped_log(1, LogContent::Outcomes), Vec::new());
+    while reader.get_next_height() <= last_height {
+        let block = reader.read_block().await.unwrap();
+        let bodies = block
+            .iter_results()
+            .filter(|(_, outcome)| outcome.consumes_sequence())
+            .map(|(transaction, _)| transaction.get_body());
+        names.extend(bodies.map(|body| format!("{} {}", body.payer, body.sequence)));
+    }
+    names
+}
+
+#[track_caller]
+fn describe_denial(status: Status, subject: &str) -> String {
+    assert_eq!(status.code(), Code::PermissionDenied, "{status}");
+    status.message().replace(subject, "SUBJECT")
+}
+
+#[tokio::test]
+async fn a_scoped_reader_sees_its_own_member_and_learns_nothing_of_others() {
+    let cluster = start_with_two_banks().await;
+    let credential = cluster.issue_credential("member-1", &[Scope::ReadOwn]);
+    let client = cluster.create_client(&credential);
+    client.raise_high_water_mark(cluster.client.get_high_water_mark());
+    let [alice, carol] = ["alice", "carol"].map(parse_account);
+    assert_eq!(
+        client
+            .get_account(carol)
+            .await
+            .unwrap()
+            .unwrap()
+            .account
+            .balance,
+        22
+    );
+    assert!(client.get_settlement(alice, 2).await.unwrap().is_some());
+    assert!(client.get_settlement(carol, 1).await.unwrap().is_none());
+    let last_height = client.get_head_height().await.unwrap();
+    assert_eq!(
+        list_visible_transactions(&client, last_height).await,
+        ["member-1 1", "alice 2"]
+    );
+    assert_eq!(
+        list_visible_transactions(&cluster.client, last_height)
+            .await
+            .len(),
+        7
+    );
+    let mut submission = client.submit(cluster.network.sign_payment("carol", 1, "bob", 1));
+    let error = submission.wait_for_settlement().await.unwrap_err();
+    assert!(
+        error.to_string().contains("lacks the scope submit"),
+        "{error}"
+    );
+
+    let mut rpc_client = cluster.connect_with(0, &credential).await;
+    let mut denials = Vec::new();
+    for name in ["alice", "issuer-eur", "nobody"] {
+        let status = rpc_client
+            .get_account(request_account(name))
+            .await
+            .unwrap_err();
+        denials.push(describe_denial(status, &format!("account {name}")));
+    }
+    for (payer, sequence) in [
+        ("alice", 1),
+        ("alice", 3),
+        ("alice", 4),
+        ("nobody", 1),
+        ("member-0", 1),
+    ] {
+        let status = rpc_client
+            .get_settlement(request_settlement(payer, sequence))
+            .await
+            .unwrap_err();
+        denials.push(describe_denial(
+            status,
+            &format!("sequence {sequence} of {payer}"),
+        ));
+    }
+    let request = GetAccountRequest {
+        with_sequences: true,
+        ..request_account("member-0")
+    };
+    denials.push(describe_denial(
+        rpc_client.get_account(request).await.unwrap_err(),
+        "account member-0",
+    ));
+    for content in [LogContent::Transactions, LogContent::Outcomes] {
+        let status = rpc_client.read_log(request_log(content)).await.unwrap_err();
+        denials.push(describe_denial(status, "the whole log"));
+    }
+    denials.dedup();
+    assert_eq!(
+        denials,
+        ["a credential of member-1 with scope read-own cannot read SUBJECT"]
+    );
+}
+
+#[tokio::test]
+async fn a_submitter_learns_only_the_outcomes_of_what_it_submits() {
+    let cluster = start_with_two_banks().await;
+    let credential = cluster.issue_credential("member-1", &[Scope::Submit]);
+    let mut rpc_client = cluster.connect_with(0, &credential).await;
+    let payment = cluster.network.sign_payment("carol", 1, "bob", 1);
+    let mut submission = cluster.create_client(&credential).submit(payment.clone());
+    assert_eq!(
+        submission
+            .wait_for_settlement()
+            .await
+            .unwrap()
+            .get_outcome(),
+        Outcome::Settled
+    );
+    let name_submission = |request, id: Digest| GetSettlementRequest {
+        transaction_id: id.0.to_vec().into(),
+        ..request
+    };
+    let request = GetSettlementRequest {
+        minimum_height: submission.wait_for_settlement().await.unwrap().get_height(),
+        ..request_settlement("carol", 1)
+    };
+    rpc_client
+        .get_settlement(name_submission(request.clone(), payment.get_id()))
+        .await
+        .unwrap();
+    for error in [
+        rpc_client.get_settlement(request.clone()).await.err(),
+        rpc_client
+            .get_settlement(name_submission(request, Digest::ZERO))
+            .await
+            .err(),
+        rpc_client
+            .get_settlement(name_submission(
+                request_settlement("alice", 9),
+                Digest::ZERO,
+            ))
+            .await
+            .err(),
+        rpc_client.get_account(request_account("carol")).await.err(),
+        rpc_client
+            .read_log(request_log(LogContent::Settlements))
+            .await
+            .err(),
+    ] {
+        assert_eq!(
+            error.map(|status| status.code()),
+            Some(Code::PermissionDenied)
+        );
+    }
+
+    // Signed with the submitter's own key: a used sequence, an unused one and an unknown payer.
+    let probes = [("alice", 1), ("alice", 9), ("nobody", 1)].map(|(payer, sequence)| {
+        let body = TransactionBody {
+            payer: parse_account(payer),
+            sequence,
+            ..*payment.get_body()
+        };
+        Transaction::sign_body(body, &[], &derive_key("carol")).unwrap()
+    });
+    for events in submit_directly(&mut rpc_client, &probes).await {
+        let expected = Outcome::WrongKey as u32;
+        assert!(
+            matches!(events[..], [Event::Commit(_), Event::NonFinalOutcome(code)] if code == expected),
+            "{events:?}"
+        );
+    }
+}
+
+/// Waits until a log stream and a Submit stream, which were open before, end with `expected`.
+async fn open_streams(
+    mut rpc_client: RpcClient,
+    expected: &'static str,
+) -> impl Future<Output = ()> {
+    let mut log = rpc_client
+        .read_log(request_log(LogContent::Outcomes))
+        .await
+        .unwrap()
+        .into_inner();
+    let mut answers = rpc_client
+        .submit(stream::pending())
+        .await
+        .unwrap()
+        .into_inner();
+    async move {
+        let log_status = wait_for_value("the log ends", async || log.message().await.err()).await;
+        let status = wait_for_value("Submit ends", async || answers.message().await.err()).await;
+        for status in [log_status, status] {
+            assert!(status.message().contains(expected), "{status}");
+        }
+        assert_unauthenticated(&mut rpc_client, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_ends_open_streams_on_every_node_and_survives_a_lost_disk() {
+    let mut cluster = Cluster::start().await;
+    let [revoked, kept] = [(); 2].map(|()| cluster.issue_credential("member-1", &Scope::ALL));
+    let mut endings = Vec::new();
+    for index in 0..VALIDATOR_COUNT as u16 {
+        endings
+            .push(open_streams(cluster.connect_with(index, &revoked).await, "has revoked").await);
+    }
+    // A member can revoke only its own credentials.
+    for (member, credential) in [("member-2", &kept), ("member-1", &revoked)] {
+        let serial = credential.get_grant().serial;
+        cluster
+            .settle_operation(member, 1, Operation::RevokeCredential { serial })
+            .await;
+    }
+    futures_util::future::join_all(endings).await;
+    let alice = parse_account("alice");
+    assert!(
+        cluster
+            .create_client(&kept)
+            .get_account(alice)
+            .await
+            .unwrap()
+            .is_some()
+    );
+
+    cluster.nodes.pop().unwrap().stop_threads().unwrap();
+    cluster.start_next_node(false);
+    let endpoint = cluster.create_endpoint(VALIDATOR_COUNT as u16 - 1, Some(&revoked));
+    let mut rpc_client = endpoint.connect().await.unwrap();
+    wait_for_value("the node has caught up", async || {
+        let status = rpc_client
+            .get_account(request_account("alice"))
+            .await
+            .unwrap_err();
+        (status.code() == Code::Unauthenticated).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn expiry_and_key_rotation_end_a_credential_unless_the_new_key_signed_it() {
+    let cluster = Cluster::start().await;
+    let grant = Grant::create_unrestricted(
+        cluster.network.committee.get_chain_id(),
+        parse_account("member-1"),
+    );
+    let keys = ["member-1", "next"].map(derive_key);
+    let [old, both] =
+        [1, 2].map(|count| Credential::issue_in_memory(grant.clone(), &keys[..count]));
+    let rotation_ending = open_streams(cluster.connect_with(0, &old).await, "not signed by").await;
+    let mut surviving_client = cluster.connect_with(0, &both).await;
+    let expires_at_ms = get_unix_time_ms() + 5_000;
+    let expiring = Credential::issue_in_memory(
+        Grant {
+            expires_at_ms,
+            ..grant.clone()
+        },
+        &keys,
+    );
+    let expiry_ending = open_streams(cluster.connect_with(0, &expiring).await, "expired").await;
+
+    // The transaction that invalidates its own credential still gets its answers.
+    let operation = Operation::RotateKey {
+        account: grant.member,
+        key: keys[1].get_public_key(),
+    };
+    let rotation = cluster.network.sign_operation("member-1", 1, operation);
+    let mut submission = cluster.create_client(&old).submit(rotation);
+    assert_eq!(
+        submission
+            .wait_for_settlement()
+            .await
+            .unwrap()
+            .get_outcome(),
+        Outcome::Settled
+    );
+    tokio::join!(rotation_ending, expiry_ending);
+    surviving_client
+        .get_account(request_account("alice"))
+        .await
+        .unwrap();
+}

@@ -1,0 +1,10 @@
+//! The client API of real validators, through the client library and through plain gRPC calls.
+
+mod access;
+mod cluster;
+mod freshness;
+#[path = "../harness/mod.rs"]
+mod harness;
+mod limits;
+mod quotas;
+mod submissions;

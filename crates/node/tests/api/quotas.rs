@@ -1,0 +1,237 @@
+//! No member fills the others' disks or state at will.
+
+use std::sync::Arc;
+
+use vatrena_client::{
+    Scope,
+    proto::{RefusalCause, Settlement, submit_response::Event},
+    transport::RpcClient,
+};
+use vatrena_node::config::NodeConfig;
+use vatrena_types::{
+    CommitReceipt, Operation, Outcome, PaymentDetails, Transaction, TransactionBody, decode,
+    testing::derive_key,
+};
+
+use crate::cluster::{Cluster, OPENING_BALANCE, submit_directly, wait_for_value};
+
+/// Signs a payment of 60 kB.
+fn sign_large_payment(cluster: &Cluster, payer: &str, sequence: u64, amount: u64) -> Transaction {
+    let body = *cluster
+        .network
+        .sign_payment(payer, sequence, "bob", amount)
+        .get_body();
+    Transaction::sign_body(body, &[7; 60_000], &derive_key(payer)).unwrap()
+}
+
+/// Submits `transactions`, and returns the message of a refusal that contains `text`.
+async fn find_refusal(
+    rpc_client: &mut RpcClient,
+    transactions: &[Transaction],
+    text: &str,
+) -> Option<String> {
+    let events = submit_directly(rpc_client, transactions).await;
+    events.into_iter().flatten().find_map(|event| match event {
+        Event::Refusal(refusal) if refusal.message.contains(text) => {
+            assert!(refusal.cause() == RefusalCause::Overloaded && refusal.retry_after_ms > 0);
+            Some(refusal.message)
+        }
+        _ => None,
+    })
+}
+
+async fn wait_for_settlement(rpc_client: &mut RpcClient, transaction: Transaction) -> Settlement {
+    match &submit_directly(rpc_client, &[transaction]).await[0][..] {
+        [Event::Commit(_), Event::Settlement(settlement)] => settlement.clone(),
+        events => panic!("the transaction got {events:?}"),
+    }
+}
+
+#[tokio::test]
+async fn replays_are_answered_from_the_log_and_not_stored_again() {
+    let cluster = Cluster::start().await;
+    let with_sequence = cluster.network.sign_payment("alice", 1, "bob", 7);
+    let details = PaymentDetails {
+        reference: Some("invoice 1".parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    let sign_with_id = |expires_at_ms| {
+        let body = TransactionBody {
+            sequence: 0,
+            expires_at_ms,
+            ..*with_sequence.get_body()
+        };
+        Transaction::sign_with_details(body, Some(&details), &[], &derive_key("alice")).unwrap()
+    };
+    let conflicting = cluster.network.sign_payment("alice", 1, "bob", 8);
+    for (first, other) in [
+        (with_sequence.clone(), conflicting),
+        (sign_with_id(u64::MAX), sign_with_id(u64::MAX - 1)),
+    ] {
+        // Sent directly, since the library may send a second copy before the first is executed.
+        let mut rpc_client = cluster.connect_directly(1).await;
+        let first_settlement = wait_for_settlement(&mut rpc_client, first.clone()).await;
+        for events in submit_directly(&mut rpc_client, &vec![first.clone(); 200]).await {
+            let [Event::Commit(commit), Event::Settlement(settlement)] = &events[..] else {
+                panic!("a replay got {events:?}");
+            };
+            let commit_receipt = CommitReceipt {
+                transaction: first.clone(),
+                proof: decode(&commit.proof).unwrap(),
+                certificate: Arc::new(decode(&commit.certificate).unwrap()),
+            };
+            commit_receipt
+                .verify_receipt(&cluster.network.committee)
+                .unwrap();
+            assert_eq!(settlement.proof, first_settlement.proof);
+        }
+        let events = submit_directly(&mut rpc_client, &[other]).await;
+        assert!(
+            matches!(&events[0][..], [Event::Settlement(answer)] if answer.transaction == first.get_bytes())
+        );
+    }
+    // A later block than any that could hold a replay.
+    cluster.open_account("member-0", 3, "carol").await;
+    assert_eq!(cluster.count_stored_transactions("alice").await, 2);
+    assert!(cluster.get_report(1).replay_count >= 402);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failures_exhaust_the_credential_and_then_its_member_but_block_no_good_payment() {
+    let cluster = Cluster::start().await;
+    let mut sequences = 1..;
+    let mut sign_overdrafts = |count| -> Vec<_> {
+        let sign_overdraft =
+            |sequence| sign_large_payment(&cluster, "alice", sequence, 2 * OPENING_BALANCE);
+        sequences.by_ref().take(count).map(sign_overdraft).collect()
+    };
+    let credential = cluster.issue_credential("member-1", &Scope::ALL);
+    // Each round has a new connection.
+    wait_for_value("the credential's quota is exhausted", async || {
+        let mut rpc_client = cluster.connect_with(0, &credential).await;
+        find_refusal(
+            &mut rpc_client,
+            &sign_overdrafts(60),
+            "the credential has exhausted",
+        )
+        .await
+    })
+    .await;
+    let message = wait_for_value("the member's quota is exhausted", async || {
+        let credential = cluster.issue_credential("member-1", &Scope::ALL);
+        let mut rpc_client = cluster.connect_with(0, &credential).await;
+        find_refusal(
+            &mut rpc_client,
+            &sign_overdrafts(60),
+            "the member has exhausted",
+        )
+        .await
+    })
+    .await;
+    assert!(
+        message.ends_with("transactions that do not settle"),
+        "{message}"
+    );
+
+    let payment = cluster.network.sign_payment("alice", 1 << 20, "bob", 1);
+    wait_for_settlement(&mut cluster.connect_with(0, &credential).await, payment).await;
+    let overdraft = sign_overdrafts(1).remove(0);
+    wait_for_settlement(&mut cluster.connect_directly(0).await, overdraft).await;
+    assert!(cluster.get_report(0).refusal_counts["overloaded"] >= 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_members_volume_through_one_validator_counts_at_the_others() {
+    let cluster = Cluster::start_with_config(NodeConfig {
+        member_quota_mib_s: 1,
+        ..NodeConfig::default()
+    })
+    .await;
+    let mut sequences = 1..;
+    let (mut first, mut second) = (
+        cluster.connect_directly(0).await,
+        cluster.connect_directly(1).await,
+    );
+    wait_for_value("the second validator refuses", async || {
+        let sign_payment = |sequence| sign_large_payment(&cluster, "alice", sequence, 1);
+        let payments: Vec<_> = sequences.by_ref().take(100).map(sign_payment).collect();
+        submit_directly(&mut first, &payments).await;
+        let small_payment = cluster
+            .network
+            .sign_payment("alice", sequences.next()?, "bob", 1);
+        find_refusal(&mut second, &[small_payment], "exceeds member_quota_mib_s").await
+    })
+    .await;
+    let revocation =
+        cluster
+            .network
+            .sign_operation("member-0", 3, Operation::RevokeCredential { serial: 1 });
+    wait_for_settlement(&mut second, revocation).await;
+    cluster.open_account("member-1", 1, "carol").await;
+}
+
+#[tokio::test]
+async fn invalid_signatures_are_limited_across_connections() {
+    let cluster = Cluster::start().await;
+    let credential = cluster.issue_credential("member-1", &Scope::ALL);
+    let body = *cluster
+        .network
+        .sign_payment("alice", 1, "bob", 1)
+        .get_body();
+    let forgeries = vec![Transaction::sign_body(body, &[], &derive_key("bob")).unwrap(); 400];
+    let endpoint = cluster.create_endpoint(0, Some(&credential));
+    cluster.wait_for_validator(0).await;
+    // One connection's forgeries stay below the burst.
+    wait_for_value("the quota is exhausted", async || {
+        find_refusal(
+            &mut endpoint.connect().await.unwrap(),
+            &forgeries,
+            "invalid signatures",
+        )
+        .await
+    })
+    .await;
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    wait_for_settlement(&mut cluster.connect_directly(0).await, payment).await;
+}
+
+#[tokio::test]
+async fn a_nearly_full_node_refuses_payments_and_keeps_serving() {
+    let mut cluster = Cluster::start().await;
+    cluster.edit_first_config(|config| config.min_free_disk_mib = Some(1 << 40));
+    cluster.restart_nodes();
+    wait_for_value("the node reports its disk", async || {
+        let status = cluster.client.get_status(0).await.ok()?;
+        (status.refusal?.message.contains("nearly full") && status.is_current).then_some(())
+    })
+    .await;
+    let credential = cluster.issue_credential("member-0", &Scope::ALL);
+    let mut rpc_client = cluster
+        .create_endpoint(0, Some(&credential))
+        .connect()
+        .await
+        .unwrap();
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    assert!(
+        find_refusal(
+            &mut rpc_client,
+            std::slice::from_ref(&payment),
+            "nearly full"
+        )
+        .await
+        .is_some()
+    );
+    let settled = cluster.settle_transaction(payment).await;
+    assert_eq!(settled.get_outcome(), Outcome::Settled);
+    let request = vatrena_client::proto::GetAccountRequest {
+        name: "bob".to_owned(),
+        minimum_height: settled.get_height(),
+        with_sequences: false,
+    };
+    rpc_client.get_account(request).await.unwrap();
+    let revocation =
+        cluster
+            .network
+            .sign_operation("member-0", 3, Operation::RevokeCredential { serial: 1 });
+    wait_for_settlement(&mut rpc_client, revocation).await;
+}
