@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use vatrena_types::{CertificateError, Committee, DecodeError, FinalizedBlock, decode};
 
 use super::{
-    conflict::{create_evidence, find_conflict},
+    conflict::{create_evidence, find_conflict, find_finalized_hash},
     message::{MAX_RESPONSE_BYTES, get_chunk_length},
 };
 use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
@@ -108,8 +108,12 @@ fn check_conflicts(
         let index = blocks.binary_search_by_key(&height, |block| block.header.height);
         index.map_or_else(|_| get_stored(height), |index| Some(blocks[index].clone()))
     };
+    // A forged header can come with the true certificate of its height, which proves the own block.
+    let own_hash = find_finalized_hash(conflict_height, &get_stored);
     Err(FinalityProof::collect_blocks(block_height, get_block)
-        .filter(|proof| proof.verify_hash(committee, conflict_height).is_ok())
+        .filter(|proof| {
+            (proof.verify_hash(committee, conflict_height)).is_ok_and(|hash| Some(hash) != own_hash)
+        })
         .map_or(ResponseError::WrongHeader(block_height), |proof| {
             ResponseError::Fork(create_evidence(
                 conflict_height,

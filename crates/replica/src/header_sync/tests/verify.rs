@@ -38,6 +38,22 @@ fn block_is_proven_by_its_certificate_or_by_a_proven_child() {
 }
 
 #[test]
+fn forged_header_with_the_true_certificate_is_no_fork() {
+    let network = TestNetwork::new(4);
+    let chain = create_chain(&network, 3, |_| true);
+    let forged = FinalizedBlock {
+        certificate: chain[1].certificate.clone(),
+        ..forge_block(&chain[1], 2)
+    };
+    for stored in [&chain[..], &chain[2..]] {
+        assert_eq!(
+            list_proven(&network, std::slice::from_ref(&forged), stored),
+            Err(ResponseError::WrongHeader(2))
+        );
+    }
+}
+
+#[test]
 fn stripped_certificates_limit_what_a_response_contributes() {
     let network = TestNetwork::new(4);
     let chain = create_chain(&network, 100, |height| height == 100);
