@@ -6,7 +6,7 @@ A bulk run can die at any point, and be repeated on another machine with a copy 
 has re-saved. The ledger deduplicates by (payer, sequence) only, so every row needs a sequence that
 follows from the file alone. An account stores its used sequences as at most 65,536 ranges.
 
-## Options for a row's sequence
+## First design: a sequence for each row
 
 Only the last two were built; the others fell to the counterexample given.
 
@@ -33,6 +33,66 @@ time; the manual promises safe edits only for the `sequence` column.
 Generated sequences were first planned above 2^62. They have 15 digits instead, because a spreadsheet
 rounds longer numbers when it opens the report, and JSON parsers round above 2^53.
 
+## Second design: identities that the ledger enforces
+
+The first design paid wrongly when it was used as a bank would use it. A row's identity was its rank, and
+the comparison that guarded it was a read. A file and a copy with one more row, run at once under one batch
+id, paid a row twice in 5 of 10 runs, and in 5 of 5 when the second run asked a validator that was cut off.
+A changed payer paid everyone again, since sequences belong to a payer. One UETR under a new `MsgId` was
+paid twice, and a new payment under a reused `MsgId` was reported settled on the old one's receipt.
+
+The ledger now consumes ids per member. What remained was the id of a CSV row that has none.
+
+| Option | Fails when |
+|---|---|
+| Batch id and the row's content | An amount or a payee is corrected: the row is paid again |
+| Batch id, payee and the occurrence number | The payee is corrected. With two rows for one payee, an insertion shifts the numbers |
+| Any column named `id` | It is usually a row number, which an insertion shifts. Scoped by the batch id, a rerun that omits the option pays again |
+| The first row carries the digest of all rows | Versions of the file disagree on which row is first, and an edit of that row needs the same special case anyway |
+| Reserve the batch id for the digest of all rows, then send | Never pays twice, but refuses an append |
+
+No function of a row's content can tell an edit from a new row, so the last was built. The reservation is a
+transaction, and its receipt decides: in the test of ten races exactly one version won each. It costs one
+more round trip per run. A file that must grow gets a `payment_id` column.
+
+Equal content under an equal id proves less than it seems: February's rows 1 and 2 equal January's. So each
+payment names its source (the digest of its file, its batch id, or its `MsgId` and creation time), and an
+equal payment from another source is a `duplicate`, which is neither settled nor rejected. Only a UETR is
+taken to be the same payment wherever it comes from.
+
+`TxId` is unique only "for a pre-agreed period". Qualifying it with the date would pay a message twice that
+is resent the next day, and leaving it out would pay twice when the UETR is lost or regenerated. Both are
+ids, and a taken `TxId` is dropped only when the UETR and the transfer both differ.
+
+Trying the result as a user, and reviewing it, showed more holes, all closed:
+
+- An edit from a payer at one member to a payer at another escaped the reservation. A client that holds
+  several members' keys now also reserves at the first of them.
+- Files that differed only in a date column had one digest. The digest has the year, and month and day in
+  ascending order, so that `02/03` and `03.02.` agree.
+- A spreadsheet saves the id `0012` as `12`, which is a new payment. Such ids are refused from the start.
+- A paid transaction was reported `RJCT` when a later copy was invalid. A refused row's ids are looked up.
+
+What version 0.1.0 paid is found by reading its sequences, which no current client consumes. That read is
+bounded in age, not enforced by the ledger, and cannot see an old payment that returns under a new `MsgId`.
+
+## Readers
+
+Matching elements at any depth let an amount in `SplmtryData` set the currency, and ignoring unknown
+columns paid yen as euros. Each transaction is now flattened into leaves with full paths. The reader takes
+the ones that it understands, forwards or ignores listed subtrees, and refuses what is left, so a new
+element is refused by default. The lists follow the schemas of versions 2 to 13. A return beside credit
+transfers refuses the whole file, because the same position may hold a recall of one of them.
+
+Streaming was not built: the reservation and the totals need all rows before the first is sent, so the rows
+are the memory, not the text. The caps on bytes and rows were not enough: 100 one-letter columns expand
+50-fold, hence a budget for parsed rows. Under a 2 GiB address space, four of 15 extreme files still aborted
+in decoding, which held three copies of the text and reserved three times its size. It now uses one bounded buffer.
+`statement` aborted at 1,330,000 entries once it kept their details, and now spools them to a temporary file.
+
+Of 93 mechanical variants of a CSV and a pacs.008 sample, none was misread. One ordinary form was refused:
+the heading `AMOUNT`, whose first three letters were taken for a currency.
+
 ## Content, not ids
 
 The id covers `expires_at_ms`, so a rerun's transaction never has the first one's id. A fixed expiry
@@ -46,7 +106,7 @@ random start under a file lock, and draws a new start if a receipt shows any oth
 
 ## Speed of a rerun
 
-1,000,000 rows, four validators on one shared machine (load average 16 to 80).
+1,000,000 rows of the first design, four validators on one shared machine (load average 16 to 80).
 
 | Step | Time |
 |---|---|
@@ -61,6 +121,9 @@ rows again would have taken about as long as the first run, but adds a million d
 and finds conflicts only after sending. Reading the log yields 400,000 to 500,000 outcomes a second.
 It is wasteful when the rows are sparse in the log, so a scan stops once it has cost 512 lookups more
 than it has saved. All 1,000,000 heights of a rerun's report matched the account statement.
+
+With ids, a rerun was first left to send every row again: 51.5 s, against 21.8 s for the first run. Reading
+the log from the first row's height brought it to 8.2 s (single runs, load average 20 to 45).
 
 The check of payees still makes one read per distinct account (50,000 in 2.5 s). A call that proves
 many accounts at once would remove that cost.

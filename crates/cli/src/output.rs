@@ -81,16 +81,19 @@ pub fn format_timestamp(timestamp_ms: u64) -> String {
 pub fn write_csv<const COLUMN_COUNT: usize>(
     output: impl Write,
     header: &str,
-    mut records: impl Iterator<Item = [String; COLUMN_COUNT]>,
+    records: impl Iterator<Item = io::Result<[String; COLUMN_COUNT]>>,
 ) -> io::Result<()> {
+    let convert_error = |error: csv::Error| match error.into_kind() {
+        csv::ErrorKind::Io(error) => error,
+        kind => io::Error::other(format!("{kind:?}")),
+    };
     let mut writer = csv::Writer::from_writer(output);
     writer
         .write_record(header.split(','))
-        .and_then(|()| records.try_for_each(|record| writer.write_record(record)))
-        .map_err(|error| match error.into_kind() {
-            csv::ErrorKind::Io(error) => error,
-            kind => io::Error::other(format!("{kind:?}")),
-        })?;
+        .map_err(convert_error)?;
+    for record in records {
+        writer.write_record(record?).map_err(convert_error)?;
+    }
     writer.flush()
 }
 

@@ -486,6 +486,60 @@ fn read_details_as_the_creditor(network: &mut Network) {
         .assert_exit(4);
 }
 
+#[test]
+fn banks_pay_and_read_with_their_own_credentials() {
+    let mut network = Network::start();
+    for index in 0..3 {
+        let name = format!("validator-{index}/node.toml");
+        let config = network.devnet.read_file(&name);
+        assert!(config.contains("anonymous_access = true"), "{config}");
+        network
+            .devnet
+            .write_file(&name, config.replace("anonymous_access = true", ""));
+        let issue = format!(
+            "credential issue bank-{index} --member member-{index} --scope submit,read-own"
+        );
+        network.devnet.run_command(&issue).assert_exit(0);
+        network.devnet.write_file(
+            &format!("bank-{index}.toml"),
+            format!("credential = \"bank-{index}.pem\""),
+        );
+    }
+    network.devnet.restart_network();
+
+    let rows = format!("payer,payee,amount\n{}", "acme,emma,1\n".repeat(200));
+    for _ in 0..2 {
+        network
+            .pay_text(&rows, "--batch-id own --config bank-0.toml")
+            .assert_exit(0)
+            .assert_contains("200 settled");
+        network
+            .pay_case("structured-remittance.xml", "--config bank-0.toml")
+            .assert_exit(0);
+    }
+    network
+        .pay_case("payroll.csv", "--batch-id own --config bank-0.toml")
+        .assert_exit(1)
+        .assert_contains("other rows");
+    network.assert_credits(&[("emma", 300)]);
+
+    let run_as = |index: u16, arguments: &str| {
+        network
+            .devnet
+            .run_command(&format!("{arguments} --config bank-{index}.toml"))
+    };
+    let lookup = format!("lookup --uetr {SHARED_UETR}");
+    for (index, arguments) in [(0, lookup.as_str()), (1, &lookup), (1, "statement emma")] {
+        run_as(index, arguments)
+            .assert_exit(0)
+            .assert_contains("INV-4562");
+    }
+    run_as(2, &lookup).assert_exit(4);
+    run_as(2, "statement emma")
+        .assert_exit(1)
+        .assert_contains("access denied");
+}
+
 /// `fixtures/README.md` lists what the network has paid.
 #[test]
 fn files_that_version_0_1_0_paid_are_not_paid_again() {

@@ -2,8 +2,6 @@
 
 use vatrena_types::CurrencyCode;
 
-use crate::amount::split_currency;
-
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Column {
     Payer,
@@ -32,11 +30,20 @@ impl Column {
     /// Returns the column that `heading` names. `Amount (EUR)` also names a currency.
     pub fn parse(heading: &str, ignored_columns: &[String]) -> (Self, Option<CurrencyCode>) {
         let name = normalize_heading(heading);
-        let (rest, currency) = split_currency(heading.trim().trim_end_matches([')', ']']));
-        if normalize_heading(rest) == "amount" {
-            return (Self::Amount, currency.and_then(|code| code.parse().ok()));
-        }
         let is_ignored = (ignored_columns.iter()).any(|other| normalize_heading(other) == name);
+        if let Some(suffix) = name.strip_prefix("amount").filter(|_| !is_ignored) {
+            let code = suffix.trim_end_matches([')', ']']).to_ascii_uppercase();
+            let code = code
+                .strip_prefix("IN")
+                .filter(|rest| rest.len() == 3)
+                .unwrap_or(&code);
+            // `Amount Due` names no currency.
+            match code.parse() {
+                _ if suffix.is_empty() => return (Self::Amount, None),
+                Ok(currency) if heading.contains(code) => return (Self::Amount, Some(currency)),
+                _ => {}
+            }
+        }
         let column = match name.as_str() {
             _ if is_ignored && !heading.trim().is_empty() => Self::Ignored,
             "payer" | "from" | "debtor" => Self::Payer,
@@ -56,8 +63,9 @@ impl Column {
             "description" => Self::Attribute("description"),
             "purpose" => Self::Attribute("purpose"),
             "invoice" | "invoicenumber" => Self::Attribute("invoice"),
-            "id" | "no" | "nr" | "#" | "line" | "row" | "name" | "note" | "notes" | "comment"
-            | "comments" | "department" | "costcenter" | "employeeid" | "email" => Self::Ignored,
+            "id" | "no" | "nr" | "#" | "line" | "row" | "name" | "note" | "notes" | "remark"
+            | "remarks" | "comment" | "comments" | "department" | "costcenter" | "employeeid"
+            | "email" => Self::Ignored,
             _ => Self::Unknown,
         };
         (column, None)

@@ -38,7 +38,7 @@ fn describe_rows(text: &str) -> Vec<String> {
 
 #[test]
 fn reads_a_spreadsheet_export() {
-    let text = "sep=;\r\nPayroll, March\r\n\r\n Amount ;To;FROM;Memo;Note;team_name;Unused;\r\n\r\n\
+    let text = "sep=;\r\nPayroll, March\r\n\r\n AMOUNT ;To;FROM;Memo;Note;team_name;Unused;\r\n\r\n\
                 1.234,50 €;bob;alice;\"two\nlines\";x;y;;\r\n;;;;;\r\n  \r\n7;alice;bob;Cafe\u{301};;;;";
     assert_eq!(
         describe_rows(text),
@@ -168,6 +168,7 @@ fn names_the_cause_of_each_refusal() {
             "Value date;31.12.2027\nfrom;to;amount\na;b;1\n",
             "line 1: Value date \"31.12.2027\" is after",
         ),
+        ("from,to,Amount in JPY\na,b,€1\n", "in both JPY and EUR"),
         ("alice,bob,1\n", "is a header"),
         ("from,to,amount\n", "no payments"),
         (&long_row, "line 4 has more than"),

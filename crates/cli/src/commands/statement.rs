@@ -3,11 +3,12 @@
 //! The entries come from the verified log with its certified outcomes, so none can be missing. The
 //! running balance is computed backward from the account's proven balance.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
+use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use vatrena_client::{Client, LogContent};
@@ -43,10 +44,11 @@ pub struct Arguments {
 }
 
 /// One debit or credit, or a rejected payment.
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Entry {
     height: u64,
     timestamp_ms: u64,
-    kind: &'static str,
+    kind: String,
     counterparty: AccountId,
     /// Negative for a debit.
     amount: i128,
@@ -65,6 +67,46 @@ impl Entry {
     }
 }
 
+/// The entries wait in a temporary file until the opening balance is known.
+struct Spool {
+    file: BufWriter<File>,
+    entry_count: usize,
+    /// Entries from this time on are not listed.
+    end_ms: u64,
+    listed_sum: i128,
+    total_sum: i128,
+}
+
+impl Spool {
+    fn create_file(end_ms: u64) -> io::Result<Self> {
+        Ok(Self {
+            file: BufWriter::new(tempfile::tempfile()?),
+            entry_count: 0,
+            end_ms,
+            listed_sum: 0,
+            total_sum: 0,
+        })
+    }
+
+    fn push_entry(&mut self, entry: Entry) -> Result<()> {
+        self.total_sum += entry.get_movement();
+        if entry.timestamp_ms < self.end_ms {
+            self.listed_sum += entry.get_movement();
+            self.entry_count += 1;
+            entry
+                .serialize(&mut self.file)
+                .context("cannot write a temporary file")?;
+        }
+        Ok(())
+    }
+
+    fn into_entries(self) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
+        let mut reader = BufReader::new(self.file.into_inner()?);
+        reader.rewind()?;
+        Ok((0..self.entry_count).map(move |_| Entry::deserialize_reader(&mut reader)))
+    }
+}
+
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     arguments.out.as_deref().map(check_writable).transpose()?;
@@ -76,37 +118,29 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         Some(date) => find_first_height(client, convert_to_ms(date)?, last_height).await?,
         None => 1,
     };
-    let mut entries = read_entries(client, &arguments, first_height, last_height).await?;
-    let opening_balance = i128::from(proof.account.balance) - sum_amounts(&entries);
-    if let Some(date) = arguments.until {
-        let end_ms = convert_to_ms(date.tomorrow()?)?;
-        entries.retain(|entry| entry.timestamp_ms < end_ms);
-    }
+    let end_ms = match arguments.until {
+        Some(date) => convert_to_ms(date.tomorrow()?)?,
+        None => u64::MAX,
+    };
+    let mut spool = Spool::create_file(end_ms).context("cannot create a temporary file")?;
+    read_entries(client, &arguments, first_height, last_height, &mut spool).await?;
+    let opening_balance = i128::from(proof.account.balance) - spool.total_sum;
+    let (entry_count, closing_balance) = (spool.entry_count, opening_balance + spool.listed_sum);
 
     match &arguments.out {
-        Some(path) => std::fs::File::create(path)
-            .and_then(|file| write_entries(file, currency, opening_balance, &entries))
+        Some(path) => File::create(path)
+            .and_then(|file| write_entries(file, currency, opening_balance, spool))
             .with_context(|| format!("cannot write {}", path.display()))?,
-        None => write_entries(
-            std::io::stdout().lock(),
-            currency,
-            opening_balance,
-            &entries,
-        )
-        .map_err(convert_stdout_error)?,
+        None => write_entries(std::io::stdout().lock(), currency, opening_balance, spool)
+            .map_err(convert_stdout_error)?,
     }
     print_diagnostic(format_args!(
-        "{} entries; opening balance {}, closing balance {} {}; verified up to height {last_height}",
-        entries.len(),
+        "{entry_count} entries; opening balance {}, closing balance {} {}; verified up to height {last_height}",
         format_amount(opening_balance, currency.decimals),
-        format_amount(opening_balance + sum_amounts(&entries), currency.decimals),
+        format_amount(closing_balance, currency.decimals),
         currency.code,
     ));
     Ok(Exit::Success)
-}
-
-fn sum_amounts(entries: &[Entry]) -> i128 {
-    entries.iter().map(Entry::get_movement).sum()
 }
 
 /// Returns the Unix time at which `date` starts in UTC.
@@ -138,10 +172,10 @@ async fn read_entries(
     arguments: &Arguments,
     first_height: u64,
     last_height: u64,
-) -> Result<Vec<Entry>> {
+    spool: &mut Spool,
+) -> Result<()> {
     let progress_bar = create_progress_bar(last_height + 1 - first_height, "blocks");
     let mut reader = client.read_scoped_log(first_height, LogContent::Outcomes);
-    let mut entries = Vec::new();
     while reader.get_next_height() <= last_height {
         let block = reader.read_block().await?;
         for (transaction, outcome) in block.iter_results() {
@@ -160,24 +194,21 @@ async fn read_entries(
                 [(debited, credited, -amount), (credited, debited, amount)]
             {
                 if party == arguments.account {
-                    entries.push(Entry {
+                    spool.push_entry(Entry {
                         height: block.header.height,
                         timestamp_ms: block.header.timestamp_ms,
-                        kind,
+                        kind: kind.to_owned(),
                         counterparty,
                         amount,
                         outcome,
-                        // A clone would keep the whole batch in memory.
-                        transaction: Transaction::decode(Bytes::copy_from_slice(
-                            transaction.get_bytes(),
-                        ))?,
-                    });
+                        transaction: transaction.clone(),
+                    })?;
                 }
             }
         }
         progress_bar.inc(1);
     }
-    Ok(entries)
+    Ok(())
 }
 
 /// Returns the kind, the debited account, the credited account and the amount of a movement.
@@ -195,11 +226,12 @@ fn write_entries(
     output: impl Write,
     currency: &Currency,
     mut balance: i128,
-    entries: &[Entry],
-) -> std::io::Result<()> {
+    spool: Spool,
+) -> io::Result<()> {
     let header = "time,height,type,counterparty,amount,balance,currency,signer,sequence,remittance,\
                   outcome,uetr,reference,end_to_end_id,debtor_name,creditor_name,details";
-    let records = entries.iter().map(|entry| {
+    let records = spool.into_entries()?.map(|entry| {
+        let entry = entry?;
         balance += entry.get_movement();
         let (transaction, no_details) = (&entry.transaction, PaymentDetails::default());
         let (body, details) = (
@@ -213,10 +245,10 @@ fn write_entries(
         let other_details = (list_details(transaction).into_iter())
             .filter(|(name, _)| !["end_to_end_id", "debtor_name", "creditor_name"].contains(name))
             .map(|(name, text)| format!("{name}: {text}"));
-        [
+        Ok([
             format_timestamp(entry.timestamp_ms),
             entry.height.to_string(),
-            entry.kind.to_owned(),
+            entry.kind.clone(),
             entry.counterparty.to_string(),
             format_amount(entry.get_movement(), currency.decimals),
             format_amount(balance, currency.decimals),
@@ -231,7 +263,7 @@ fn write_entries(
             escape_spreadsheet_cell(&details.debtor_name),
             escape_spreadsheet_cell(&details.creditor_name),
             escape_spreadsheet_cell(&Vec::from_iter(other_details).join(" / ")),
-        ]
+        ])
     });
     write_csv(output, header, records)
 }

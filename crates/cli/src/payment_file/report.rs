@@ -235,5 +235,5 @@ pub fn write_report(
             ])
         },
     );
-    write_csv(output, header, records)
+    write_csv(output, header, records.map(Ok))
 }
