@@ -493,9 +493,10 @@ fn banks_pay_and_read_with_their_own_credentials() {
         let name = format!("validator-{index}/node.toml");
         let config = network.devnet.read_file(&name);
         assert!(config.contains("anonymous_access = true"), "{config}");
-        network
-            .devnet
-            .write_file(&name, config.replace("anonymous_access = true", ""));
+        network.devnet.write_file(
+            &name,
+            config.replace("anonymous_access = true", "anonymous_access = false"),
+        );
         let issue = format!(
             "credential issue bank-{index} --member member-{index} --scope submit,read-own"
         );
