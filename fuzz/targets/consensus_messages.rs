@@ -13,7 +13,7 @@ use vatrena_consensus::{
 use vatrena_fuzz::{
     BATCHES, BLOCKS, NETWORK, VALIDATOR_COUNT, join_parts, split_parts, write_seeds,
 };
-use vatrena_node::control::wire::{ControlFrame, ENVELOPE_BYTES};
+use vatrena_replica::control_plane::{ControlFrame, ENVELOPE_BYTES};
 use vatrena_types::{
     BlockFields, BlockHeader, CommitVote, Proposal, Signature, Signer, ValidatorIndex, Vote,
 };
@@ -184,7 +184,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
             finalized_height: 0,
         },
         Message::Vote { block, signature },
-        Message::QuorumCertificate(lock.clone()),
+        Message::Lock(lock.clone()),
         Message::CommitCertificate(Arc::new(NETWORK.certify_statement(CommitVote(block)))),
         Message::Blame { view: 1, signature },
     ];

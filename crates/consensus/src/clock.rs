@@ -1,9 +1,19 @@
-//! Time as the state machine sees it.
+//! Time as the state machine sees it, and barriers (S1).
 //!
 //! There is no timer queue. A rule asks whether its deadline has expired, and a negative answer
-//! schedules a tick. Every rule runs on every tick, so a condition and its wake-up cannot disagree.
+//! schedules a tick or a barrier. Every rule runs after both, so a condition and its wake-up cannot
+//! disagree.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
+
+use crate::BarrierToken;
+
+/// Forgetting a barrier only lengthens a wait, because the next one stands in for it.
+const MAX_REMEMBERED_BARRIERS: usize = 1_024;
+/// Forgetting a stall only shortens a blame timeout.
+const MAX_REMEMBERED_STALLS: usize = 16;
+/// An input that comes this long after the machine's deadline shows that the thread did not run.
+const MIN_STALL: Duration = Duration::from_millis(10);
 
 /// A reading of both clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,9 +28,15 @@ pub struct Now {
 pub(crate) struct Clock {
     pub now: Duration,
     pub wall_ms: u64,
-    /// Every message that arrived before this time has been handled.
-    tick_time: Duration,
     next_deadline: Duration,
+    last_token: BarrierToken,
+    /// Whether the barrier of `last_token` has yet to be handed to the driver.
+    is_barrier_pending: bool,
+    barrier_requested_at: Option<Duration>,
+    /// The barriers that have passed and their start times, in ascending order.
+    barriers: VecDeque<(BarrierToken, Duration)>,
+    /// The end and the length of each recent stall.
+    stalls: VecDeque<(Duration, Duration)>,
 }
 
 impl Clock {
@@ -28,18 +44,42 @@ impl Clock {
         Self {
             now: now.monotonic,
             wall_ms: now.wall_ms,
-            tick_time: now.monotonic,
             next_deadline: now.monotonic,
+            last_token: BarrierToken::default(),
+            is_barrier_pending: false,
+            barrier_requested_at: None,
+            barriers: VecDeque::new(),
+            stalls: VecDeque::new(),
         }
     }
 
-    pub fn set_time(&mut self, now: Now) {
-        self.now = self.now.max(now.monotonic);
+    /// Sets the time, and returns how long ago the previous input was.
+    pub fn advance_time(&mut self, now: Now) -> Duration {
+        let previous = self.now;
+        self.now = previous.max(now.monotonic);
         self.wall_ms = now.wall_ms;
+        let lateness = self.now.saturating_sub(self.next_deadline.max(previous));
+        if lateness >= MIN_STALL {
+            self.stalls.truncate(MAX_REMEMBERED_STALLS - 1);
+            self.stalls.push_front((self.now, lateness));
+        }
+        self.now - previous
     }
 
-    pub fn start_tick(&mut self, tick_time: Duration) {
-        self.tick_time = self.tick_time.max(tick_time);
+    /// Returns the total length of the stalls that ended after `start`.
+    pub fn get_stalled_time(&self, start: Duration) -> Duration {
+        let stalls = self.stalls.iter().take_while(|(end, _)| *end > start);
+        stalls.map(|(_, length)| *length).sum()
+    }
+
+    /// Returns the length of the latest stall.
+    pub fn get_last_stall(&self) -> Duration {
+        self.stalls
+            .front()
+            .map_or(Duration::ZERO, |(_, length)| *length)
+    }
+
+    pub fn start_tick(&mut self) {
         self.next_deadline = Duration::MAX;
     }
 
@@ -51,20 +91,57 @@ impl Clock {
         self.next_deadline = self.next_deadline.min(deadline);
     }
 
-    /// Returns whether a tick has confirmed `deadline`. For conclusions drawn from silence.
+    /// Returns the token of a barrier that begins after every message of this input is written.
+    pub fn request_barrier(&mut self) -> BarrierToken {
+        if !std::mem::replace(&mut self.is_barrier_pending, true) {
+            self.last_token.0 += 1;
+            self.barrier_requested_at = Some(self.now);
+        }
+        self.last_token
+    }
+
+    pub fn take_barrier_request(&mut self) -> Option<BarrierToken> {
+        std::mem::take(&mut self.is_barrier_pending).then_some(self.last_token)
+    }
+
+    pub fn complete_barrier(&mut self, token: BarrierToken, started_at: Duration) {
+        assert!(token <= self.last_token, "{token:?} was never requested");
+        if !self.has_barrier_passed(token) {
+            if self.barriers.len() == MAX_REMEMBERED_BARRIERS {
+                self.barriers.pop_front();
+            }
+            self.barriers.push_back((token, started_at));
+        }
+    }
+
+    pub fn has_barrier_passed(&self, token: BarrierToken) -> bool {
+        self.barriers.back().is_some_and(|(last, _)| *last >= token)
+    }
+
+    /// Returns whether a barrier has passed that began `wait` after that of `token`.
+    pub fn has_waited(&mut self, token: BarrierToken, wait: Duration) -> bool {
+        let index = self.barriers.partition_point(|(passed, _)| *passed < token);
+        let started_at = self.barriers.get(index).map(|(_, time)| *time);
+        started_at.is_some_and(|started_at| self.has_expired(started_at + wait))
+    }
+
+    /// Returns whether every message that arrived by `deadline` has been handled. For conclusions
+    /// drawn from silence.
     pub fn has_expired(&mut self, deadline: Duration) -> bool {
-        self.compare_deadline(deadline, self.tick_time)
+        if (self.barriers.back()).is_some_and(|(_, started_at)| *started_at >= deadline) {
+            return true;
+        }
+        if self.has_passed(deadline) && self.barrier_requested_at < Some(deadline) {
+            self.request_barrier();
+        }
+        false
     }
 
     /// Returns whether `deadline` is in the past, even if messages are pending. For pacing.
     pub fn has_passed(&mut self, deadline: Duration) -> bool {
-        self.compare_deadline(deadline, self.now)
-    }
-
-    fn compare_deadline(&mut self, deadline: Duration, time: Duration) -> bool {
-        if deadline > time {
+        if deadline > self.now {
             self.schedule_tick(deadline);
         }
-        deadline <= time
+        deadline <= self.now
     }
 }

@@ -1,16 +1,17 @@
 //! What passes between the state machine and its driver.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BatchId, BlockHeader, BlockRef, Digest, FinalizedBlock, ValidatorIndex, ValidatorSet,
+    BatchId, BlockHeader, BlockRef, CommitCertificate, Digest, FinalizedBlock, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::{Equivocation, LeaderStage, Message, Phase, WalRecord};
 
-/// Identifies an [`Action::AwaitFlush`]. Tokens increase, and reporting one reports all earlier ones.
+/// Identifies an [`Action::StartBarrier`]. Tokens increase, and reporting one reports all earlier ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FlushToken(pub u64);
+pub struct BarrierToken(pub u64);
 
 /// Identifies an [`Action::SyncWal`]. Tokens increase, and reporting one reports all earlier ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,12 +34,16 @@ pub enum Input {
         peer: ValidatorIndex,
         round_trip: Option<Duration>,
     },
-    /// Lets timers act. Every message that had arrived by the accompanying time has been handled.
+    /// The time of [`crate::Consensus::get_next_deadline`] has come.
     Tick,
-    /// The process or its control sockets did not run for a while. Restarts every wait.
-    Stalled,
-    /// Every urgent message that preceded the token is in the kernel, or its connection is closed.
-    Flushed(FlushToken),
+    /// Peers may have been unable to send to this validator, because it did not read (S4).
+    InputInterrupted,
+    /// Every message that had reached this host by `started_at` has been handled. At that time,
+    /// every urgent message before the token was in the kernel, or its connection was closed.
+    BarrierPassed {
+        token: BarrierToken,
+        started_at: Duration,
+    },
     /// Every write-ahead log action that preceded the token is durable.
     Synced(SyncToken),
     /// The batch and its unordered ancestors are verified and durable. Reported for every batch of
@@ -74,8 +79,8 @@ pub enum Action {
         message: Message,
         urgency: Urgency,
     },
-    /// Asks for [`Input::Flushed`].
-    AwaitFlush(FlushToken),
+    /// Asks for [`Input::BarrierPassed`] (S1).
+    StartBarrier(BarrierToken),
     AppendWal(WalRecord),
     /// Atomically replaces the whole write-ahead log with these records.
     RewriteWal(Vec<WalRecord>),
@@ -94,11 +99,17 @@ pub enum Action {
     /// Verified evidence against a leader, to be stored and reported. At most one per view.
     Equivocation(Box<Equivocation>),
     /// A commit certificate contradicts the finalized chain, so the fault model was exceeded. The
-    /// validator must stop.
+    /// machine ignores all further input, and the validator must stop.
     SafetyViolation {
         finalized: BlockRef,
-        conflicting: BlockRef,
+        certificate: Arc<CommitCertificate>,
+        /// From the child of another block at the finalized height up to the certified block. Empty
+        /// if the certificate itself is for that height.
+        headers: Vec<BlockHeader>,
     },
+    /// A valid commit certificate for a height too old for this machine to remember. The node must
+    /// compare it with its log.
+    CheckCertificate(Arc<CommitCertificate>),
     /// For logs and metrics only.
     Report(Event),
 }
@@ -110,6 +121,9 @@ pub enum Event {
         view: u64,
         first_votable_round: u64,
     },
+    /// After a long stall, the validator does not vote until it has the peers' states again.
+    RecoveryStarted,
+    RecoveryFinished,
     ViewEntered {
         view: u64,
         leader: ValidatorIndex,
@@ -158,6 +172,8 @@ pub enum Violation {
     Certificate,
     #[error("invalid vote or commit vote")]
     Vote,
+    #[error("invalid blame")]
+    Blame,
     #[error("invalid leader signature")]
     LeaderSignature,
     #[error("invalid equivocation evidence")]
@@ -184,6 +200,8 @@ pub struct ConsensusStatus {
     /// The peers that have finished start-up and were heard within 3Δ.
     pub live_peers: ValidatorSet,
     pub timely_peers: ValidatorSet,
+    /// The leaders that this instance has seen equivocate.
+    pub equivocators: ValidatorSet,
     /// The number of headers in memory.
     pub header_count: usize,
 }

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    BatchId, BlockHeader, BlockRef, Certificate, CommitCertificate, DecodeError, Digest,
-    QuorumCertificate, Signature, Statement, decode, encode,
+    BatchId, BlockHeader, BlockRef, Certificate, CommitCertificate, DecodeError, Digest, Signature,
+    Statement, decode, encode,
 };
 
-use crate::{Attestation, Complaint, Equivocation, Poll, SignedAttestation, SignedProposal};
+use crate::{
+    Attestation, Complaint, Equivocation, Poll, SignedAttestation, SignedProposal, VoteCertificate,
+};
 
-pub const MESSAGE_VERSION: u8 = 1;
+pub const MESSAGE_VERSION: u8 = 2;
 
 /// Returns the largest encoded message: 4,096 bytes per 64 validators or part thereof.
 pub fn get_message_limit(validator_count: usize) -> usize {
@@ -89,33 +91,35 @@ pub enum Message {
     /// A5, from a lane's owner to all, and from them to the leader.
     Complaint(Arc<Complaint>),
 
-    /// C1, from the leader before round 0: the quorum certificate of its parent.
-    ParentCertificate(Arc<QuorumCertificate>),
+    /// C1, from the leader before round 0: the certificate of its parent.
+    ParentCertificate(VoteCertificate),
     /// C1, from the leader to all, with its signature on [`vatrena_types::Proposal`].
     Proposal {
         header: BlockHeader,
         signature: Signature,
     },
-    /// C1, to all: the sender accepted the proposal.
+    /// C2, to all: the sender accepted the proposal.
     Echo {
         proposal: SignedProposal,
         finalized_height: u64,
+        /// A signature on [`crate::FastVote`].
+        fast_vote: Option<Signature>,
     },
     /// C0, to all.
     Equivocation(Box<Equivocation>),
-    /// C2, to the leader, with a signature on [`vatrena_types::Vote`].
+    /// C2, to all, with a signature on [`vatrena_types::Vote`].
     Vote {
         block: BlockRef,
         signature: Signature,
     },
-    /// C3, from the leader to all; C5, from everyone who enters a view: its lock.
-    QuorumCertificate(Arc<QuorumCertificate>),
-    /// C3, to the leader, with a signature on [`vatrena_types::CommitVote`].
+    /// S2, to all: the sender's lock.
+    Lock(VoteCertificate),
+    /// C3, to all, with a signature on [`vatrena_types::CommitVote`].
     CommitVote {
         block: BlockRef,
         signature: Signature,
     },
-    /// C4, from the leader to all, or in answer to a request.
+    /// C8, in answer to a request, and before a round 0 that extends it.
     CommitCertificate(Arc<CommitCertificate>),
 
     /// C6, to all, with a signature on [`Blame`].
@@ -128,12 +132,12 @@ pub enum Message {
     /// C5, to all: the sender has durably left every view below `view`.
     Status {
         view: u64,
-        lock: Option<Arc<QuorumCertificate>>,
+        lock: Option<VoteCertificate>,
     },
     /// C5, to the leader: `view` is active at the sender.
     NewView {
         view: u64,
-        lock: Option<Arc<QuorumCertificate>>,
+        lock: Option<VoteCertificate>,
     },
 
     /// C7: asks for the receiver's state, which is a sequence of ordinary messages.

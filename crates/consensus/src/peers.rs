@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
 use crate::{Phase, clock::Clock, config::Settings};
@@ -11,16 +12,19 @@ const MUTE_DURATION: Duration = Duration::from_secs(10);
 
 /// Work that a peer can cause. Refusing any of it is safe, and an honest peer stays below every limit.
 ///
-/// The limits also bound what a liar can make one honest validator send to another. The driver's
-/// receive limit must exceed that, or it would delay honest messages beyond Δ.
+/// The limits also bound what a Byzantine validator can make one honest validator send to another.
+/// The driver's receive limit must exceed that, or it would delay honest messages beyond Δ.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Work {
     /// Accepting a proposal of this leader, which causes an echo to every peer.
     Acceptance,
+    /// Charged to this validator itself.
+    LockPublication,
     LeaderPoll,
     OwnerPoll,
     Complaint,
     ParentCertificate,
+    OldCommitCertificate,
     State,
     ViewRepair,
     CommitRequest,
@@ -30,22 +34,24 @@ pub(crate) enum Work {
 impl Work {
     const KIND_COUNT: usize = Self::HeaderRequest as usize + 1;
 
-    /// Returns the sustained interval and the burst size.
-    fn get_limit(self, settings: &Settings) -> (Duration, u32) {
+    fn get_limit(self, settings: &Settings) -> RateLimit {
         let delta = settings.delta;
-        match self {
+        let (interval, burst) = match self {
             Self::Acceptance => (
                 settings.get_acceptance_interval(),
-                2 * settings.window_rounds as u32,
+                2 * settings.window_rounds,
             ),
+            Self::LockPublication => (settings.get_min_block_interval() / 2, 4),
             Self::LeaderPoll => (settings.block_interval / 2, 64),
-            Self::OwnerPoll | Self::Complaint => (4 * delta, 2),
+            Self::OwnerPoll | Self::Complaint => (settings.get_complaint_interval(), 3),
             Self::ParentCertificate => (delta, 8),
+            Self::OldCommitCertificate => (Duration::from_secs(1), 2),
             Self::State => (4 * delta, 4),
             Self::ViewRepair => (4 * delta, 1),
             Self::CommitRequest => (delta / 4, 4),
             Self::HeaderRequest => (settings.get_min_block_interval() / 2, 32),
-        }
+        };
+        RateLimit::per_interval(interval, burst)
     }
 }
 
@@ -55,8 +61,10 @@ struct Peer {
     muted_until: Duration,
     has_started: bool,
     round_trip: Option<Duration>,
-    /// Per kind of work, the time at which the peer's full burst is available again.
-    limit_recovery_times: [Duration; Work::KIND_COUNT],
+    commit_vote_height: u64,
+    /// When this view first committed a block above the peer's last commit vote.
+    commit_vote_awaited_since: Option<Duration>,
+    limiters: [Option<RateLimiter>; Work::KIND_COUNT],
 }
 
 #[derive(Debug)]
@@ -66,17 +74,27 @@ pub(crate) struct Peers {
     connected: ValidatorSet,
     live: ValidatorSet,
     timely: ValidatorSet,
+    /// The peers that let blocks be committed without their commit votes.
+    passive: ValidatorSet,
+    /// The leaders against which this instance has seen evidence.
+    pub equivocators: ValidatorSet,
+    quorum_round_trip: Duration,
 }
 
 impl Peers {
     pub fn new(settings: Settings) -> Self {
-        Self {
+        let mut peers = Self {
             settings,
             peers: vec![Peer::default(); settings.validator_count],
             connected: ValidatorSet::default(),
             live: ValidatorSet::default(),
             timely: ValidatorSet::default(),
-        }
+            passive: ValidatorSet::default(),
+            equivocators: ValidatorSet::default(),
+            quorum_round_trip: Duration::ZERO,
+        };
+        peers.update_quorum_round_trip();
+        peers
     }
 
     fn get_peer(&mut self, peer: ValidatorIndex) -> &mut Peer {
@@ -92,6 +110,15 @@ impl Peers {
         self.live
     }
 
+    /// Returns the live peers that take part in commits, and so are worth waiting for.
+    pub fn get_participants(&self) -> ValidatorSet {
+        self.live.subtract(&self.passive)
+    }
+
+    pub fn is_passive(&self, peer: ValidatorIndex) -> bool {
+        self.passive.contains(peer)
+    }
+
     pub fn get_timely(&self) -> ValidatorSet {
         self.timely
     }
@@ -102,11 +129,6 @@ impl Peers {
 
     pub fn has_timely_quorum(&self) -> bool {
         self.timely.len() + 1 >= self.settings.quorum
-    }
-
-    /// Returns whether `set` contains every live peer.
-    pub fn covers_live_peers(&self, set: &ValidatorSet) -> bool {
-        set.len() >= self.live.len() && self.live.iter().all(|peer| set.contains(peer))
     }
 
     pub fn mark_connected(&mut self, peer: ValidatorIndex) {
@@ -144,6 +166,34 @@ impl Peers {
             .filter(|_| self.connected.contains(peer));
         self.get_peer(peer).round_trip = round_trip;
         set_membership(&mut self.timely, peer, round_trip.is_some());
+        self.update_quorum_round_trip();
+    }
+
+    pub fn record_commit_vote(&mut self, peer: ValidatorIndex, height: u64) {
+        let state = self.get_peer(peer);
+        state.commit_vote_height = height;
+        state.commit_vote_awaited_since = None;
+        self.passive.remove(peer);
+    }
+
+    /// Notes a commit of the current view. A correct peer has the lock within Δ, its header within
+    /// 2Δ more, and then commit-votes.
+    pub fn record_commit(&mut self, height: u64, now: Duration) {
+        for (peer, state) in (0..).zip(&mut self.peers) {
+            if state.commit_vote_height < height
+                && now
+                    >= *state.commit_vote_awaited_since.get_or_insert(now) + 5 * self.settings.delta
+            {
+                self.passive.insert(peer);
+            }
+        }
+    }
+
+    /// A view's end excuses the commit votes that are outstanding.
+    pub fn record_view_change(&mut self) {
+        for state in &mut self.peers {
+            state.commit_vote_awaited_since = None;
+        }
     }
 
     pub fn mute_peer(&mut self, peer: ValidatorIndex, now: Duration) {
@@ -151,40 +201,34 @@ impl Peers {
         self.live.remove(peer);
     }
 
-    /// Removes the silent peers from the live set. Silence before `stalled_at` does not count.
-    pub fn expire_silent_peers(&mut self, clock: &mut Clock, stalled_at: Duration) {
+    /// Removes the silent peers from the live set.
+    pub fn expire_silent_peers(&mut self, clock: &mut Clock) {
         for peer in self.live.iter() {
-            let heard_at = self.get_peer(peer).heard_at.max(stalled_at);
+            let heard_at = self.get_peer(peer).heard_at;
             if clock.has_expired(heard_at + self.settings.get_silence_timeout()) {
                 self.live.remove(peer);
             }
         }
     }
 
-    /// Returns whether `peer` is within its rate limit for `work`, and if so charges it.
-    pub fn admit_work(&mut self, peer: ValidatorIndex, work: Work, now: Duration) -> bool {
-        let (interval, burst) = work.get_limit(&self.settings);
-        let recovery_time = &mut self.get_peer(peer).limit_recovery_times[work as usize];
-        let charged = now.max(*recovery_time) + interval;
-        let is_admitted = charged <= now + burst * interval;
-        if is_admitted {
-            *recovery_time = charged;
-        }
-        is_admitted
+    pub fn get_limiter(&mut self, peer: ValidatorIndex, work: Work) -> &mut RateLimiter {
+        self.peers[usize::from(peer)].limiters[work as usize]
+            .get_or_insert_with(|| RateLimiter::new(work.get_limit(&self.settings)))
     }
 
     /// Returns the round trip within which a quorum answers; 2Δ without a timely quorum.
     pub fn get_quorum_round_trip(&self) -> Duration {
-        let mut round_trips: Vec<_> = self
-            .peers
-            .iter()
-            .filter_map(|peer| peer.round_trip)
-            .collect();
-        round_trips.push(Duration::ZERO);
-        if round_trips.len() < self.settings.quorum {
-            return 2 * self.settings.delta;
-        }
-        *round_trips.select_nth_unstable(self.settings.quorum - 1).1
+        self.quorum_round_trip
+    }
+
+    fn update_quorum_round_trip(&mut self) {
+        let measured = self.peers.iter().filter_map(|peer| peer.round_trip);
+        let mut round_trips: Vec<_> = measured.chain([Duration::ZERO]).collect();
+        self.quorum_round_trip = if round_trips.len() < self.settings.quorum {
+            2 * self.settings.delta
+        } else {
+            *round_trips.select_nth_unstable(self.settings.quorum - 1).1
+        };
     }
 }
 

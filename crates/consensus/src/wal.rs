@@ -4,12 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    BlockHeader, CommitCertificate, DecodeError, QuorumCertificate, decode, encode,
+    BlockHeader, Certificate, CommitCertificate, DecodeError, QuorumCertificate, decode, encode,
 };
 
-use crate::{BlameCertificate, SyncToken};
+use crate::{BlameCertificate, FastVote, SyncToken, VoteCertificate};
 
-pub const WAL_VERSION: u8 = 1;
+pub const WAL_VERSION: u8 = 2;
+/// Version 1 differs only in having no [`WalRecord::FastLock`].
+const OLDEST_WAL_VERSION: u8 = 1;
 
 /// Votes are not logged: after a restart, a validator abstains from every round that it could have
 /// voted in (C7).
@@ -22,18 +24,26 @@ pub enum WalRecord {
     Header(BlockHeader),
     /// The latest commit certificate. Only checkpoints have it.
     Finalized(Arc<CommitCertificate>),
+    FastLock(Arc<Certificate<FastVote>>),
 }
 
 impl WalRecord {
+    pub(crate) fn from_lock(lock: &VoteCertificate) -> Self {
+        match lock.clone() {
+            VoteCertificate::Ordinary(certificate) => Self::Lock(certificate),
+            VoteCertificate::Fast(certificate) => Self::FastLock(certificate),
+        }
+    }
+
     pub fn encode_record(&self) -> Vec<u8> {
         encode(&(WAL_VERSION, self))
     }
 
     pub fn decode_record(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_first() {
-            Some((&WAL_VERSION, body)) => decode(body),
+            Some((&(OLDEST_WAL_VERSION..=WAL_VERSION), body)) => decode(body),
             Some((version, _)) => Err(DecodeError::new::<Self>(format!(
-                "version {version} is not supported, expected {WAL_VERSION}"
+                "version {version} is not supported, expected {OLDEST_WAL_VERSION} to {WAL_VERSION}"
             ))),
             None => Err(DecodeError::new::<Self>("no bytes")),
         }

@@ -4,7 +4,6 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatrena_consensus::VoteRouting;
 use vatrena_lanes::Dissemination;
 pub use vatrena_storage::NodeDirectory;
 use vatrena_types::{Genesis, Parameters, PublicKey};
@@ -39,8 +38,6 @@ pub struct NodeConfig {
     /// peer, capped at Δ/2. A longer wait saves packets and delays commits; see
     /// `journal/control-plane.md`.
     pub acknowledgement_delay_ms: u64,
-    /// Whether votes also go to the other validators, which saves message delays and costs packets.
-    pub vote_routing: VoteRouting,
     /// The memory for recent batches. Execution that lags further behind reads them from disk.
     pub batch_cache_mib: usize,
     /// The size at which a batch segment is sealed, and can then be archived.
@@ -82,7 +79,6 @@ impl Default for NodeConfig {
             batch_interval_ms: None,
             batch_total_wait_ms: 500,
             acknowledgement_delay_ms: 5,
-            vote_routing: VoteRouting::default(),
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             api_threads: 4,

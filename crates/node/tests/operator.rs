@@ -19,12 +19,10 @@ use vatrena_network::{FilterOutput, Frame, FrameFilter, Priority};
 use vatrena_node::{
     Hooks, Node,
     config::{NodeConfig, NodeDirectory},
-    control::{
-        Phase, evidence,
-        wire::{ControlChannel, ControlFrame},
-    },
+    control::{Phase, evidence},
     operator::StatusReport,
 };
+use vatrena_replica::control_plane::{ControlChannel, ControlFrame};
 use vatrena_types::{
     BlockRef, Digest, Proposal, Signer,
     testing::{TestNetwork, derive_key},
@@ -202,6 +200,7 @@ impl FrameFilter for FaultyLeader {
                     signature: self.signer.sign_statement(&Proposal(block)),
                 };
                 let payload = Message::Echo {
+                    fast_vote: None,
                     proposal,
                     finalized_height: 0,
                 }
@@ -215,11 +214,12 @@ impl FrameFilter for FaultyLeader {
                         payload,
                         ..frame.clone()
                     }
-                    .encode(),
+                    .encode()
+                    .into(),
                 );
             }
         }
-        output.send_frame(peer, priority, frame.encode());
+        output.send_frame(peer, priority, frame.encode().into());
     }
 }
 

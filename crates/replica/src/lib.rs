@@ -9,6 +9,7 @@
 
 pub mod bulk_plane;
 pub mod certification;
+pub mod control_plane;
 pub mod fork_evidence;
 pub mod header_sync;
 pub mod role;

@@ -1,4 +1,4 @@
-//! Certificates: exactly q signatures on one statement.
+//! Certificates: a fixed number of signatures, usually q, on one statement.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -10,8 +10,8 @@ pub enum CertificateError {
     SignatureCount { actual: usize, expected: usize },
     #[error("certificate signers are not distinct and ascending")]
     SignerOrder,
-    #[error("certificate signature of validator {0} is not valid on this network")]
-    InvalidSignature(ValidatorIndex),
+    #[error("certificate has a signature that is not valid on this network")]
+    InvalidSignature,
 }
 
 /// A statement and its signatures. Decoding does not verify it.
@@ -25,21 +25,37 @@ pub struct Certificate<T> {
 impl<T: Statement> Certificate<T> {
     /// Checks that exactly q distinct validators signed the statement.
     pub fn verify_quorum(&self, committee: &Committee) -> Result<(), CertificateError> {
-        let (actual, expected) = (self.signatures.len(), committee.get_quorum());
+        self.verify_signers(committee, committee.get_quorum())
+    }
+
+    /// Checks that exactly `expected` distinct validators signed the statement. An invalid
+    /// certificate costs no more than a valid one, since the invalid signature is not identified.
+    pub fn verify_signers(
+        &self,
+        committee: &Committee,
+        expected: usize,
+    ) -> Result<(), CertificateError> {
+        let actual = self.signatures.len();
         if actual != expected {
             return Err(CertificateError::SignatureCount { actual, expected });
         }
         if !self.signatures.is_sorted_by(|left, right| left.0 < right.0) {
             return Err(CertificateError::SignerOrder);
         }
-        match committee
-            .find_invalid_signers(&self.statement, &self.signatures)
-            .first()
-        {
-            Some(&signer) => Err(CertificateError::InvalidSignature(signer)),
-            None => Ok(()),
+        if !committee.verify_signatures(&self.statement, &self.signatures) {
+            return Err(CertificateError::InvalidSignature);
         }
+        Ok(())
     }
+}
+
+/// What one more signature revealed.
+#[derive(Debug)]
+pub struct Collection<T> {
+    /// Present once: when the last valid signature that it needs arrives.
+    pub certificate: Option<Certificate<T>>,
+    /// The senders whose signatures have just turned out to be invalid.
+    pub invalid_signers: Vec<ValidatorIndex>,
 }
 
 /// Collects signatures on one statement, and verifies them as a batch once they can form a quorum.
@@ -49,6 +65,8 @@ impl<T: Statement> Certificate<T> {
 #[derive(Debug, Clone)]
 pub struct SignatureCollector<T> {
     statement: T,
+    /// `None` stands for q.
+    threshold: Option<usize>,
     senders: ValidatorSet,
     verified: Vec<(ValidatorIndex, Signature)>,
     unverified: Vec<(ValidatorIndex, Signature)>,
@@ -58,9 +76,18 @@ impl<T: Statement + Clone> SignatureCollector<T> {
     pub fn new(statement: T) -> Self {
         Self {
             statement,
+            threshold: None,
             senders: ValidatorSet::default(),
             verified: Vec::new(),
             unverified: Vec::new(),
+        }
+    }
+
+    /// Creates a collector whose certificate has `threshold` signatures instead of q.
+    pub fn with_threshold(statement: T, threshold: usize) -> Self {
+        Self {
+            threshold: Some(threshold),
+            ..Self::new(statement)
         }
     }
 
@@ -80,29 +107,44 @@ impl<T: Statement + Clone> SignatureCollector<T> {
         sender: ValidatorIndex,
         signature: Signature,
     ) -> Option<Certificate<T>> {
-        let quorum = committee.get_quorum();
+        self.collect_signature(committee, sender, signature)
+            .certificate
+    }
+
+    /// Like [`Self::add_signature`], but also names the senders of invalid signatures.
+    pub fn collect_signature(
+        &mut self,
+        committee: &Committee,
+        sender: ValidatorIndex,
+        signature: Signature,
+    ) -> Collection<T> {
+        let threshold = self.threshold.unwrap_or(committee.get_quorum());
+        let mut collection = Collection {
+            certificate: None,
+            invalid_signers: Vec::new(),
+        };
         if committee.get_key(sender).is_none()
             || !self.senders.insert(sender)
-            || self.verified.len() == quorum
+            || self.verified.len() == threshold
         {
-            return None;
+            return collection;
         }
         self.unverified.push((sender, signature));
-        if self.verified.len() + self.unverified.len() < quorum {
-            return None;
+        if self.verified.len() + self.unverified.len() < threshold {
+            return collection;
         }
-        let invalid_signers = committee.find_invalid_signers(&self.statement, &self.unverified);
-        self.verified.extend(
-            self.unverified
-                .drain(..)
-                .filter(|(signer, _)| !invalid_signers.contains(signer)),
-        );
-        (self.verified.len() == quorum).then(|| {
+        collection.invalid_signers =
+            committee.find_invalid_signers(&self.statement, &self.unverified);
+        let is_valid = |(signer, _): &(_, _)| !collection.invalid_signers.contains(signer);
+        self.verified
+            .extend(self.unverified.drain(..).filter(is_valid));
+        if self.verified.len() == threshold {
             self.verified.sort_unstable_by_key(|(signer, _)| *signer);
-            Certificate {
+            collection.certificate = Some(Certificate {
                 statement: self.statement.clone(),
                 signatures: self.verified.clone(),
-            }
-        })
+            });
+        }
+        collection
     }
 }

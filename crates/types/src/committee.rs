@@ -6,6 +6,7 @@ use borsh::BorshSerialize;
 
 use crate::{
     Digest, PublicKey, SecretKey, Signature, SignatureCheck, encode, find_invalid_signatures,
+    verify_signatures,
 };
 
 /// The position of a validator in the genesis file. It also numbers the validator's lane.
@@ -115,6 +116,20 @@ impl Committee {
             .is_empty()
     }
 
+    /// Returns whether all of `signatures` are valid, at the cost of one batch verification.
+    #[must_use]
+    pub fn verify_signatures<T: Statement>(
+        &self,
+        statement: &T,
+        signatures: &[(ValidatorIndex, Signature)],
+    ) -> bool {
+        let message = self.encode_statement(statement);
+        let entries = signatures
+            .iter()
+            .map(|(signer, signature)| (*signer, &message[..], signature));
+        self.verify_entries(T::DOMAIN, entries)
+    }
+
     /// Batch-verifies signatures on one statement and returns the signers of the invalid ones.
     pub fn find_invalid_signers<T: Statement>(
         &self,
@@ -133,22 +148,60 @@ impl Committee {
         &self,
         signed_statements: &[(ValidatorIndex, T, Signature)],
     ) -> Vec<ValidatorIndex> {
-        let messages: Vec<_> = signed_statements
-            .iter()
-            .map(|(_, statement, _)| self.encode_statement(statement))
-            .collect();
-        let entries = signed_statements
-            .iter()
-            .zip(&messages)
-            .map(|((signer, _, signature), message)| (*signer, &message[..], signature));
-        self.find_invalid_entries(T::DOMAIN, entries)
+        let messages = self.encode_statements(signed_statements);
+        self.find_invalid_entries(T::DOMAIN, zip_entries(signed_statements, &messages))
+    }
+
+    /// Like [`Self::verify_signatures`], for signatures on different statements.
+    #[must_use]
+    pub fn verify_statements<T: Statement>(
+        &self,
+        signed_statements: &[(ValidatorIndex, T, Signature)],
+    ) -> bool {
+        let messages = self.encode_statements(signed_statements);
+        self.verify_entries(T::DOMAIN, zip_entries(signed_statements, &messages))
+    }
+
+    fn encode_statements<T: Statement>(
+        &self,
+        signed_statements: &[(ValidatorIndex, T, Signature)],
+    ) -> Vec<Vec<u8>> {
+        let statements = signed_statements.iter().map(|(_, statement, _)| statement);
+        statements
+            .map(|statement| self.encode_statement(statement))
+            .collect()
+    }
+
+    fn verify_entries<'a>(
+        &'a self,
+        domain: &'static str,
+        entries: impl Iterator<Item = (ValidatorIndex, &'a [u8], &'a Signature)>,
+    ) -> bool {
+        let (invalid_signers, _, checks) = self.prepare_checks(domain, entries);
+        invalid_signers.is_empty() && verify_signatures(&checks)
     }
 
     fn find_invalid_entries<'a>(
-        &self,
+        &'a self,
         domain: &'static str,
         entries: impl Iterator<Item = (ValidatorIndex, &'a [u8], &'a Signature)>,
     ) -> Vec<ValidatorIndex> {
+        let (mut invalid_signers, signers, checks) = self.prepare_checks(domain, entries);
+        let invalid_indexes = find_invalid_signatures(&checks).into_iter();
+        invalid_signers.extend(invalid_indexes.map(|index| signers[index]));
+        invalid_signers
+    }
+
+    /// Returns the signers that are invalid without a check, then the others and their checks.
+    fn prepare_checks<'a>(
+        &'a self,
+        domain: &'static str,
+        entries: impl Iterator<Item = (ValidatorIndex, &'a [u8], &'a Signature)>,
+    ) -> (
+        Vec<ValidatorIndex>,
+        Vec<ValidatorIndex>,
+        Vec<SignatureCheck<'a>>,
+    ) {
         let (mut invalid_signers, mut signers, mut checks) = (Vec::new(), Vec::new(), Vec::new());
         for (signer, message, signature) in entries {
             match self.get_key(signer) {
@@ -170,13 +223,16 @@ impl Committee {
                 }
             }
         }
-        invalid_signers.extend(
-            find_invalid_signatures(&checks)
-                .into_iter()
-                .map(|index| signers[index]),
-        );
-        invalid_signers
+        (invalid_signers, signers, checks)
     }
+}
+
+fn zip_entries<'a, T>(
+    signed_statements: &'a [(ValidatorIndex, T, Signature)],
+    messages: &'a [Vec<u8>],
+) -> impl Iterator<Item = (ValidatorIndex, &'a [u8], &'a Signature)> {
+    let pairs = signed_statements.iter().zip(messages);
+    pairs.map(|((signer, _, signature), message)| (*signer, &message[..], signature))
 }
 
 #[cfg(feature = "simulation")]

@@ -37,7 +37,7 @@ pub use block::{
     BlockFields, BlockHeader, BlockRef, BlockSummary, CommitCertificate, CommitVote,
     FinalizedBlock, LaneEntry, Proposal, QuorumCertificate, Vote, VoteSetting,
 };
-pub use certificate::{Certificate, CertificateError, SignatureCollector};
+pub use certificate::{Certificate, CertificateError, Collection, SignatureCollector};
 pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, ValidatorIndex};
 pub use crypto::{Digest, PublicKey, SecretKey, Signature};
 pub use directory::{

@@ -28,6 +28,21 @@ impl ValidatorSet {
             .is_some_and(|word| word >> (index % 64) & 1 == 1)
     }
 
+    pub fn contains_all(&self, other: &Self) -> bool {
+        other.subtract(self).is_empty()
+    }
+
+    /// Returns the members that `other` lacks.
+    #[must_use]
+    pub fn subtract(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
+    #[must_use]
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }

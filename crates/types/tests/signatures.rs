@@ -165,19 +165,19 @@ fn refuses_short_long_repeated_junk_wrong_type_and_wrong_network_certificates() 
         }
     );
     assert_eq!(verify_altered(&|list| list[1] = list[0]), SignerOrder);
-    assert_eq!(verify_altered(&|list| list[4].0 = 9), InvalidSignature(9));
+    assert_eq!(verify_altered(&|list| list[4].0 = 9), InvalidSignature);
     assert_eq!(
         verify_altered(&|list| list[4].1 = Signature([7; 64])),
-        InvalidSignature(4)
+        InvalidSignature
     );
     assert_eq!(
         verify_altered(&|list| *list = network.certify_statement(Vote(statement.0)).signatures),
-        InvalidSignature(0)
+        InvalidSignature
     );
     // The same keys under another chain id.
     assert_eq!(
         verify_altered(&|list| *list = TestNetwork::new(8).certify_statement(statement).signatures),
-        InvalidSignature(0)
+        InvalidSignature
     );
 }
 

@@ -80,12 +80,10 @@ class Scenario:
         sections: list[tuple[str, Table]] = [
             ("", {"name": self.name, "seed": seed, "validators": self.validator_count}),
             ("", {"clients": 8, "accounts": 50, "delta_ms": self.delta_ms}),
-            ("", {"commit_rule": choose(["adaptive"] * 4 + ["wide", "narrow", "alter_bft"])}),
             ("[parameters]", {"availability_ttl_ms": self.get_availability_ttl_s() * 1000}),
             # Small segments, caches and snapshot intervals make a short run reach the disk paths.
             ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
             ("", {"snapshot_interval_blocks": choose([32, 128, 4096])}),
-            ("", {"vote_routing": choose(["leader"] * 3 + ["broadcast_all"])}),
             ("", {"dissemination": choose(["relay", "relay", "direct"])}),
             ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
             ("[[traffic.payment_bytes]]", {"size": 300, "weight": 1}),

@@ -14,8 +14,8 @@ struct Lane {
     /// The greatest height that is proposed or certified.
     covered_height: u64,
     announced: Option<BatchId>,
-    /// Once polled, an announced batch stays until it is certified. Otherwise liars could acknowledge
-    /// every batch at once, and each poll would name one that honest validators do not hold yet.
+    /// Once polled, an announced batch stays until it is certified. Otherwise false acknowledgements
+    /// could cover every batch at once, and each poll would name one that honest validators do not hold yet.
     polled: Option<BatchId>,
     /// With the number of polls that named each. The oldest is first.
     early: VecDeque<(BatchId, u8)>,

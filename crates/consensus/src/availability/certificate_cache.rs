@@ -6,6 +6,15 @@ use vatrena_types::{BatchId, Committee, Digest, ValidatorSet};
 
 use crate::{Poll, SignedAttestation, Violation};
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Availability {
+    Proven,
+    /// There is no certificate, or its verification is deferred.
+    Unproven,
+    /// The leader sent an invalid attestation.
+    Forged,
+}
+
 #[derive(Debug)]
 struct CachedPoll {
     poll: Poll,
@@ -72,12 +81,14 @@ impl CertificateCache {
     }
 
     /// Returns whether `batch` has q valid bits in a poll dated `min_timestamp_ms` or later.
+    /// Signatures are verified only if `may_verify` allows it.
     pub fn verify_availability(
         &mut self,
         committee: &Committee,
         batch: &BatchId,
         min_timestamp_ms: u64,
-    ) -> Result<bool, Violation> {
+        may_verify: impl FnOnce() -> bool,
+    ) -> Availability {
         let quorum = committee.get_quorum();
         let Some(position) = self.polls.iter().position(|cached| {
             cached.attestations.len() >= quorum
@@ -91,18 +102,24 @@ impl CertificateCache {
                         >= quorum
                 })
         }) else {
-            return Ok(false);
+            return Availability::Unproven;
         };
         let cached = &mut self.polls[position];
         let unverified = &cached.attestations[cached.verified_count..];
-        if !unverified.is_empty()
-            && !SignedAttestation::find_invalid_signers(committee, cached.digest, unverified.iter())
-                .is_empty()
-        {
+        if unverified.is_empty() {
+            return Availability::Proven;
+        }
+        if !may_verify() {
+            return Availability::Unproven;
+        }
+        let statements: Vec<_> = (unverified.iter())
+            .map(|signed| signed.expand_statement(cached.digest))
+            .collect();
+        if !committee.verify_statements(&statements) {
             self.polls.clear();
-            return Err(Violation::Attestation);
+            return Availability::Forged;
         }
         cached.verified_count = cached.attestations.len();
-        Ok(true)
+        Availability::Proven
     }
 }

@@ -8,7 +8,7 @@ mod poll;
 mod poll_tally;
 
 pub(crate) use candidates::{Candidates, Selection};
-pub(crate) use certificate_cache::CertificateCache;
+pub(crate) use certificate_cache::{Availability, CertificateCache};
 pub(crate) use forecast::QuorumForecast;
 pub(crate) use holdings::{Acknowledgements, Holdings};
 pub use poll::{Attestation, Bitmap, Complaint, Poll, SignedAttestation};

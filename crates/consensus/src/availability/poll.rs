@@ -25,6 +25,10 @@ impl Poll {
         Digest::hash_value("vatrena/1/poll", self)
     }
 
+    pub(crate) fn get_age_ms(&self, wall_ms: u64) -> u64 {
+        wall_ms.saturating_sub(self.timestamp_ms)
+    }
+
     /// Returns how many candidates fit into one message: at least 1.5 per lane.
     pub(crate) fn get_capacity(validator_count: usize) -> usize {
         (get_message_limit(validator_count) - POLL_OVERHEAD_BYTES) / CANDIDATE_BYTES
@@ -119,25 +123,13 @@ impl SignedAttestation {
             + size_of::<Signature>()
     }
 
-    /// Batch-verifies attestations of the poll with digest `poll`.
-    pub(crate) fn find_invalid_signers<'a>(
-        committee: &Committee,
+    /// Returns the signer, statement and signature, for the poll with digest `poll`.
+    pub(crate) fn expand_statement(
+        &self,
         poll: Digest,
-        attestations: impl Iterator<Item = &'a Self>,
-    ) -> Vec<ValidatorIndex> {
-        let statements: Vec<_> = attestations
-            .map(|signed| {
-                (
-                    signed.signer,
-                    Attestation {
-                        poll,
-                        held: signed.held.clone(),
-                    },
-                    signed.signature,
-                )
-            })
-            .collect();
-        committee.find_invalid_statements(&statements)
+    ) -> (ValidatorIndex, Attestation, Signature) {
+        let held = self.held.clone();
+        (self.signer, Attestation { poll, held }, self.signature)
     }
 }
 

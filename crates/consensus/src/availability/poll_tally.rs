@@ -110,11 +110,10 @@ impl PollTally {
     }
 
     /// Returns until when to wait for further answers, once a quorum has answered. The first q
-    /// answers rarely give every candidate q bits, so the rest get time even on a slow network.
-    pub fn get_deadline(&self, delta: Duration) -> Option<Duration> {
+    /// answers rarely give every candidate q bits, so the rest get time in proportion.
+    pub fn get_grace_deadline(&self, min_grace_period: Duration) -> Option<Duration> {
         let quorum_at = self.quorum_at?;
-        let grace_period = ((quorum_at - self.sent_at) / 4).min(delta / 2);
-        Some((quorum_at + grace_period).max(self.sent_at + delta / 2))
+        Some(quorum_at + ((quorum_at - self.sent_at) / 2).max(min_grace_period))
     }
 
     pub fn has_quorum_for_all(&self, quorum: usize) -> bool {
@@ -146,17 +145,17 @@ impl PollTally {
                 return (None, offenders);
             }
             let certificate = self.select_attestations(&indexes, committee.get_quorum());
-            // After one failure all answers are verified, so that liars cannot force many passes.
+            // After one failure all answers are verified, so that Byzantine validators cannot force many passes.
             let suspects = if offenders.is_empty() {
                 &certificate.attestations
             } else {
                 &self.attestations
             };
-            let unverified = suspects
-                .iter()
-                .filter(|signed| !self.verified.contains(signed.signer));
-            let invalid_signers =
-                SignedAttestation::find_invalid_signers(committee, self.digest, unverified);
+            let unverified: Vec<_> = (suspects.iter())
+                .filter(|signed| !self.verified.contains(signed.signer))
+                .map(|signed| signed.expand_statement(self.digest))
+                .collect();
+            let invalid_signers = committee.find_invalid_statements(&unverified);
             for signed in suspects {
                 self.verified.insert(signed.signer);
             }

@@ -39,9 +39,9 @@ pub(super) struct LaneProgress {
     pub announced: Option<BatchId>,
     /// The height and time of the last early announcement.
     announced_early: Option<(u64, Duration)>,
-    /// The highest lane height in a proposal of this view or in a finalized block.
-    proposed_height: u64,
-    /// An announced tip that is not proposed yet, and since when.
+    /// The highest lane height in an accepted block of this view or in a finalized one.
+    ordered_height: u64,
+    /// An announced tip that is not in such a block yet, and since when.
     pub awaited_tip: Option<(BatchId, Duration)>,
     /// The first announcement since the last proposal.
     pub proposal_awaited_since: Option<Duration>,
@@ -82,7 +82,7 @@ impl Consensus {
         if batch.lane != self.index {
             return Err(Violation::Lane);
         }
-        self.outbox.push_action(Action::Acknowledged {
+        self.actions.push_back(Action::Acknowledged {
             peer: sender,
             batch,
         });
@@ -131,7 +131,7 @@ impl Consensus {
         if progress.announced == Some(tip)
             || tip.height
                 <= progress
-                    .proposed_height
+                    .ordered_height
                     .max(self.finality.get_lane_height(self.index))
         {
             return;
@@ -143,7 +143,7 @@ impl Consensus {
             && announced_at < now
             && !self
                 .clock
-                .has_passed(announced_at + self.settings.delta / 2)
+                .has_passed(announced_at + self.settings.get_min_block_interval())
         {
             return;
         }
@@ -154,32 +154,46 @@ impl Consensus {
         self.send_message(self.view.leader, Message::Announce(tip));
     }
 
-    /// Notes the leader's newest proposal.
+    /// Notes a proposal that the leader must now get finalized, whether or not it is acceptable.
     pub(super) fn observe_proposal(&mut self, header: &BlockHeader) {
+        let now = self.clock.now;
+        if self.view.last_proposed >= Some(header.get_ref()) {
+            return;
+        }
+        self.view.last_proposed = Some(header.get_ref());
+        self.view.first_proposed_at.get_or_insert(now);
+        self.view.own_lane.proposal_awaited_since = None;
+        for (lane, entry) in self.view.proposed_lanes.iter_mut().zip(&header.lanes) {
+            if entry.batch_count > 0 {
+                *lane = (entry.height, Some(now));
+            }
+        }
         while let Some(entry) = self.view.poll_times.first_entry()
             && *entry.key() <= header.round
         {
             let polled_at = entry.remove();
             self.record_turnaround(LeaderStage::Proposal, polled_at);
         }
-        self.observe_lane_height(header);
     }
 
-    /// Notes the own lane's height in a proposed or finalized block.
-    pub(super) fn observe_lane_height(&mut self, header: &BlockHeader) {
+    /// Notes the own lane's height in an accepted or finalized block. A mere proposal does not
+    /// count: the leader could send this validator one that no one else sees.
+    pub(super) fn observe_ordered_height(&mut self, header: &BlockHeader) {
         let height = header
             .lanes
             .get(usize::from(self.index))
             .map_or(0, |entry| entry.height);
         let progress = &mut self.view.own_lane;
-        progress.proposed_height = progress.proposed_height.max(height);
-        progress.proposal_awaited_since = None;
+        progress.ordered_height = progress.ordered_height.max(height);
         if progress
             .awaited_tip
             .is_some_and(|(tip, _)| tip.height <= height)
         {
             let unproposed = progress.announced.filter(|tip| tip.height > height);
             progress.awaited_tip = unproposed.map(|tip| (tip, self.clock.now));
+            progress
+                .proposal_awaited_since
+                .take_if(|_| unproposed.is_none());
             self.finish_poll_stage();
         }
     }
@@ -197,10 +211,7 @@ impl Consensus {
         poll: Poll,
     ) -> Verdict {
         if sender != self.view.leader
-            || (sender != self.index
-                && !self
-                    .peers
-                    .admit_work(sender, Work::LeaderPoll, self.clock.now))
+            || (sender != self.index && !self.admit_work(sender, Work::LeaderPoll))
         {
             return Ok(());
         }
@@ -242,7 +253,7 @@ impl Consensus {
     pub(super) fn answer_poll(&mut self, sender: ValidatorIndex, poll: &Poll, digest: Digest) {
         let (wall_ms, skew_ms) = (self.clock.wall_ms, self.settings.max_clock_skew_ms);
         let max_age_ms = skew_ms + self.settings.delta.as_millis() as u64;
-        if self.startup.is_none()
+        if !self.is_starting()
             && (wall_ms.saturating_sub(max_age_ms)..=wall_ms + skew_ms).contains(&poll.timestamp_ms)
         {
             let held = poll

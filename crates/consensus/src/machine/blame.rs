@@ -1,11 +1,14 @@
 //! Monitoring the leader, and collecting blames (C6). No safety property depends on this module.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use vatrena_types::{Signature, SignatureCollector, ValidatorIndex, ValidatorSet};
 
 use super::Consensus;
-use crate::{Blame, BlameReason, Event, LeaderStage, Message};
+use crate::{Blame, BlameReason, Event, LeaderStage, Message, Violation, config::RemovedRule};
+
+/// A slow stage must persist this long, so that a burst of noise does not replace a leader.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 
 /// The blames of the current view and of the next n - 1.
 #[derive(Debug, Default)]
@@ -41,20 +44,21 @@ impl Consensus {
             .collectors
             .entry(view)
             .or_insert_with(|| SignatureCollector::new(Blame { view }));
-        if let Some(certificate) = collector.add_signature(&self.committee, sender, signature) {
-            self.local_messages
-                .push_back(Message::BlameCertificate(Arc::new(certificate)));
+        let collection = collector.collect_signature(&self.committee, sender, signature);
+        if let Some(certificate) = self.finish_collection(collection, Violation::Blame) {
+            (self.local_messages).push_back(Message::BlameCertificate(certificate));
         }
     }
 
-    /// Blames the current view, and with it the directly following views whose leaders are absent,
-    /// so that a run of dead leaders is skipped in one step.
+    /// Blames the current view, and with it the directly following views whose leaders are unfit,
+    /// so that a run of them is skipped in one step.
     pub(super) fn blame_leader(&mut self, reason: BlameReason) {
-        if self.startup.is_some() {
+        if self.is_starting() {
             return;
         }
         let current_view = self.view.number;
-        if !self.blames.own_signatures.contains_key(&current_view) {
+        if self.view.blame_reason.is_none() {
+            self.view.blame_reason = Some(reason);
             self.report_event(Event::Blamed {
                 view: current_view,
                 reason,
@@ -62,7 +66,7 @@ impl Consensus {
         }
         let mut last_view = current_view;
         while self.peers.has_live_quorum()
-            && self.is_absent(self.committee.get_leader(last_view + 1))
+            && self.is_unfit_to_lead(self.committee.get_leader(last_view + 1))
         {
             last_view += 1;
         }
@@ -89,13 +93,16 @@ impl Consensus {
             && self.has_timed_out(Duration::ZERO, self.settings.get_silence_timeout())
     }
 
-    fn is_absent(&mut self, validator: ValidatorIndex) -> bool {
-        (validator != self.index && !self.peers.get_connected().contains(validator))
-            || self.is_silent(validator)
+    fn is_unfit_to_lead(&mut self, validator: ValidatorIndex) -> bool {
+        validator != self.index
+            && (!self.peers.get_connected().contains(validator)
+                || self.peers.is_passive(validator)
+                || self.peers.equivocators.contains(validator)
+                || self.is_silent(validator))
     }
 
     pub(super) fn monitor_leader(&mut self) {
-        if self.startup.is_none()
+        if !self.is_starting()
             && let Some(reason) = self.find_blame_reason()
         {
             self.blame_leader(reason);
@@ -123,13 +130,13 @@ impl Consensus {
         let view_start = self.view.activated_at.unwrap_or(self.view.entered_at);
         if self.has_timed_out(
             view_start.max(self.finality.progressed_at),
-            self.settings.get_progress_timeout(),
+            self.timeouts.get_progress_timeout(),
         ) {
             return Some(BlameReason::NoProgress);
         }
         let activated_at = self.view.activated_at?;
         // Until round 0, which has its own timeout, the leader cannot order anything.
-        let first_proposal_due_at = activated_at + self.settings.get_first_proposal_timeout();
+        let first_proposal_due_at = activated_at + self.timeouts.get_first_proposal_timeout();
         let ordering_since = (self.view.first_proposed_at.unwrap_or(first_proposal_due_at))
             .clamp(activated_at, first_proposal_due_at);
         if self.is_proposal_overdue(activated_at, ordering_since) {
@@ -143,93 +150,77 @@ impl Consensus {
     }
 
     fn is_proposal_overdue(&mut self, activated_at: Duration, ordering_since: Duration) -> bool {
-        if self.view.last_proposed_round.is_none() && self.view.certified.is_none() {
-            return self.has_timed_out(activated_at, self.settings.get_first_proposal_timeout());
+        if self.view.last_proposed.is_none() && self.view.certified.is_none() {
+            return self.has_timed_out(activated_at, self.timeouts.get_first_proposal_timeout());
         }
-        // A leader at the end of its window is waiting for votes; the progress timeout covers that.
-        let window_end = self.view.get_uncertified_round() + self.settings.window_rounds;
+        // A leader at the end of its window is waiting for votes; the commit timeout covers that.
+        let is_window_full = (self.view.last_proposed).is_some_and(|block| {
+            block.round >= self.view.first_retained_round
+                && !self.is_within_window(block.round + 1, block.height.saturating_add(1))
+        });
         self.view.leader != self.index
-            && self.view.last_proposed_round < Some(window_end - 1)
-            && self
-                .view
-                .own_lane
-                .proposal_awaited_since
-                .is_some_and(|since| {
-                    self.has_timed_out(
-                        since.max(ordering_since),
-                        self.settings.get_proposal_timeout(),
-                    )
-                })
+            && !is_window_full
+            && (self.view.own_lane.proposal_awaited_since).is_some_and(|since| {
+                self.has_timed_out(
+                    since.max(ordering_since),
+                    self.timeouts.get_proposal_timeout(),
+                )
+            })
     }
 
-    /// Returns whether a proposal has arrived, and no commit certificate has followed it in time.
+    /// Returns whether a proposal has arrived, and has not been committed in time. The commit of an
+    /// earlier one does not restart the timer.
     fn is_commit_overdue(&mut self, activated_at: Duration) -> bool {
-        let Some(oldest) = self
-            .view
-            .rounds
-            .values()
-            .find_map(|state| state.received.as_ref())
-        else {
+        let committed = self.finality.get_committed_block();
+        let first_round = if committed.view == self.view.number && committed.height > 0 {
+            committed.round + 1
+        } else {
+            0
+        };
+        let end_round = self.get_buffer_end().max(first_round);
+        let rounds = self.view.rounds.range(first_round..end_round);
+        let arrival_times =
+            rounds.filter_map(|(_, state)| Some(state.received.as_ref()?.received_at));
+        let Some(mut start) = arrival_times.min() else {
             return false;
         };
-        let start = oldest
-            .received_at
-            .max(self.finality.progressed_at)
-            .max(activated_at);
-        let slack = self
-            .turnaround
-            .get_slack(self.settings.delta, self.clock.now);
-        self.has_timed_out(
-            start,
-            self.settings
-                .get_commit_timeout(slack, self.wal.sync_latency),
-        )
+        if self.settings.is_removed(RemovedRule::FinalityBound) {
+            start = start.max(self.finality.progressed_at);
+        }
+        self.has_timed_out(start.max(activated_at), self.timeouts.get_commit_timeout())
     }
 
     /// Returns the number of live validators that do not abstain, this one included.
-    pub(super) fn count_voters(&self) -> usize {
-        self.peers.get_live().len() + 1 - self.count_abstainers()
+    fn count_voters(&self) -> usize {
+        (self.peers.get_live().subtract(&self.view.abstaining_peers)).len() + 1
     }
 
     pub(super) fn count_abstainers(&self) -> usize {
-        let live = self.peers.get_live();
-        self.view
-            .abstaining_peers
-            .iter()
-            .filter(|peer| live.contains(*peer))
-            .count()
+        self.peers.get_live().len() + 1 - self.count_voters()
     }
 
-    /// Returns whether `timeout` has passed since `start`, with a live quorum and without a stall.
+    /// Returns whether `timeout` has passed since `start`, with a live quorum. Own stalls extend it.
     pub(super) fn has_timed_out(&mut self, start: Duration, timeout: Duration) -> bool {
-        self.clock
-            .has_expired(start.max(self.monitors_restarted_at) + timeout)
+        let start = start.max(self.monitors_restarted_at);
+        let deadline = start + timeout + self.clock.get_stalled_time(start);
+        self.clock.has_expired(deadline)
     }
 
     /// Records that `stage`, begun at `started_at`, ends now, and blames a persistently slow leader.
     pub(super) fn record_turnaround(&mut self, stage: LeaderStage, started_at: Duration) {
-        let Some(activated_at) = self.view.activated_at else {
+        let Some(ordering_since) = self.view.first_proposed_at else {
             return;
         };
         if self.view.leader == self.index
-            || started_at < activated_at.max(self.monitors_restarted_at)
+            || started_at < ordering_since.max(self.monitors_restarted_at)
         {
             return;
         }
-        let (now, round_trip) = (self.clock.now, self.peers.get_quorum_round_trip());
-        let allowance = self.turnaround.get_allowance(
-            stage,
-            &self.settings,
-            round_trip,
-            self.wal.sync_latency,
-            now,
-        );
-        if self.turnaround.record_sample(
-            stage,
-            now > started_at + allowance,
-            20 * self.settings.delta,
-            now,
-        ) {
+        let now = self.clock.now;
+        let allowance =
+            self.timeouts.get_stage_allowance(stage) + self.clock.get_stalled_time(started_at);
+        let is_slow = now > started_at + allowance;
+        if (self.view.turnaround).record_sample(stage, is_slow, MIN_SLOW_DURATION, now) {
             self.blame_leader(BlameReason::SlowLeader(stage));
         }
     }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use vatrena_types::{BlockHeader, Digest, ValidatorIndex};
+use vatrena_types::{BlockHeader, Digest, ValidatorIndex, ValidatorSet};
 
 use super::Consensus;
 use crate::{
-    Action, Message, Phase, SignedProposal, Urgency,
+    Action, Message, Phase, Urgency,
     fetcher::Purpose,
     peers::{Work, set_membership},
 };
@@ -24,6 +24,8 @@ struct HeightClaim {
 pub(super) struct CatchUp {
     claims: Vec<HeightClaim>,
     next_request_at: Duration,
+    /// The requests since the last certificate. Each asks four times as many peers.
+    attempt_count: u32,
     next_heartbeat_at: Duration,
     advertised_phase: Phase,
 }
@@ -33,12 +35,14 @@ impl CatchUp {
         Self {
             claims: vec![HeightClaim::default(); validator_count],
             next_request_at: Duration::ZERO,
+            attempt_count: 0,
             next_heartbeat_at: Duration::ZERO,
             advertised_phase: Phase::Starting,
         }
     }
 
-    pub fn credit_peer(&mut self, peer: ValidatorIndex) {
+    pub fn record_delivery(&mut self, peer: ValidatorIndex) {
+        self.attempt_count = 0;
         self.claims[usize::from(peer)].unanswered_count = 0;
     }
 }
@@ -67,16 +71,7 @@ impl Consensus {
         }
     }
 
-    /// Broadcasts an echo, which doubles as a heartbeat.
-    pub(super) fn broadcast_echo(&mut self, proposal: SignedProposal) {
-        self.broadcast_message(Message::Echo {
-            proposal,
-            finalized_height: self.finality.tip.height,
-        });
-        self.postpone_heartbeat();
-    }
-
-    fn postpone_heartbeat(&mut self) {
+    pub(super) fn postpone_heartbeat(&mut self) {
         self.catch_up.next_heartbeat_at = self.clock.now + self.settings.delta;
         self.clock.schedule_tick(self.catch_up.next_heartbeat_at);
     }
@@ -95,9 +90,7 @@ impl Consensus {
         // The heartbeat may have crossed the certificate's broadcast during the first 2Δ.
         if view < self.view.number
             && self.clock.now >= self.view.entered_at + 2 * self.settings.delta
-            && self
-                .peers
-                .admit_work(sender, Work::ViewRepair, self.clock.now)
+            && self.admit_work(sender, Work::ViewRepair)
         {
             self.send_state(sender);
         }
@@ -111,38 +104,42 @@ impl Consensus {
             claim.height = height;
             claim.claimed_at = self.clock.now;
             self.clock
-                .schedule_tick(self.clock.now + self.settings.delta / 2);
+                .schedule_tick(self.clock.now + self.timeouts.hop / 2);
         }
     }
 
-    /// Asks one peer that has been ahead for Δ/2, as happens when the leader skips this validator.
+    /// Asks the peers that have been ahead for a while, as happens when Byzantine validators
+    /// complete a certificate for them alone.
     pub(super) fn request_commit_certificate(&mut self) {
         let finalized_height = self.finality.get_committed_block().height;
-        let delay = self.settings.delta / 2;
-        let claims = &mut self.catch_up.claims;
-        let peer = (self.peers.get_connected().iter())
+        let delay = self.timeouts.hop / 2;
+        let catch_up = &mut self.catch_up;
+        let mut peers: Vec<_> = (self.peers.get_connected().iter())
             .filter(|&peer| {
-                let claim = claims[usize::from(peer)];
+                let claim = catch_up.claims[usize::from(peer)];
                 claim.height > finalized_height && self.clock.has_expired(claim.claimed_at + delay)
             })
-            .min_by_key(|&peer| claims[usize::from(peer)].unanswered_count);
-        if let Some(peer) = peer
-            && self.clock.has_expired(self.catch_up.next_request_at)
-        {
-            let claim = &mut claims[usize::from(peer)];
+            .collect();
+        if peers.is_empty() || !self.clock.has_expired(catch_up.next_request_at) {
+            return;
+        }
+        peers.sort_by_key(|&peer| catch_up.claims[usize::from(peer)].unanswered_count);
+        peers.truncate(1 << (2 * catch_up.attempt_count.min(2)));
+        for &peer in &peers {
+            let claim = &mut catch_up.claims[usize::from(peer)];
             claim.height = 0;
             claim.unanswered_count = claim.unanswered_count.saturating_add(1);
-            self.catch_up.next_request_at = self.clock.now + delay;
-            self.clock.schedule_tick(self.catch_up.next_request_at);
-            self.send_message(peer, Message::CommitRequest { finalized_height });
         }
+        catch_up.attempt_count = catch_up.attempt_count.saturating_add(1);
+        catch_up.next_request_at = self.clock.now + self.timeouts.hop;
+        self.clock.schedule_tick(catch_up.next_request_at);
+        let request = Message::CommitRequest { finalized_height };
+        self.multicast_message(ValidatorSet::from_iter(peers), request, Urgency::Urgent);
     }
 
     pub(super) fn handle_commit_request(&mut self, sender: ValidatorIndex, finalized_height: u64) {
         if finalized_height < self.finality.tip.height
-            && self
-                .peers
-                .admit_work(sender, Work::CommitRequest, self.clock.now)
+            && self.admit_work(sender, Work::CommitRequest)
         {
             self.send_commit_certificate(sender);
         }
@@ -185,7 +182,7 @@ impl Consensus {
             Some(header) => self.headers.insert_header(header),
             None => {
                 // The header often follows its certificate on the same connection.
-                let due_at = self.clock.now + self.settings.delta / 32;
+                let due_at = self.clock.now + self.timeouts.hop / 16;
                 self.fetcher
                     .start_fetch(hash, Purpose::Certified, likely_holder, due_at);
             }
@@ -195,7 +192,7 @@ impl Consensus {
 
     pub(super) fn recover_header(&mut self, hash: Digest) {
         match self.find_header(&hash) {
-            Some(header) => self.outbox.push_action(Action::HeaderRecovered(header)),
+            Some(header) => self.actions.push_back(Action::HeaderRecovered(header)),
             None => self
                 .fetcher
                 .start_fetch(hash, Purpose::Recovery, None, self.clock.now),
@@ -213,9 +210,7 @@ impl Consensus {
     }
 
     pub(super) fn handle_header_request(&mut self, sender: ValidatorIndex, hash: Digest) {
-        if self
-            .peers
-            .admit_work(sender, Work::HeaderRequest, self.clock.now)
+        if self.admit_work(sender, Work::HeaderRequest)
             && let Some(header) = self.find_header(&hash)
         {
             self.send_message(sender, Message::Header(header));
@@ -230,8 +225,8 @@ impl Consensus {
                 self.headers.insert_header(header);
             }
             if fetch.is_recovery {
-                self.outbox
-                    .push_action(Action::HeaderRecovered(header.clone()));
+                self.actions
+                    .push_back(Action::HeaderRecovered(header.clone()));
             }
         }
     }

@@ -3,11 +3,11 @@
 use vatrena_types::BlockHeader;
 
 use super::{Consensus, View};
-use crate::{Action, SyncToken, WalRecord};
+use crate::{Action, SyncToken, VoteCertificate, WalRecord};
 
 impl Consensus {
     pub(super) fn append_record(&mut self, record: WalRecord) -> SyncToken {
-        self.outbox.push_action(Action::AppendWal(record));
+        self.actions.push_back(Action::AppendWal(record));
         self.wal.append_count += 1;
         self.wal.register_write()
     }
@@ -25,7 +25,7 @@ impl Consensus {
 
     pub(super) fn request_sync(&mut self) {
         if let Some(token) = self.wal.take_sync_request(self.clock.now) {
-            self.outbox.push_action(Action::SyncWal(token));
+            self.actions.push_back(Action::SyncWal(token));
         }
     }
 
@@ -35,7 +35,7 @@ impl Consensus {
             let records = self.build_checkpoint();
             self.wal.append_count = 0;
             self.wal.checkpoint_length = records.len();
-            self.outbox.push_action(Action::RewriteWal(records));
+            self.actions.push_back(Action::RewriteWal(records));
             self.wal.register_write();
         }
     }
@@ -49,7 +49,7 @@ impl Consensus {
                 .clone()
                 .map(WalRecord::ViewEnded),
         );
-        records.extend(self.lock.clone().map(WalRecord::Lock));
+        records.extend(self.lock.as_ref().map(WalRecord::from_lock));
         if let Some(certificate) = &self.finality.certificate {
             records.push(WalRecord::Finalized(certificate.clone()));
             records.push(WalRecord::Header(tip.clone()));
@@ -72,7 +72,12 @@ impl Consensus {
             self.wal.append_count += 1;
             match record {
                 WalRecord::ViewEnded(certificate) => entry_certificate = Some(certificate),
-                WalRecord::Lock(certificate) => self.lock = Some(certificate),
+                WalRecord::Lock(certificate) => {
+                    self.lock = Some(VoteCertificate::Ordinary(certificate))
+                }
+                WalRecord::FastLock(certificate) => {
+                    self.lock = Some(VoteCertificate::Fast(certificate))
+                }
                 WalRecord::Header(header) => self.headers.mark_logged(&header, token),
                 WalRecord::Finalized(certificate) => {
                     self.finality

@@ -1,18 +1,24 @@
 //! From commit certificates to a stream of finalized blocks (C4).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use vatrena_types::{
     BlockHeader, BlockRef, CommitCertificate, Committee, FinalizedBlock, ValidatorIndex,
 };
 
 use super::{Consensus, Verdict};
-use crate::{Action, LeaderStage, Message};
+use crate::{Action, peers::Work};
 
 /// Bounds the certificates that await headers. Beyond it, the lowest is dropped.
 const MAX_PENDING_CERTIFICATES: usize = 64;
 /// Missing ancestors are fetched over the control plane only if the gap is at most this long.
 const MAX_FETCHED_GAP: u64 = 16;
+/// Commit certificates of older blocks are compared with the node's log instead.
+const MAX_REMEMBERED_BLOCKS: usize = 256;
 
 #[derive(Debug, Clone)]
 struct PendingCertificate {
@@ -28,6 +34,8 @@ pub(super) struct Finality {
     pub certificate: Option<Arc<CommitCertificate>>,
     /// Verified certificates above the tip, by height.
     pending: BTreeMap<u64, PendingCertificate>,
+    /// The latest finalized blocks, in ascending order.
+    recent_blocks: VecDeque<BlockRef>,
     /// The sender of the latest certificate, who likely has its header.
     last_sender: Option<ValidatorIndex>,
     /// When the latest certificate arrived.
@@ -40,6 +48,7 @@ impl Finality {
             tip: BlockHeader::create_genesis(committee),
             certificate: None,
             pending: BTreeMap::new(),
+            recent_blocks: VecDeque::new(),
             last_sender: None,
             progressed_at: now,
         }
@@ -76,6 +85,14 @@ impl Finality {
             .map_or(self.tip.get_ref(), |certificate| certificate.statement.0)
     }
 
+    /// Returns the block that is known to be committed at `height`.
+    fn find_block(&self, height: u64) -> Option<BlockRef> {
+        let index = (self.recent_blocks).binary_search_by_key(&height, |block| block.height);
+        let pending = self.pending.get(&height);
+        (index.ok().map(|index| self.recent_blocks[index]))
+            .or(pending.map(|pending| pending.certificate.statement.0))
+    }
+
     pub fn get_lane_height(&self, lane: ValidatorIndex) -> u64 {
         self.tip.lanes[usize::from(lane)].height
     }
@@ -89,32 +106,64 @@ impl Consensus {
     ) -> Verdict {
         let block = certificate.statement.0;
         if block.height <= self.finality.get_committed_block().height {
+            return self.check_old_certificate(sender, certificate);
+        }
+        self.verify_certificate(sender, &certificate)?;
+        let now = self.clock.now;
+        self.finality.insert_certificate(certificate, now);
+        self.finality.last_sender = Some(sender);
+        self.catch_up.record_delivery(sender);
+        self.view.record_confirmed_block(block);
+        self.repeat_commit_certificate(block);
+        if block.view == self.view.number {
+            self.peers.record_commit(block.height, now);
+        }
+        Ok(())
+    }
+
+    /// Looks for a contradiction in a certificate that finalizes nothing new.
+    fn check_old_certificate(
+        &mut self,
+        sender: ValidatorIndex,
+        certificate: Arc<CommitCertificate>,
+    ) -> Verdict {
+        let block = certificate.statement.0;
+        let known = self.finality.find_block(block.height);
+        if known == Some(block)
+            || (known.is_none() && !self.admit_work(sender, Work::OldCommitCertificate))
+        {
             return Ok(());
         }
         self.verify_certificate(sender, &certificate)?;
-        let message = Message::CommitCertificate(certificate.clone());
-        self.share_certificate(sender, block, self.view.last_commit_voted, message);
-        self.finality
-            .insert_certificate(certificate, self.clock.now);
-        self.finality.last_sender = Some(sender);
-        self.catch_up.credit_peer(sender);
-        self.view.record_certified_block(block);
-        if block.view == self.view.number
-            && let Some(certified_at) = self
-                .view
-                .rounds
-                .get(&block.round)
-                .and_then(|state| state.certified_at)
-        {
-            self.record_turnaround(LeaderStage::CommitCertificate, certified_at);
+        match known {
+            Some(finalized) => self.report_fork(finalized, certificate, Vec::new()),
+            None => self
+                .actions
+                .push_back(Action::CheckCertificate(certificate)),
         }
         Ok(())
+    }
+
+    fn report_fork(
+        &mut self,
+        finalized: BlockRef,
+        certificate: Arc<CommitCertificate>,
+        headers: Vec<BlockHeader>,
+    ) {
+        self.has_forked = true;
+        self.actions.push_back(Action::SafetyViolation {
+            finalized,
+            certificate,
+            headers,
+        });
     }
 
     /// Finalizes every pending certificate whose headers are at hand, lowest first.
     pub(super) fn finalize_blocks(&mut self) {
         let mut next_height = 0;
-        while let Some((&height, pending)) = self.finality.pending.range(next_height..).next() {
+        while !self.has_forked
+            && let Some((&height, pending)) = self.finality.pending.range(next_height..).next()
+        {
             next_height = height + 1;
             let pending = pending.clone();
             if let Some(chain) = self.collect_chain(&pending) {
@@ -153,21 +202,21 @@ impl Consensus {
         let (tip, lowest) = (chain[0].clone(), &chain[chain.len() - 1]);
         let previous = self.finality.tip.get_ref();
         if lowest.height == previous.height + 1 && lowest.parent != previous.hash {
-            self.finality.pending.remove(&tip.height);
-            self.outbox.push_action(Action::SafetyViolation {
-                finalized: previous,
-                conflicting: lowest.get_ref(),
-            });
+            self.report_fork(previous, certificate, chain.into_iter().rev().collect());
             return;
         }
         for header in chain.into_iter().rev() {
+            if self.finality.recent_blocks.len() == MAX_REMEMBERED_BLOCKS {
+                self.finality.recent_blocks.pop_front();
+            }
+            self.finality.recent_blocks.push_back(header.get_ref());
             if header.height > self.headers.stored.contiguous {
                 let pending = self.finality.pending.remove(&header.height);
                 let certificate = pending
                     .map(|pending| pending.certificate)
                     .filter(|certificate| certificate.statement.0 == header.get_ref());
                 self.headers.mark_emitted(&header);
-                self.outbox.push_action(Action::Finalized(FinalizedBlock {
+                self.actions.push_back(Action::Finalized(FinalizedBlock {
                     header,
                     certificate,
                 }));
@@ -183,6 +232,8 @@ impl Consensus {
         self.headers.prune_headers(tip.height);
         self.holdings.prune_batches(&tip);
         self.complaints.resolve_complaints(&tip);
-        self.observe_lane_height(&tip);
+        self.observe_ordered_height(&tip);
+        self.ledger_clock
+            .trust_time(self.clock.now, tip.timestamp_ms);
     }
 }

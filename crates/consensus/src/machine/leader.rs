@@ -3,19 +3,21 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BlockFields, BlockHeader, Digest, LaneEntry, Proposal, QuorumCertificate, Signature,
-    ValidatorIndex, ValidatorSet, VoteSetting,
+    BlockFields, BlockHeader, Digest, LaneEntry, Proposal, Signature, ValidatorIndex, ValidatorSet,
+    VoteSetting,
 };
 
 use super::{
-    Consensus, Verdict, get_rank,
+    Consensus, Verdict,
+    leader_complaints::ComplaintQueue,
     leader_polls::{PollOutcome, Polling},
 };
 use crate::{
-    Message, Urgency,
+    Message, Urgency, VoteCertificate,
     availability::AvailabilityCertificate,
-    config::IDLE_BLOCK_INTERVAL,
+    config::{IDLE_BLOCK_INTERVAL, select_vote_setting},
     setting_selector::{RoundOutcome, SettingSelector},
+    vote_certificate::Rank,
 };
 
 /// An own proposal that is not finalized.
@@ -32,12 +34,13 @@ struct LedRound {
 pub(super) struct Leadership {
     new_view_senders: ValidatorSet,
     /// The highest lock in a `NewView` message. It is frozen when round 0 is proposed.
-    highest_lock: Option<Arc<QuorumCertificate>>,
+    highest_lock: Option<VoteCertificate>,
     /// The last proposal and its time.
     tip: Option<(BlockHeader, Duration)>,
     rounds: BTreeMap<u64, LedRound>,
     selector: SettingSelector,
     pub polling: Polling,
+    pub complaints: ComplaintQueue,
 }
 
 impl Leadership {
@@ -49,17 +52,12 @@ impl Leadership {
             rounds: BTreeMap::new(),
             selector: SettingSelector::default(),
             polling: Polling::new(validator_count),
+            complaints: ComplaintQueue::new(validator_count),
         }
     }
 
     pub fn forget_rounds(&mut self, round: u64) {
         self.rounds = self.rounds.split_off(&round);
-    }
-
-    fn get_highest_rank(&self) -> Option<(u64, u64)> {
-        self.highest_lock
-            .as_ref()
-            .and_then(|lock| get_rank(&lock.statement.0))
     }
 }
 
@@ -68,7 +66,7 @@ impl Consensus {
         &mut self,
         sender: ValidatorIndex,
         view: u64,
-        lock: Option<Arc<QuorumCertificate>>,
+        lock: Option<VoteCertificate>,
     ) -> Verdict {
         let Some(leadership) = &self.view.leadership else {
             return Ok(());
@@ -77,11 +75,10 @@ impl Consensus {
             return Ok(());
         }
         let higher_lock = lock.filter(|lock| {
-            lock.statement.0.view < view
-                && get_rank(&lock.statement.0) > leadership.get_highest_rank()
+            lock.get_rank().precedes_view(view) && lock.supersedes(leadership.highest_lock.as_ref())
         });
         if let Some(lock) = &higher_lock {
-            self.verify_certificate(sender, lock)?;
+            self.verify_votes(sender, lock)?;
         }
         if let Some(leadership) = &mut self.view.leadership {
             leadership.highest_lock = higher_lock.or(leadership.highest_lock.take());
@@ -91,24 +88,25 @@ impl Consensus {
     }
 
     pub(super) fn lead_view(&mut self) {
-        let Some(leadership) = self
-            .view
-            .leadership
-            .as_ref()
-            .filter(|_| self.view.is_open())
+        let Some(leadership) = (self.view.leadership.as_ref()).filter(|_| self.view.is_open())
         else {
             return;
         };
+        // Blocks that no quorum can receive would be too old to accept when one returns.
+        if !self.peers.has_live_quorum() {
+            return;
+        }
         let Some((parent, proposed_at)) = leadership.tip.clone() else {
             self.propose_first_block();
             return;
         };
+        self.order_complaints();
         let round = parent.round + 1;
         match self.conclude_poll() {
             PollOutcome::Undecided => {}
             PollOutcome::Concluded(poll) => self.propose_block(&parent, round, Some(poll)),
             PollOutcome::NotOpen => {
-                if round >= self.view.get_uncertified_round() + self.settings.window_rounds {
+                if !self.is_within_window(round, parent.height + 1) {
                     return;
                 }
                 let interval = self.get_unpolled_block_interval();
@@ -131,24 +129,25 @@ impl Consensus {
         }
     }
 
-    /// C5: extends the highest lock, once every live peer has reported its own or the wait is over.
+    /// C5: extends the highest lock, once every participant has reported its own or the wait is over.
     fn propose_first_block(&mut self) {
-        let Some(leadership) = &self.view.leadership else {
+        let (Some(leadership), Some(activated_at)) =
+            (&self.view.leadership, self.view.activated_at)
+        else {
             return;
         };
         let senders = leadership.new_view_senders;
-        let deadline = self.view.entered_at + self.settings.get_new_view_timeout();
+        let deadline = activated_at + self.timeouts.get_answer_timeout();
         if !senders.contains(self.index)
-            || !(self.peers.covers_live_peers(&senders) || self.clock.has_expired(deadline))
+            || !(senders.contains_all(&self.peers.get_participants())
+                || self.clock.has_expired(deadline))
         {
             return;
         }
         let committed = self.finality.get_committed_block();
-        let lock = leadership
-            .highest_lock
-            .clone()
-            .filter(|_| leadership.get_highest_rank() >= get_rank(&committed));
-        let parent = lock.as_ref().map_or(committed, |lock| lock.statement.0);
+        let lock = (leadership.highest_lock.clone())
+            .filter(|lock| lock.get_rank() > Rank::from_committed_block(committed));
+        let parent = lock.as_ref().map_or(committed, VoteCertificate::get_block);
         let Some(parent) = self.require_header(parent.hash, None) else {
             // Few honest validators may have it, and the timeout for round 0 allows one round trip.
             self.fetcher.ask_everyone(&parent.hash);
@@ -167,19 +166,19 @@ impl Consensus {
 
     /// Proposes every certified tip. All peers have already received `concluded_poll`.
     fn propose_block(&mut self, parent: &BlockHeader, round: u64, concluded_poll: Option<Digest>) {
-        let has_wide_threshold =
-            self.count_voters() >= self.settings.get_echo_threshold(VoteSetting::Wide);
+        let fast_voters = (self.peers.get_participants()).subtract(&self.view.abstaining_peers);
+        let has_wide_threshold = fast_voters.len() + 1 >= self.settings.fast_quorum;
+        let timestamp_ms = self.read_ledger_time_ms().max(parent.timestamp_ms + 1);
+        let max_poll_age_ms = self.get_max_poll_age_ms();
         let Some(leadership) = &mut self.view.leadership else {
             return;
         };
         let now = self.clock.now;
-        let timestamp_ms = self.clock.wall_ms.max(parent.timestamp_ms + 1);
-        let min_poll_timestamp_ms = timestamp_ms.saturating_sub(self.settings.availability_ttl_ms);
         let mut lanes: Vec<_> = parent.lanes.iter().map(LaneEntry::repeat_tip).collect();
         let mut availability: Vec<Arc<AvailabilityCertificate>> = Vec::new();
         for (tip, certificate) in leadership.polling.take_certified_tips() {
             let entry = &mut lanes[usize::from(tip.lane)];
-            if certificate.poll.timestamp_ms >= min_poll_timestamp_ms
+            if certificate.poll.get_age_ms(self.clock.wall_ms) <= max_poll_age_ms
                 && let Some(advanced) = entry.advance_tip(&tip)
             {
                 *entry = advanced;
@@ -202,7 +201,7 @@ impl Consensus {
             height: parent.height + 1,
             parent: parent.get_hash(),
             timestamp_ms,
-            child_setting: self.settings.select_vote_setting(Some(choice)),
+            child_setting: choice,
             lanes,
         });
         let block = header.get_ref();
@@ -212,9 +211,7 @@ impl Consensus {
         let led_round = LedRound {
             header: header.clone(),
             signature,
-            setting: self
-                .settings
-                .select_vote_setting((round > 0).then_some(parent.child_setting)),
+            setting: select_vote_setting(round, parent.child_setting),
             availability: availability.clone(),
             proposed_at: now,
         };
@@ -233,6 +230,13 @@ impl Consensus {
             );
         }
         self.publish_message(Message::Proposal { header, signature });
+    }
+
+    /// Returns the age up to which a poll is still valid at every correct receiver of a proposal.
+    pub(super) fn get_max_poll_age_ms(&self) -> u64 {
+        let margin_ms =
+            self.settings.max_clock_skew_ms + 2 * self.settings.delta.as_millis() as u64;
+        self.settings.availability_ttl_ms.saturating_sub(margin_ms)
     }
 
     fn send_availability(
@@ -289,7 +293,7 @@ impl Consensus {
     }
 
     /// Tells the selector how `round`, which has just been certified, went.
-    pub(super) fn adapt_vote_setting(&mut self, round: u64) {
+    pub(super) fn adapt_vote_setting(&mut self, round: u64, is_fast: bool) {
         let Some(leadership) = &mut self.view.leadership else {
             return;
         };
@@ -297,18 +301,16 @@ impl Consensus {
         if let Some(led_round) = leadership.rounds.get(&round)
             && let Some(state) = self.view.rounds.get(&round)
             && round > 0
-            && led_round.proposed_at >= self.stalled_at
+            && self.clock.get_stalled_time(led_round.proposed_at) < self.settings.delta / 2
         {
-            let (now, delta) = (self.clock.now, self.settings.delta);
-            let slow_duration = 2 * delta + 3 * self.peers.get_quorum_round_trip() / 4;
+            let round_trip = self.peers.get_quorum_round_trip();
             let outcome = RoundOutcome {
                 setting: led_round.setting,
                 proposed_at: led_round.proposed_at,
-                has_wide_echoes: state.echoes.len()
-                    >= self.settings.get_echo_threshold(VoteSetting::Wide),
-                is_slow: now >= led_round.proposed_at + slow_duration,
+                has_wide_echoes: is_fast || state.echoes.len() >= self.settings.fast_quorum,
+                narrow_duration: self.settings.get_vote_wait(VoteSetting::Narrow) + 2 * round_trip,
             };
-            leadership.selector.record_round(outcome, delta, now);
+            (leadership.selector).record_round(outcome, self.settings.delta, self.clock.now);
         }
     }
 }

@@ -14,9 +14,10 @@ use crate::{
     availability::{AvailabilityCertificate, Candidates, PollTally},
 };
 
-/// Concluded polls are kept for late answers. Those that end incomplete are Δ/2 apart, so this
-/// covers a round trip of 2Δ twice.
+/// Concluded polls are kept for late answers.
 const MAX_RETAINED_POLLS: usize = 8;
+/// S3: one conclusion verifies the answers of this many polls at most.
+const MAX_CERTIFICATES_PER_CONCLUSION: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Polling {
@@ -51,6 +52,11 @@ impl Polling {
         !self.certified_tips.is_empty()
     }
 
+    /// Schedules the tip of a verified complaint for the next proposal.
+    pub fn add_complaint(&mut self, complaint: &Complaint) {
+        self.add_certificate(AvailabilityCertificate::from_complaint(complaint));
+    }
+
     fn add_certificate(&mut self, certificate: AvailabilityCertificate) {
         let certificate = Arc::new(certificate);
         for tip in &certificate.tips {
@@ -83,12 +89,6 @@ impl Consensus {
             .map(|leadership| &mut leadership.polling)
     }
 
-    /// Returns whether this validator leads, and `tip` is above everything proposed or certified.
-    pub(super) fn needs_tip(&self, tip: &BatchId) -> bool {
-        (self.view.leadership.as_ref())
-            .is_some_and(|leadership| leadership.polling.candidates.needs_tip(tip))
-    }
-
     pub(super) fn handle_announcement(
         &mut self,
         sender: ValidatorIndex,
@@ -110,12 +110,6 @@ impl Consensus {
     pub(super) fn withdraw_candidates(&mut self, owner: ValidatorIndex) {
         if let Some(polling) = self.get_polling() {
             polling.candidates.withdraw_lane(owner);
-        }
-    }
-
-    pub(super) fn schedule_complaint(&mut self, complaint: &Complaint) {
-        if let Some(polling) = self.get_polling() {
-            polling.add_certificate(AvailabilityCertificate::from_complaint(complaint));
         }
     }
 
@@ -181,42 +175,33 @@ impl Consensus {
         true
     }
 
-    /// A4: concludes the open poll once a quorum has answered, and further answers are not worth
-    /// waiting for. A poll without a quorum is abandoned after 3Δ.
+    /// A4: concludes the open poll once further answers are not worth waiting for. It ends in a
+    /// proposal even without a quorum, so that no other validator can make the leader look slow.
     pub(super) fn conclude_poll(&mut self) -> PollOutcome {
-        let (quorum, delta) = (self.settings.quorum, self.settings.delta);
+        let quorum = self.settings.quorum;
         let Some(leadership) = &mut self.view.leadership else {
             return PollOutcome::NotOpen;
         };
-        let polling = &mut leadership.polling;
-        let outcome = match polling.get_open_tally() {
-            None => PollOutcome::NotOpen,
-            Some(tally) if tally.responders.len() < quorum => {
-                if !self.clock.has_expired(tally.sent_at + 3 * delta) {
-                    return PollOutcome::Undecided;
-                }
-                PollOutcome::NotOpen
-            }
-            Some(tally) => {
-                // An early tip is not worth the slowest eighth of the answers: the next poll has it too.
-                let has_most_answers =
-                    8 * tally.responders.len() >= 7 * (self.peers.get_live().len() + 1);
-                if !(tally.has_quorum_for_all(quorum)
-                    || (has_most_answers && tally.has_quorum_for_announced(quorum))
-                    || self.peers.covers_live_peers(&tally.responders)
-                    || tally
-                        .get_deadline(delta)
-                        .is_some_and(|deadline| self.clock.has_expired(deadline)))
-                {
-                    return PollOutcome::Undecided;
-                }
-                PollOutcome::Concluded(tally.digest)
-            }
+        let Some(tally) = leadership.polling.get_open_tally() else {
+            return PollOutcome::NotOpen;
         };
-        if std::mem::take(&mut polling.is_open) {
-            self.certify_candidates();
+        let participants = self.peers.get_participants();
+        // An early tip is not worth the slowest eighth of the answers: the next poll has it too.
+        let has_most_answers = 8 * tally.responders.len() >= 7 * (participants.len() + 1);
+        let timeout_at = tally.sent_at + self.timeouts.get_answer_timeout();
+        let deadline = (tally.get_grace_deadline(self.settings.block_interval / 4))
+            .map_or(timeout_at, |deadline| deadline.min(timeout_at));
+        let has_enough_answers = tally.responders.len() >= quorum
+            && (tally.has_quorum_for_all(quorum)
+                || (has_most_answers && tally.has_quorum_for_announced(quorum))
+                || tally.responders.contains_all(&participants));
+        if !has_enough_answers && !self.clock.has_expired(deadline) {
+            return PollOutcome::Undecided;
         }
-        outcome
+        let digest = tally.digest;
+        leadership.polling.is_open = false;
+        self.certify_candidates();
+        PollOutcome::Concluded(digest)
     }
 
     /// Extracts certificates from the retained polls, and drops those that can yield no more.
@@ -226,14 +211,17 @@ impl Consensus {
         };
         let polling = &mut leadership.polling;
         let mut offenders = ValidatorSet::default();
+        let mut certificate_count = 0;
         for mut tally in std::mem::take(&mut polling.tallies) {
-            let (certificate, invalid_signers) =
-                tally.extract_certificate(&self.committee, |tip| polling.candidates.needs_tip(tip));
-            for signer in invalid_signers {
-                offenders.insert(signer);
-            }
-            if let Some(certificate) = certificate {
-                polling.add_certificate(certificate);
+            // Identifying invalid signatures costs several times a certificate.
+            if certificate_count < MAX_CERTIFICATES_PER_CONCLUSION && offenders.is_empty() {
+                let (certificate, invalid_signers) = tally
+                    .extract_certificate(&self.committee, |tip| polling.candidates.needs_tip(tip));
+                offenders = invalid_signers.into_iter().collect();
+                if let Some(certificate) = certificate {
+                    certificate_count += 1;
+                    polling.add_certificate(certificate);
+                }
             }
             if tally
                 .poll

@@ -1,118 +1,162 @@
-//! The lock and commit votes (C3).
+//! The lock: raising it, writing it to every peer, and confirming it (C3, S2).
 
-use std::{sync::Arc, time::Duration};
+use std::collections::VecDeque;
 
-use vatrena_types::{BlockRef, CommitRule, QuorumCertificate, ValidatorIndex};
+use vatrena_types::{BlockRef, ValidatorIndex};
 
-use super::{Consensus, Verdict, get_rank};
-use crate::{LeaderStage, Message, SyncToken, WalRecord};
+use super::{Consensus, Verdict};
+use crate::{
+    BarrierToken, Message, SyncToken, Urgency, Violation, VoteCertificate, WalRecord,
+    config::RemovedRule, peers::Work, vote_certificate::Rank,
+};
 
-/// A block of the current view that has been locked but not commit-voted.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct PendingCommitVote {
-    pub block: BlockRef,
-    locked_at: Duration,
+struct PublishedLock {
+    block: BlockRef,
+    is_fast: bool,
     lock_sync: SyncToken,
+    barrier: BarrierToken,
+}
+
+/// The progress of this view's locks towards confirmation.
+#[derive(Debug)]
+pub(super) struct LockPublication {
+    last_published: Option<BlockRef>,
+    unconfirmed: VecDeque<PublishedLock>,
+    /// Per peer, the last lock that it has sent in this view, unverified.
+    peer_locks: Vec<Option<(Rank, BlockRef)>>,
+}
+
+impl LockPublication {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            last_published: None,
+            unconfirmed: VecDeque::new(),
+            peer_locks: vec![None; validator_count],
+        }
+    }
+
+    /// Forgets a peer's lock: it may return without its disk.
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.peer_locks[usize::from(peer)] = None;
+    }
 }
 
 impl Consensus {
-    /// Raises the lock: to any higher certificate before activation (C5), and afterwards only to one
-    /// of the current view (C3). Other certificates are dropped unverified.
-    pub(super) fn handle_quorum_certificate(
-        &mut self,
+    pub(super) fn get_locked_block(&self) -> Option<BlockRef> {
+        self.lock.as_ref().map(VoteCertificate::get_block)
+    }
+
+    /// Verifies a certificate, unless this validator assembled it.
+    pub(super) fn verify_votes(
+        &self,
         sender: ValidatorIndex,
-        certificate: Arc<QuorumCertificate>,
+        certificate: &VoteCertificate,
     ) -> Verdict {
-        let block = certificate.statement.0;
-        let is_higher = get_rank(&block) > self.get_locked_block().as_ref().and_then(get_rank);
-        if !is_higher || (self.view.activated_at.is_some() && block.view != self.view.number) {
-            return Ok(());
-        }
-        self.verify_certificate(sender, &certificate)?;
-        let message = Message::QuorumCertificate(certificate.clone());
-        self.share_certificate(sender, block, self.view.last_voted, message);
-        self.set_lock(certificate);
-        if let Some(state) = self.view.rounds.get_mut(&block.round)
-            && state.proposal.block == block
-        {
-            state.certified_at = Some(self.clock.now);
-            if let Some(received_at) = state.received.as_ref().map(|received| received.received_at)
-            {
-                self.record_turnaround(LeaderStage::QuorumCertificate, received_at);
-            }
+        if sender != self.index && certificate.verify_votes(&self.committee).is_err() {
+            return Err(Violation::Certificate);
         }
         Ok(())
     }
 
-    pub(super) fn set_lock(&mut self, certificate: Arc<QuorumCertificate>) {
-        let block = certificate.statement.0;
-        self.lock_token = self.append_record(WalRecord::Lock(certificate.clone()));
-        self.lock = Some(certificate);
-        self.record_locked_block(block);
+    /// Raises the lock: to any higher certificate before activation (C5), and afterwards only to one
+    /// of the current view (C3). Other certificates are dropped unverified.
+    pub(super) fn handle_lock(
+        &mut self,
+        sender: ValidatorIndex,
+        certificate: VoteCertificate,
+    ) -> Verdict {
+        let block = certificate.get_block();
+        let is_current = block.view == self.view.number;
+        if is_current {
+            self.view.locks.peer_locks[usize::from(sender)] = Some((certificate.get_rank(), block));
+        }
+        if certificate.supersedes(self.lock.as_ref())
+            && (is_current || self.view.activated_at.is_none())
+        {
+            self.verify_votes(sender, &certificate)?;
+            if is_current {
+                self.adapt_vote_setting(block.round, certificate.is_fast());
+            }
+            self.set_lock(certificate);
+        }
+        Ok(())
     }
 
-    /// Schedules the commit vote for the lock, if it is of the current view.
-    pub(super) fn record_locked_block(&mut self, block: BlockRef) {
-        if block.view != self.view.number {
+    pub(super) fn set_lock(&mut self, certificate: VoteCertificate) {
+        self.lock_token = self.append_record(WalRecord::from_lock(&certificate));
+        self.lock = Some(certificate);
+        self.record_locked_block();
+    }
+
+    /// Notes that the locked block is certified, if it is of the current view.
+    pub(super) fn record_locked_block(&mut self) {
+        if let Some(block) = self.get_locked_block()
+            && block.view == self.view.number
+        {
+            self.view.record_certified_block(block);
+            let history = self.settings.get_history_rounds();
+            self.view.forget_rounds(block.round.saturating_sub(history));
+        }
+    }
+
+    /// S2: writes a risen lock of this view to the peers that may lack it.
+    pub(super) fn publish_lock(&mut self) {
+        let Some(lock) = &self.lock else {
+            return;
+        };
+        let block = lock.get_block();
+        if block.view != self.view.number
+            || self.view.locks.last_published == Some(block)
+            || self
+                .view
+                .confirmed
+                .is_some_and(|confirmed| confirmed.round >= block.round)
+            || !self.may_sign_blocks()
+        {
             return;
         }
-        self.view.record_certified_block(block);
-        self.view.forget_rounds(
-            block
-                .round
-                .saturating_sub(self.settings.get_history_rounds()),
-        );
-        if block.round >= self.view.first_retained_round {
-            let pending = PendingCommitVote {
-                block,
-                locked_at: self.clock.now,
-                lock_sync: self.lock_token,
-            };
-            self.view.pending_commit_votes.push_back(pending);
+        let lock = lock.clone();
+        if !self.admit_paced_work(self.index, Work::LockPublication) {
+            return;
+        }
+        let locks = &mut self.view.locks;
+        locks.last_published = Some(block);
+        locks.unconfirmed.push_back(PublishedLock {
+            block,
+            is_fast: lock.is_fast(),
+            lock_sync: self.lock_token,
+            barrier: self.clock.request_barrier(),
+        });
+        let recipients = (self.peers.get_connected().iter())
+            .filter(|&peer| {
+                locks.peer_locks[usize::from(peer)]
+                    .is_none_or(|(rank, locked)| rank < lock.get_rank() && locked != block)
+            })
+            .collect();
+        if !self.settings.is_removed(RemovedRule::LockFirst) {
+            self.multicast_message(recipients, Message::Lock(lock), Urgency::Urgent);
         }
     }
 
-    pub(super) fn cast_commit_votes(&mut self) {
-        let mut position = 0;
-        while self.view.is_open()
-            && let Some(&pending) = self.view.pending_commit_votes.get(position)
+    /// C3: confirms the published locks whose barrier revealed neither a rival nor the view's end.
+    pub(super) fn confirm_locks(&mut self) {
+        while self.may_sign_blocks()
+            && let Some(lock) = (self.view.locks.unconfirmed)
+                .pop_front_if(|lock| self.clock.has_barrier_passed(lock.barrier))
         {
-            if self.may_commit_vote(pending) {
-                self.view.pending_commit_votes.remove(position);
-                self.view.last_commit_voted = self.view.last_commit_voted.max(Some(pending.block));
-                self.send_commit_vote(pending.block);
-            } else {
-                position += 1;
+            let round = lock.block.round;
+            let has_rival = (self.view.rounds.get(&round))
+                .is_some_and(|state| state.proposal.block != lock.block);
+            let may_miss_rival = round < self.view.first_recorded_round;
+            if round >= self.view.first_retained_round
+                && !(lock.is_fast && (has_rival || may_miss_rival))
+            {
+                self.view.record_confirmed_block(lock.block);
+                self.view
+                    .commit_votes
+                    .schedule_vote(round, lock.block.hash, lock.lock_sync);
             }
         }
-    }
-
-    fn may_commit_vote(&mut self, pending: PendingCommitVote) -> bool {
-        let Some(header) = self.require_header(pending.block.hash, Some(self.view.leader)) else {
-            return false;
-        };
-        let header_sync = self.log_header(&header);
-        self.wal.is_synced(header_sync.max(pending.lock_sync))
-            && (self.settings.commit_rule != CommitRule::AlterBft
-                || self.has_ruled_out_rival(pending))
-    }
-
-    /// AlterBFT's commit rule: n matching echoes, or 2Δ without equivocation.
-    fn has_ruled_out_rival(&mut self, pending: PendingCommitVote) -> bool {
-        // An abstainer may have lost, or dropped, the echo of a rival.
-        if pending.block.round < self.view.first_votable_round {
-            return false;
-        }
-        let is_unanimous = self
-            .view
-            .rounds
-            .get(&pending.block.round)
-            .is_some_and(|state| {
-                state.proposal.block == pending.block
-                    && state.echoes.len() == self.settings.validator_count
-            });
-        is_unanimous
-            || (self.peers.has_timely_quorum()
-                && self.has_waited(pending.locked_at, 2 * self.settings.commit_wait_unit))
     }
 }

@@ -3,52 +3,54 @@
 //! A message handler only verifies and records. Each rule is an idempotent function of the state,
 //! and all rules run after every input, so the order in which messages arrive cannot lose a wake-up.
 
+mod acceptance;
 mod announcement;
 mod blame;
 mod catch_up;
-mod certification;
+mod commit_voting;
 mod complaint;
 mod durability;
 mod finalization;
 mod leader;
+mod leader_complaints;
 mod leader_polls;
 mod locking;
-mod startup;
+mod state_exchange;
 mod view_change;
 mod voting;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BlockRef, Certificate, Committee, QuorumCertificate, Signer, Statement, ValidatorIndex,
-    ValidatorSet,
+    Certificate, Collection, Committee, Signer, Statement, ValidatorIndex, ValidatorSet,
 };
 
 use self::{
-    announcement::OwnLane, blame::Blames, catch_up::CatchUp, complaint::Complaints,
-    finalization::Finality, startup::Startup, view_change::View,
+    announcement::OwnLane,
+    blame::Blames,
+    catch_up::CatchUp,
+    complaint::Complaints,
+    finalization::Finality,
+    state_exchange::{Recovery, StateRequest},
+    view_change::View,
 };
 use crate::{
     Action, Config, ConsensusStatus, Event, Input, Message, Now, Phase, SyncToken, Urgency,
-    Violation, WalRecord,
+    Violation, VoteCertificate, WalRecord,
     availability::Holdings,
     clock::Clock,
-    config::Settings,
+    config::{RemovedRule, Settings},
     fetcher::Fetcher,
     header_store::{HeaderStore, StoredHeights},
-    outbox::Outbox,
-    peers::Peers,
-    turnaround::TurnaroundMonitor,
+    ledger_clock::LedgerClock,
+    peers::{Peers, Work},
+    timeouts::{BackOff, Timeouts},
+    verification_allowance::VerificationAllowance,
     wal::WalProgress,
 };
 
 /// The result of handling a message. An error mutes its sender.
 type Verdict = Result<(), Violation>;
-
-/// Returns the rank of a certified block. The genesis block ranks below all others.
-fn get_rank(block: &BlockRef) -> Option<(u64, u64)> {
-    (block.height > 0).then_some((block.view, block.round))
-}
 
 /// One validator's availability and consensus protocol. See the crate documentation.
 #[derive(Debug)]
@@ -60,26 +62,30 @@ pub struct Consensus {
     index: ValidatorIndex,
 
     clock: Clock,
-    /// No safety wait starts before this: the last stall, or the return of a timely quorum.
-    waits_restarted_at: Duration,
-    /// No blame timer starts before this: the last stall, or the return of a live quorum.
+    ledger_clock: LedgerClock,
+    /// No blame timer starts before this: the end of a recovery, or the return of a live quorum.
     monitors_restarted_at: Duration,
-    stalled_at: Duration,
+    timeouts: Timeouts,
+    back_off: BackOff,
+    verification_allowance: VerificationAllowance,
 
-    outbox: Outbox,
+    actions: VecDeque<Action>,
     /// Messages from this validator to itself. Empty between inputs.
     local_messages: VecDeque<Message>,
     wal: WalProgress,
     peers: Peers,
 
-    /// `None` once start-up has finished.
-    startup: Option<Startup>,
+    recovery: Option<Recovery>,
+    /// That of the latest recovery.
+    nonce: u64,
+    state_requests: VecDeque<StateRequest>,
     view: View,
     blames: Blames,
-    turnaround: TurnaroundMonitor,
-    lock: Option<Arc<QuorumCertificate>>,
+    lock: Option<VoteCertificate>,
     lock_token: SyncToken,
     finality: Finality,
+    /// Set with [`Action::SafetyViolation`].
+    has_forked: bool,
     catch_up: CatchUp,
     headers: HeaderStore,
     fetcher: Fetcher,
@@ -101,26 +107,46 @@ impl Consensus {
     ) -> Self {
         let committee = signer.get_committee().clone();
         let settings = Settings::new(&config, &committee);
+        let own_index = signer.get_index();
+        let others = committee
+            .iter_validators()
+            .filter(|&peer| peer != own_index);
+        let back_off = BackOff::default();
         let mut consensus = Self {
             settings,
             checkpoint_record_count: config.checkpoint_record_count,
-            index: signer.get_index(),
+            index: own_index,
             signer,
             clock: Clock::new(now),
-            waits_restarted_at: now.monotonic,
+            ledger_clock: LedgerClock::new(now),
             monitors_restarted_at: now.monotonic,
-            stalled_at: now.monotonic,
-            outbox: Outbox::default(),
+            timeouts: Timeouts::new(
+                &settings,
+                settings.delta,
+                Duration::ZERO,
+                &back_off,
+                now.monotonic,
+            ),
+            back_off,
+            verification_allowance: VerificationAllowance::default(),
+            actions: VecDeque::new(),
             local_messages: VecDeque::new(),
             wal: WalProgress::default(),
             peers: Peers::new(settings),
-            startup: Some(Startup::new(nonce, now.monotonic)),
+            recovery: Some(Recovery::new(
+                true,
+                nonce,
+                others.collect(),
+                now.monotonic + settings.startup_timeout,
+            )),
+            nonce,
+            state_requests: VecDeque::new(),
             view: View::new(None, &committee, &settings, now.monotonic),
             blames: Blames::default(),
-            turnaround: TurnaroundMonitor::default(),
             lock: None,
             lock_token: SyncToken::default(),
             finality: Finality::new(&committee, now.monotonic),
+            has_forked: false,
             catch_up: CatchUp::new(settings.validator_count),
             headers: HeaderStore::default(),
             fetcher: Fetcher::default(),
@@ -131,22 +157,37 @@ impl Consensus {
         };
         consensus.recover_state(records);
         consensus.request_sync();
+        consensus.start_barrier();
         consensus
     }
 
     /// Handles one input and runs every rule.
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        self.clock.set_time(now);
+        if self.has_forked {
+            self.clock.start_tick();
+            return;
+        }
+        if self.clock.advance_time(now) >= self.settings.long_stall {
+            self.restart_recovery();
+        }
+        self.verification_allowance = self.get_verification_allowance(&input);
         let had_live_quorum = self.peers.has_live_quorum();
-        let had_timely_quorum = self.peers.has_timely_quorum();
-        let is_tick = matches!(input, Input::Tick);
-        self.record_input(now, input);
+        let is_timer_input = matches!(input, Input::Tick | Input::BarrierPassed { .. });
+        self.record_input(input);
+        if is_timer_input {
+            self.peers.expire_silent_peers(&mut self.clock);
+            self.answer_state_request();
+        }
         if !had_live_quorum && self.peers.has_live_quorum() {
             self.monitors_restarted_at = self.clock.now;
         }
-        if !had_timely_quorum && self.peers.has_timely_quorum() {
-            self.waits_restarted_at = self.clock.now;
-        }
+        self.timeouts = Timeouts::new(
+            &self.settings,
+            self.peers.get_quorum_round_trip(),
+            self.wal.sync_latency,
+            &self.back_off,
+            self.clock.now,
+        );
         loop {
             while let Some(message) = self.local_messages.pop_front() {
                 let verdict = self.handle_message(self.index, message);
@@ -157,18 +198,35 @@ impl Consensus {
                 break;
             }
         }
-        if is_tick {
+        if is_timer_input {
             self.request_commit_certificate();
         }
         self.send_header_requests();
         self.send_heartbeat();
         self.compact_wal();
         self.request_sync();
+        self.start_barrier();
+    }
+
+    fn get_verification_allowance(&self, input: &Input) -> VerificationAllowance {
+        match input {
+            _ if self.settings.is_removed(RemovedRule::VerificationLimit) => {
+                VerificationAllowance::UNLIMITED
+            }
+            Input::Tick => VerificationAllowance::FULL,
+            Input::Message { peer, .. } if *peer == self.view.leader => VerificationAllowance::FULL,
+            _ => VerificationAllowance::default(),
+        }
+    }
+
+    /// Emits the barrier that this input's rules asked for, after all of its messages.
+    fn start_barrier(&mut self) {
+        (self.actions).extend(self.clock.take_barrier_request().map(Action::StartBarrier));
     }
 
     /// Returns the next action. The driver must drain them after `new` and after every input.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.outbox.pop_action()
+        self.actions.pop_front()
     }
 
     /// Returns the monotonic time of the next [`Input::Tick`]. It may be in the past, and is at most
@@ -187,11 +245,12 @@ impl Consensus {
             finalized_height: self.finality.tip.height,
             live_peers: self.peers.get_live(),
             timely_peers: self.peers.get_timely(),
+            equivocators: self.peers.equivocators,
             header_count: self.headers.get_header_count(),
         }
     }
 
-    fn record_input(&mut self, now: Now, input: Input) {
+    fn record_input(&mut self, input: Input) {
         match input {
             Input::Message { peer, message } => {
                 assert_ne!(peer, self.index, "a validator is not its own peer");
@@ -212,18 +271,11 @@ impl Consensus {
             Input::LinkMeasured { peer, round_trip } => {
                 self.peers.record_round_trip(peer, round_trip)
             }
-            Input::Tick => {
-                self.clock.start_tick(now.monotonic);
-                self.peers
-                    .expire_silent_peers(&mut self.clock, self.stalled_at);
+            Input::Tick => self.clock.start_tick(),
+            Input::InputInterrupted => self.restart_recovery(),
+            Input::BarrierPassed { token, started_at } => {
+                self.clock.complete_barrier(token, started_at)
             }
-            Input::Stalled => {
-                self.stalled_at = self.clock.now;
-                self.waits_restarted_at = self.clock.now;
-                self.monitors_restarted_at = self.clock.now;
-                self.turnaround.clear_samples();
-            }
-            Input::Flushed(token) => self.outbox.complete_flush(token, self.clock.now),
             Input::Synced(token) => self.wal.complete_sync(token, self.clock.now),
             Input::Held(batch) => self.handle_held_batch(batch),
             Input::LogStored {
@@ -274,17 +326,16 @@ impl Consensus {
             Message::Echo {
                 proposal,
                 finalized_height,
+                fast_vote,
             } => {
                 self.record_peer_height(sender, finalized_height);
-                self.handle_echo(sender, proposal)?;
+                self.handle_echo(sender, proposal, fast_vote)?;
             }
             Message::Equivocation(evidence) => self.handle_evidence(*evidence)?,
-            Message::Vote { block, signature } => self.handle_vote(sender, block, signature),
-            Message::QuorumCertificate(certificate) => {
-                self.handle_quorum_certificate(sender, certificate)?;
-            }
+            Message::Vote { block, signature } => self.handle_vote(sender, block, signature)?,
+            Message::Lock(certificate) => self.handle_lock(sender, certificate)?,
             Message::CommitVote { block, signature } => {
-                self.handle_commit_vote(sender, block, signature)
+                self.handle_commit_vote(sender, block, signature)?;
             }
             Message::CommitCertificate(certificate) => {
                 self.handle_commit_certificate(sender, certificate)?;
@@ -309,9 +360,15 @@ impl Consensus {
     /// Runs each rule once. A rule depends only on earlier ones, or on a local message.
     fn run_rules(&mut self) {
         self.finalize_blocks();
-        self.advance_startup();
+        if self.has_forked {
+            return;
+        }
+        self.advance_recovery();
         self.advance_view_change();
         self.accept_proposals();
+        self.publish_lock();
+        self.confirm_locks();
+        self.cast_fast_vote();
         self.cast_votes();
         self.cast_commit_votes();
         self.announce_tip();
@@ -321,7 +378,7 @@ impl Consensus {
     }
 
     fn get_phase(&self) -> Phase {
-        if self.startup.is_some() {
+        if self.is_starting() {
             Phase::Starting
         } else if self.view.get_uncertified_round() < self.view.first_votable_round {
             Phase::Abstaining
@@ -330,14 +387,40 @@ impl Consensus {
         }
     }
 
-    fn get_locked_block(&self) -> Option<BlockRef> {
-        self.lock.as_ref().map(|lock| lock.statement.0)
+    /// Returns the time that dates blocks. If nothing is finalized any more, the cause may be that
+    /// the wall clock was wrong at start-up and has been corrected, so it is trusted again.
+    fn read_ledger_time_ms(&mut self) -> u64 {
+        let (now, wall_ms) = (self.clock.now, self.clock.wall_ms);
+        if now >= self.finality.progressed_at + self.settings.startup_timeout {
+            self.ledger_clock.trust_time(now, wall_ms);
+        }
+        self.ledger_clock.read_time_ms(now, wall_ms)
     }
 
-    /// Returns whether a safety wait of `duration` from `start` has run undisturbed.
-    fn has_waited(&mut self, start: Duration, duration: Duration) -> bool {
-        self.clock
-            .has_expired(start.max(self.waits_restarted_at) + duration)
+    /// Returns whether `peer` is within its rate limit for `work`, and if so charges it.
+    fn admit_work(&mut self, peer: ValidatorIndex, work: Work) -> bool {
+        (self.peers.get_limiter(peer, work)).try_consume_tokens(self.clock.now, 1)
+    }
+
+    /// Like [`Self::admit_work`], for work that is deferred: a refusal schedules a tick.
+    fn admit_paced_work(&mut self, peer: ValidatorIndex, work: Work) -> bool {
+        let is_admitted = self.admit_work(peer, work);
+        if !is_admitted {
+            (self.clock).schedule_tick(self.peers.get_limiter(peer, work).get_ready_time(1));
+        }
+        is_admitted
+    }
+
+    /// Mutes the senders of invalid signatures, and returns the certificate if it is complete.
+    fn finish_collection<T>(
+        &mut self,
+        collection: Collection<T>,
+        violation: Violation,
+    ) -> Option<Arc<Certificate<T>>> {
+        for offender in collection.invalid_signers {
+            self.mute_peer(offender, violation);
+        }
+        collection.certificate.map(Arc::new)
     }
 
     /// Verifies a certificate, unless this validator assembled it.
@@ -360,7 +443,7 @@ impl Consensus {
     }
 
     fn report_event(&mut self, event: Event) {
-        self.outbox.push_action(Action::Report(event));
+        self.actions.push_back(Action::Report(event));
     }
 
     /// Sends to those `recipients` that are connected, and to this validator if it is one of them.
@@ -369,13 +452,9 @@ impl Consensus {
         if recipients.contains(self.index) {
             self.local_messages.push_back(message.clone());
         }
-        let connected = self.peers.get_connected();
-        let recipients: ValidatorSet = recipients
-            .iter()
-            .filter(|peer| connected.contains(*peer))
-            .collect();
+        let recipients = recipients.intersect(&self.peers.get_connected());
         if !recipients.is_empty() {
-            self.outbox.push_action(Action::Send {
+            self.actions.push_back(Action::Send {
                 recipients,
                 message,
                 urgency,

@@ -1,20 +1,17 @@
 //! The state of one view, and the change to the next (C5).
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatrena_types::{BlockRef, Committee, QuorumCertificate, ValidatorIndex, ValidatorSet};
+use vatrena_types::{BlockRef, Committee, ValidatorIndex, ValidatorSet};
 
 use super::{
-    Consensus, Verdict, announcement::LaneProgress, leader::Leadership, locking::PendingCommitVote,
-    voting::Round,
+    Consensus, Verdict, acceptance::Round, announcement::LaneProgress, commit_voting::CommitVotes,
+    leader::Leadership, locking::LockPublication,
 };
 use crate::{
-    BlameCertificate, Equivocation, Event, FlushToken, Message, SyncToken, WalRecord,
-    availability::CertificateCache, config::Settings,
+    BarrierToken, BlameCertificate, BlameReason, Equivocation, Event, Message, SyncToken,
+    VoteCertificate, WalRecord, availability::CertificateCache, config::Settings,
+    turnaround::TurnaroundMonitor,
 };
 
 /// Everything that ends with the view.
@@ -26,7 +23,7 @@ pub(super) struct View {
     pub entry_certificate: Option<Arc<BlameCertificate>>,
     pub entered_at: Duration,
     entry_sync: SyncToken,
-    entry_flush: FlushToken,
+    entry_barrier: BarrierToken,
     /// The validators that have durably entered this view, this one included.
     statuses: ValidatorSet,
     pub activated_at: Option<Duration>,
@@ -35,23 +32,33 @@ pub(super) struct View {
     pub equivocation: Option<Equivocation>,
     /// The validator abstains from lower rounds (C7).
     pub first_votable_round: u64,
+    /// The validator may have dropped leader signatures of lower rounds (C0).
+    pub first_recorded_round: u64,
     pub abstaining_peers: ValidatorSet,
 
     /// The leader's justification of round 0.
-    pub parent_certificate: Option<Arc<QuorumCertificate>>,
+    pub parent_certificate: Option<VoteCertificate>,
     pub availability: CertificateCache,
     pub rounds: BTreeMap<u64, Round>,
     /// Lower rounds have been forgotten.
     pub first_retained_round: u64,
-    /// The highest block of this view with a quorum or commit certificate.
+    /// The highest block of this view with a certificate of any kind.
     pub certified: Option<BlockRef>,
+    /// The highest block of this view that is confirmed (C3) or has a commit certificate.
+    pub confirmed: Option<BlockRef>,
     pub last_accepted: Option<BlockRef>,
+    /// With the barrier after that vote.
+    pub last_fast_voted: Option<(BlockRef, BarrierToken)>,
     pub last_voted: Option<BlockRef>,
-    pub last_commit_voted: Option<BlockRef>,
-    pub pending_commit_votes: VecDeque<PendingCommitVote>,
+    pub locks: LockPublication,
+    pub commit_votes: CommitVotes,
 
-    /// The highest round whose header the leader has sent.
-    pub last_proposed_round: Option<u64>,
+    pub blame_reason: Option<BlameReason>,
+    pub turnaround: TurnaroundMonitor,
+    /// Per lane, its height in the latest proposal that advanced it, and when that arrived.
+    pub proposed_lanes: Vec<(u64, Option<Duration>)>,
+    /// The highest proposal whose header has arrived.
+    pub last_proposed: Option<BlockRef>,
     /// When the first such header arrived.
     pub first_proposed_at: Option<Duration>,
     /// The arrival times of the polls that await their proposals, by round.
@@ -79,22 +86,28 @@ impl View {
             entry_certificate,
             entered_at: now,
             entry_sync: SyncToken::default(),
-            entry_flush: FlushToken::default(),
+            entry_barrier: BarrierToken::default(),
             statuses: ValidatorSet::default(),
             activated_at: None,
             equivocation: None,
             first_votable_round: 0,
+            first_recorded_round: 0,
             abstaining_peers: ValidatorSet::default(),
             parent_certificate: None,
             availability: CertificateCache::new(poll_capacity),
             rounds: BTreeMap::new(),
             first_retained_round: 0,
             certified: None,
+            confirmed: None,
             last_accepted: None,
+            last_fast_voted: None,
             last_voted: None,
-            last_commit_voted: None,
-            pending_commit_votes: VecDeque::new(),
-            last_proposed_round: None,
+            locks: LockPublication::new(settings.validator_count),
+            commit_votes: CommitVotes::default(),
+            blame_reason: None,
+            turnaround: TurnaroundMonitor::default(),
+            proposed_lanes: vec![(0, None); settings.validator_count],
+            last_proposed: None,
             first_proposed_at: None,
             poll_times: BTreeMap::new(),
             own_lane: LaneProgress::default(),
@@ -117,9 +130,20 @@ impl View {
         block.max(self.certified).map_or(0, |block| block.round + 1)
     }
 
+    /// Within one round, a later certificate ranks higher.
     pub fn record_certified_block(&mut self, block: BlockRef) {
+        if self
+            .certified
+            .is_none_or(|certified| certified.round <= block.round)
+        {
+            self.certified = Some(block);
+        }
+    }
+
+    pub fn record_confirmed_block(&mut self, block: BlockRef) {
         if block.view == self.number && block.height > 0 {
-            self.certified = self.certified.max(Some(block));
+            self.record_certified_block(block);
+            self.confirmed = self.confirmed.max(Some(block));
         }
     }
 
@@ -128,8 +152,7 @@ impl View {
         if round > self.first_retained_round {
             self.first_retained_round = round;
             self.rounds = self.rounds.split_off(&round);
-            self.pending_commit_votes
-                .retain(|pending| pending.block.round >= round);
+            self.commit_votes.forget_rounds(round);
             if let Some(leadership) = &mut self.leadership {
                 leadership.forget_rounds(round);
             }
@@ -148,6 +171,9 @@ impl Consensus {
         }
         self.verify_certificate(sender, &certificate)?;
         let now = self.clock.now;
+        if self.may_be_premature_replacement() {
+            self.back_off.record_replacement(self.settings.delta, now);
+        }
         let next_view = View::new(
             Some(certificate.clone()),
             &self.committee,
@@ -156,17 +182,13 @@ impl Consensus {
         );
         self.view = next_view;
         self.broadcast_message(Message::BlameCertificate(certificate.clone()));
-        // The lock must not wait for the disk: every peer relies on having it within 2Δ.
-        if let Some(lock) = self.lock.clone() {
-            self.broadcast_message(Message::QuorumCertificate(lock));
-        }
         let token = self.append_record(WalRecord::ViewEnded(certificate));
         self.open_view(token);
-        if self.view.leader == self.index && self.startup.is_none() {
+        if self.view.leader == self.index && !self.is_starting() {
             self.view.leadership = Some(Box::new(Leadership::new(self.settings.validator_count)));
         }
         self.blames.forget_views(self.view.number);
-        self.turnaround.record_view_change(now);
+        self.peers.record_view_change();
         self.forward_complaints();
         self.report_event(Event::ViewEntered {
             view: self.view.number,
@@ -175,25 +197,34 @@ impl Consensus {
         Ok(())
     }
 
+    /// Returns whether the current view, which is ending, may have had an honest and timely leader.
+    fn may_be_premature_replacement(&self) -> bool {
+        let leader = self.view.leader;
+        !self.is_starting()
+            && (leader == self.index || self.peers.get_live().contains(leader))
+            && !matches!(
+                self.view.blame_reason,
+                Some(BlameReason::Equivocation | BlameReason::Restart | BlameReason::Abstention)
+            )
+    }
+
     /// Starts the waits of a new `self.view`, whose entry is durable with `entry_sync`.
     pub(super) fn open_view(&mut self, entry_sync: SyncToken) {
         self.view.entry_sync = entry_sync;
-        self.view.entry_flush = self.outbox.request_flush();
+        self.view.entry_barrier = self.clock.request_barrier();
+        self.record_locked_block();
         self.view
-            .record_certified_block(self.finality.get_committed_block());
-        if let Some(block) = self.get_locked_block() {
-            self.record_locked_block(block);
-        }
+            .record_confirmed_block(self.finality.get_committed_block());
     }
 
     pub(super) fn handle_status(
         &mut self,
         sender: ValidatorIndex,
         view: u64,
-        lock: Option<Arc<QuorumCertificate>>,
+        lock: Option<VoteCertificate>,
     ) -> Verdict {
         if let Some(lock) = lock {
-            self.handle_quorum_certificate(sender, lock)?;
+            self.handle_lock(sender, lock)?;
         }
         if view == self.view.number {
             self.view.statuses.insert(sender);
@@ -231,13 +262,13 @@ impl Consensus {
             self.view.statuses.insert(self.index);
             self.broadcast_message(status);
         }
-        let Some(flushed_at) = self.outbox.get_flush_time(self.view.entry_flush) else {
-            return;
-        };
-        if self.startup.is_none()
+        if self.recovery.is_none()
             && self.view.statuses.len() >= self.settings.quorum
             && self.wal.is_synced(self.lock_token)
-            && self.has_waited(flushed_at, self.settings.view_change_wait)
+            && (self.clock).has_waited(
+                self.view.entry_barrier,
+                self.settings.get_view_change_wait(),
+            )
         {
             self.view.activated_at = Some(self.clock.now);
             if let Some(new_view) = self.build_new_view() {

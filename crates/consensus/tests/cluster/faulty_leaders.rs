@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{BlameReason, LeaderStage, Message};
-use vatrena_types::{BlockFields, BlockHeader, CommitRule, Proposal};
+use vatrena_consensus::{BlameReason, LeaderStage, Message, Phase};
+use vatrena_types::{BlockFields, BlockHeader, Proposal};
 
 use crate::harness::{Cluster, milliseconds};
 
@@ -14,7 +14,7 @@ fn replace_leader(
     timeout: Duration,
     mut filter: impl FnMut(&mut Message) -> Option<Duration> + 'static,
 ) -> Vec<BlameReason> {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(5);
     let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
     cluster.filter = Box::new(move |sender, _, message| {
         if sender == leader {
@@ -31,14 +31,14 @@ fn replace_leader(
 
 #[test]
 fn a_crashed_leader_costs_the_view_change_wait_and_little_more() {
-    let mut cluster = Cluster::start_loaded(16, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(16);
     cluster.kill_validators(&[cluster.get_leader(0)]);
     assert!(cluster.measure_latency(milliseconds(500)) < milliseconds(220));
 }
 
 #[test]
 fn killing_the_next_31_leaders_of_64_takes_one_view_change() {
-    let mut cluster = Cluster::new(64, CommitRule::Adaptive);
+    let mut cluster = Cluster::new(64);
     cluster.start_validators(&cluster.list_validators());
     cluster.wait_for_new_block(milliseconds(600));
     let view = cluster.get_view();
@@ -65,22 +65,70 @@ fn a_leader_that_sends_only_heartbeats_is_replaced() {
 }
 
 #[test]
-fn a_leader_that_withholds_commit_certificates_does_not_stop_finalization() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+fn a_leader_that_withholds_its_votes_and_certificates_delays_nothing() {
+    let mut cluster = Cluster::start_loaded(7);
     let leader = cluster.get_leader(0);
     cluster.filter = Box::new(move |sender, _, message| {
-        (sender != leader || !matches!(message, Message::CommitCertificate(_)))
-            .then_some(Duration::ZERO)
+        let is_withheld = matches!(
+            message,
+            Message::Echo { .. }
+                | Message::Vote { .. }
+                | Message::Lock(_)
+                | Message::CommitVote { .. }
+                | Message::CommitCertificate(_)
+        );
+        (sender != leader || !is_withheld).then_some(Duration::ZERO)
     });
-    cluster.wait_for_new_block(milliseconds(2_200));
+    assert!(cluster.measure_latency(milliseconds(2_000)) < milliseconds(70));
 }
 
 #[test]
-fn a_leader_that_proposes_but_certifies_nothing_is_replaced_after_ten_delta() {
-    let reasons = replace_leader(milliseconds(560), |message| {
-        (!matches!(message, Message::QuorumCertificate(_))).then_some(Duration::ZERO)
+fn a_leader_whose_proposals_cannot_be_accepted_is_replaced() {
+    let mut cluster = Cluster::start_loaded(5);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
+    let signer = cluster.signers[usize::from(leader)].clone();
+    cluster.filter = Box::new(move |sender, _, message| {
+        match message {
+            Message::Proposal { header, signature } if sender == leader => {
+                let mut fields = BlockFields::clone(header);
+                fields.parent.0[0] ^= 1;
+                *header = BlockHeader::new(fields);
+                *signature = signer.sign_statement(&Proposal(header.get_ref()));
+            }
+            Message::Echo { .. } if sender == leader => return None,
+            _ => {}
+        }
+        Some(Duration::ZERO)
     });
-    assert!(reasons.contains(&BlameReason::NoProgress), "{reasons:?}");
+    cluster.wait_until(milliseconds(420), |cluster| cluster.get_view() > view);
+    assert!(
+        cluster
+            .list_blame_reasons(view)
+            .contains(&BlameReason::NoProgress)
+    );
+}
+
+#[test]
+fn a_passive_next_leader_is_skipped_without_a_second_timeout() {
+    let mut cluster = Cluster::start_loaded(7);
+    let (view, passive) = (
+        cluster.get_view(),
+        [cluster.get_leader(1), cluster.get_leader(2)],
+    );
+    cluster.active_lanes.retain(|lane| !passive.contains(lane));
+    cluster.filter = Box::new(move |sender, _, message| {
+        if passive.contains(&sender) {
+            *message = Message::Heartbeat {
+                view,
+                finalized_height: 0,
+                phase: Phase::Voting,
+            };
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.run_for(milliseconds(1_000));
+    cluster.kill_validators(&[cluster.get_leader(0)]);
+    cluster.wait_until(milliseconds(10), |cluster| cluster.get_view() == view + 3);
 }
 
 #[test]
@@ -113,7 +161,7 @@ fn a_leader_that_delays_only_proposals_is_replaced() {
 
 #[test]
 fn a_validator_that_the_leader_skips_follows_through_its_peers() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(5);
     let (leader, victim) = (cluster.get_leader(0), cluster.get_leader(1));
     cluster.filter = Box::new(move |sender, target, _| {
         ((sender, target) != (leader, victim)).then_some(Duration::ZERO)
@@ -129,7 +177,7 @@ fn a_validator_that_the_leader_skips_follows_through_its_peers() {
 
 #[test]
 fn a_complaint_gets_a_lane_ordered_whose_announcements_are_lost() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(5);
     let (view, victim) = (cluster.get_view(), cluster.get_leader(1));
     cluster.filter = Box::new(move |sender, _, message| {
         (sender != victim || !matches!(message, Message::Announce(_) | Message::AnnounceEarly(_)))
@@ -141,7 +189,7 @@ fn a_complaint_gets_a_lane_ordered_whose_announcements_are_lost() {
 
 #[test]
 fn a_leader_that_ignores_a_complaint_is_replaced() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(5);
     let (view, leader, victim) = (
         cluster.get_view(),
         cluster.get_leader(0),
@@ -163,40 +211,33 @@ fn a_leader_that_ignores_a_complaint_is_replaced() {
 }
 
 #[test]
-fn an_equivocating_leader_is_replaced_under_every_rule() {
-    for rule in [
-        CommitRule::Adaptive,
-        CommitRule::Wide,
-        CommitRule::Narrow,
-        CommitRule::AlterBft,
-    ] {
-        let mut cluster = Cluster::start_loaded(5, rule);
-        let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
-        let (signer, victims) = (
-            cluster.signers[usize::from(leader)].clone(),
-            cluster.list_last_leaders(2),
-        );
-        cluster.filter = Box::new(move |sender, target, message| {
-            if let Message::Proposal { header, signature } = message
-                && sender == leader
-                && victims.contains(&target)
-            {
-                let timestamp_ms = header.timestamp_ms + 1;
-                *header = BlockHeader::new(BlockFields {
-                    timestamp_ms,
-                    ..BlockFields::clone(header)
-                });
-                *signature = signer.sign_statement(&Proposal(header.get_ref()));
-            }
-            Some(Duration::ZERO)
-        });
-        cluster.wait_until(milliseconds(60), |cluster| cluster.get_view() > view);
-        cluster.wait_for_new_block(milliseconds(400));
-        assert!(
-            cluster
-                .list_blame_reasons(view)
-                .iter()
-                .all(|reason| *reason == BlameReason::Equivocation)
-        );
-    }
+fn an_equivocating_leader_is_replaced() {
+    let mut cluster = Cluster::start_loaded(5);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
+    let (signer, victims) = (
+        cluster.signers[usize::from(leader)].clone(),
+        cluster.list_last_leaders(2),
+    );
+    cluster.filter = Box::new(move |sender, target, message| {
+        if let Message::Proposal { header, signature } = message
+            && sender == leader
+            && victims.contains(&target)
+        {
+            let timestamp_ms = header.timestamp_ms + 1;
+            *header = BlockHeader::new(BlockFields {
+                timestamp_ms,
+                ..BlockFields::clone(header)
+            });
+            *signature = signer.sign_statement(&Proposal(header.get_ref()));
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.wait_until(milliseconds(60), |cluster| cluster.get_view() > view);
+    cluster.wait_for_new_block(milliseconds(400));
+    assert!(
+        cluster
+            .list_blame_reasons(view)
+            .iter()
+            .all(|reason| *reason == BlameReason::Equivocation)
+    );
 }

@@ -1,14 +1,13 @@
 //! Start-up, restarts, lost disks and partitions (C7, C8).
 
 use vatrena_consensus::{Input, Phase};
-use vatrena_types::CommitRule;
 
 use crate::harness::{Cluster, milliseconds};
 
 #[test]
 fn a_staggered_cold_start_finalizes_soon_after_the_last_validator_is_up() {
     for gap_ms in [0, 7, 40, 110] {
-        let mut cluster = Cluster::new(7, CommitRule::Adaptive);
+        let mut cluster = Cluster::new(7);
         for index in cluster.list_validators() {
             cluster.run_for(milliseconds(gap_ms));
             cluster.start_validators(&[index]);
@@ -20,7 +19,7 @@ fn a_staggered_cold_start_finalizes_soon_after_the_last_validator_is_up() {
 #[test]
 fn a_bare_quorum_starts_after_the_startup_timeout() {
     for offset in 0..7 {
-        let mut cluster = Cluster::new(7, CommitRule::Adaptive);
+        let mut cluster = Cluster::new(7);
         let quorum: Vec<_> = (offset..offset + 4)
             .map(|view| cluster.committee.get_leader(view))
             .collect();
@@ -32,7 +31,7 @@ fn a_bare_quorum_starts_after_the_startup_timeout() {
 #[test]
 fn a_rolling_restart_never_stalls_for_long() {
     for (is_loaded, pause_ms) in [(true, 150), (true, 600), (false, 150), (false, 600)] {
-        let mut cluster = Cluster::start_loaded(4, CommitRule::Adaptive);
+        let mut cluster = Cluster::start_loaded(4);
         if !is_loaded {
             cluster.active_lanes.clear();
         }
@@ -48,16 +47,16 @@ fn a_rolling_restart_never_stalls_for_long() {
 
 #[test]
 fn an_idle_leader_passes_the_rounds_from_which_a_restarted_validator_abstains() {
-    let mut cluster = Cluster::start_loaded(4, CommitRule::Adaptive);
-    let (view, follower) = (cluster.get_view(), cluster.get_leader(1));
+    let mut cluster = Cluster::start_loaded(4);
+    let (view, voter) = (cluster.get_view(), cluster.get_leader(1));
     cluster.active_lanes.clear();
-    cluster.kill_validators(&[follower]);
-    cluster.start_validators(&[follower]);
+    cluster.kill_validators(&[voter]);
+    cluster.start_validators(&[voter]);
     cluster.wait_until(milliseconds(150), |cluster| {
-        cluster.get_status(follower).phase == Phase::Abstaining
+        cluster.get_status(voter).phase == Phase::Abstaining
     });
     cluster.wait_until(milliseconds(1_700), |cluster| {
-        cluster.get_status(follower).phase == Phase::Voting
+        cluster.get_status(voter).phase == Phase::Voting
     });
     cluster.run_for(cluster.control_delay);
     cluster.kill_validators(&[cluster.get_leader(2)]);
@@ -67,19 +66,19 @@ fn an_idle_leader_passes_the_rounds_from_which_a_restarted_validator_abstains() 
 
 #[test]
 fn a_validator_with_an_empty_disk_jumps_to_the_newest_certificate() {
-    let mut cluster = Cluster::start_loaded(4, CommitRule::Adaptive);
-    let follower = cluster.get_leader(1);
-    cluster.kill_validators(&[follower]);
-    cluster.validators[usize::from(follower)]
+    let mut cluster = Cluster::start_loaded(4);
+    let voter = cluster.get_leader(1);
+    cluster.kill_validators(&[voter]);
+    cluster.validators[usize::from(voter)]
         .synced_records
         .clear();
-    cluster.truncate_block_store(follower, 0);
+    cluster.truncate_block_store(voter, 0);
     cluster.run_for(milliseconds(5_000));
-    cluster.start_validators(&[follower]);
+    cluster.start_validators(&[voter]);
     cluster.wait_for_new_block(milliseconds(200));
     assert!(
         *cluster
-            .get_validator(follower)
+            .get_validator(voter)
             .stored_blocks
             .keys()
             .next()
@@ -87,14 +86,14 @@ fn a_validator_with_an_empty_disk_jumps_to_the_newest_certificate() {
             > 150
     );
     cluster.wait_until(milliseconds(2_000), |cluster| {
-        cluster.get_status(follower).phase == Phase::Voting
+        cluster.get_status(voter).phase == Phase::Voting
     });
 }
 
 #[test]
 fn a_total_power_loss_at_any_moment_loses_no_finalized_block() {
     for delay_ms in 0..50 {
-        let mut cluster = Cluster::start_loaded(3, CommitRule::Adaptive);
+        let mut cluster = Cluster::start_loaded(3);
         // Nothing is reported as stored above this height, as if the block stores never synced.
         let stored_height = cluster.chain.len() as u64 - 1;
         cluster.stored_height_limit = stored_height;
@@ -116,26 +115,26 @@ fn a_total_power_loss_at_any_moment_loses_no_finalized_block() {
 
 #[test]
 fn a_header_that_only_a_peer_has_is_recovered_by_hash() {
-    let mut cluster = Cluster::start_loaded(4, CommitRule::Adaptive);
-    let follower = cluster.get_leader(1);
-    cluster.kill_validators(&[follower]);
+    let mut cluster = Cluster::start_loaded(4);
+    let voter = cluster.get_leader(1);
+    cluster.kill_validators(&[voter]);
     cluster.stored_height_limit = cluster.chain.len() as u64;
     cluster.run_for(milliseconds(5_000));
-    cluster.start_validators(&[follower]);
+    cluster.start_validators(&[voter]);
     let hash = cluster.chain[&(cluster.stored_height_limit + 10)];
-    cluster.apply_input(follower, Input::RequestHeader(hash));
+    cluster.apply_input(voter, Input::RequestHeader(hash));
     cluster.wait_until(milliseconds(250), |cluster| {
-        !cluster.get_validator(follower).recovered_headers.is_empty()
+        !cluster.get_validator(voter).recovered_headers.is_empty()
     });
     assert_eq!(
-        cluster.get_validator(follower).recovered_headers[0].get_hash(),
+        cluster.get_validator(voter).recovered_headers[0].get_hash(),
         hash
     );
 }
 
 #[test]
 fn commits_resume_at_once_after_a_long_loss_of_the_quorum() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(5);
     let all = cluster.list_validators();
     let pairs: Vec<_> = all
         .iter()
@@ -155,8 +154,8 @@ fn commits_resume_at_once_after_a_long_loss_of_the_quorum() {
 
 #[test]
 fn reconnections_lose_nothing_that_a_bare_quorum_needs() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
-    let (view, leader, follower) = (
+    let mut cluster = Cluster::start_loaded(5);
+    let (view, leader, voter) = (
         cluster.get_view(),
         cluster.get_leader(0),
         cluster.get_leader(1),
@@ -165,7 +164,7 @@ fn reconnections_lose_nothing_that_a_bare_quorum_needs() {
     for delay_ms in 1..60 {
         cluster.run_for(milliseconds(delay_ms));
         // Replacing a connection drops the messages in flight.
-        cluster.connect_validators(leader, follower);
+        cluster.connect_validators(leader, voter);
         cluster.wait_for_new_block(milliseconds(200));
     }
     assert_eq!(cluster.get_view(), view);

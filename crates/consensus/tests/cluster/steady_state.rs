@@ -2,23 +2,17 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Input, Message, VoteRouting};
-use vatrena_types::{CommitRule, Signature, VoteSetting};
+use vatrena_consensus::{Input, Message};
+use vatrena_types::{Signature, VoteSetting};
 
 use crate::harness::{Cluster, get_batch_id, milliseconds};
 
-const ALL_RULES: [CommitRule; 4] = [
-    CommitRule::Adaptive,
-    CommitRule::Wide,
-    CommitRule::Narrow,
-    CommitRule::AlterBft,
-];
-/// Bulk delay, one block interval, ten message delays and two syncs.
-const LATENCY_WITHOUT_WAIT: Duration = milliseconds(10 + 25 + 30 + 2);
+/// Bulk delay, one block interval, seven message delays and two syncs.
+const LATENCY_WITHOUT_WAIT: Duration = milliseconds(10 + 25 + 21 + 2);
 
-/// Returns how many Δ the commit rule adds while `down_count` of 16 validators are down.
-fn count_waited_deltas(rule: CommitRule, down_count: usize) -> u128 {
-    let mut cluster = Cluster::start_loaded(16, rule);
+/// Returns how many Δ the vote's wait adds while `down_count` of 16 validators are down.
+fn count_waited_deltas(down_count: usize) -> u128 {
+    let mut cluster = Cluster::start_loaded(16);
     let view = cluster.get_view();
     cluster.kill_validators(&cluster.list_last_leaders(down_count));
     cluster.run_for(milliseconds(400));
@@ -41,40 +35,26 @@ fn count_narrow_blocks(cluster: &Cluster) -> usize {
 }
 
 #[test]
-fn every_rule_finalizes_without_a_wait_when_all_are_up() {
-    for rule in ALL_RULES {
-        for validator_count in [1, 2, 3, 4, 7] {
-            let mut cluster = Cluster::start_loaded(validator_count, rule);
-            let latency = cluster.measure_latency(milliseconds(500));
-            assert!(
-                latency <= LATENCY_WITHOUT_WAIT,
-                "{rule:?}, n = {validator_count}: {latency:?}"
-            );
-            assert_eq!(cluster.get_view(), 1);
-        }
+fn blocks_finalize_without_a_wait_when_all_are_up() {
+    for validator_count in [1, 2, 3, 4, 7] {
+        let mut cluster = Cluster::start_loaded(validator_count);
+        let latency = cluster.measure_latency(milliseconds(500));
+        assert!(
+            latency <= LATENCY_WITHOUT_WAIT,
+            "n = {validator_count}: {latency:?}"
+        );
+        assert_eq!(cluster.get_view(), 1);
     }
 }
 
 #[test]
-fn each_rule_waits_as_specified_when_validators_are_down() {
-    let expected_waits = [
-        (CommitRule::Adaptive, [0, 0, 1]),
-        (CommitRule::Wide, [0, 0, 2]),
-        (CommitRule::Narrow, [0, 1, 1]),
-        (CommitRule::AlterBft, [2, 2, 2]),
-    ];
-    for (rule, expected) in expected_waits {
-        assert_eq!(
-            [1, 4, 7].map(|down_count| count_waited_deltas(rule, down_count)),
-            expected,
-            "{rule:?}"
-        );
-    }
+fn only_the_loss_of_over_a_quarter_of_the_validators_costs_a_delta() {
+    assert_eq!([1, 4, 7].map(count_waited_deltas), [0, 0, 1]);
 }
 
 #[test]
 fn early_announcements_save_three_message_delays_and_cost_little_when_they_are_wrong() {
-    let mut cluster = Cluster::start_loaded(7, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(7);
     cluster.control_delay = milliseconds(8);
     for first in cluster.list_validators() {
         (0..first).for_each(|second| cluster.connect_validators(first, second));
@@ -83,43 +63,52 @@ fn early_announcements_save_three_message_delays_and_cost_little_when_they_are_w
         |bulk_ms: u64, delay_count: u64| milliseconds(bulk_ms + 25 + 8 * delay_count + 2);
     cluster.bulk_delay = milliseconds(60);
     cluster.run_for(milliseconds(1_000));
-    assert!(cluster.measure_latency(milliseconds(500)) <= get_bound(60, 7));
+    assert!(cluster.measure_latency(milliseconds(500)) <= get_bound(60, 4));
 
     // The forecast is now 200 ms too early, and then varies from batch to batch.
     cluster.bulk_delay = milliseconds(260);
-    assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(260 + 20, 10));
+    assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(260 + 20, 7));
     cluster.bulk_jitter = milliseconds(100);
-    assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(360 + 20, 10));
+    assert!(cluster.measure_latency(milliseconds(1_000)) <= get_bound(360 + 20, 7));
     assert_eq!(cluster.list_blame_reasons(cluster.get_view()), []);
 }
 
 #[test]
-fn each_broadcast_of_votes_saves_one_message_delay() {
-    let latencies = [
-        VoteRouting::Leader,
-        VoteRouting::BroadcastCommitVotes,
-        VoteRouting::BroadcastAll,
-    ]
-    .map(|routing| {
-        let mut cluster = Cluster::new(7, CommitRule::Adaptive);
-        cluster.config.vote_routing = routing;
-        cluster.start_validators(&cluster.list_validators());
-        cluster.wait_for_new_block(milliseconds(600));
-        cluster.run_for(milliseconds(100));
-        let height = cluster.chain.len() as u64 + 1;
-        let follower = cluster.get_leader(1);
-        cluster.wait_until(milliseconds(1_000), |cluster| {
-            cluster.get_status(follower).finalized_height == height
-        });
-        cluster.get_time().wall_ms
-            - cluster.get_validator(follower).stored_blocks[&height].timestamp_ms
+fn a_block_is_final_three_message_delays_and_two_syncs_after_its_proposal() {
+    let mut cluster = Cluster::new(7);
+    cluster.start_validators(&cluster.list_validators());
+    cluster.wait_for_new_block(milliseconds(600));
+    cluster.run_for(milliseconds(100));
+    let height = cluster.chain.len() as u64 + 1;
+    let voter = cluster.get_leader(1);
+    cluster.wait_until(milliseconds(1_000), |cluster| {
+        cluster.get_status(voter).finalized_height == height
     });
-    assert_eq!(latencies, [6 * 3 + 1, 5 * 3 + 1, 4 * 3 + 1]);
+    let proposed_at_ms = cluster.get_validator(voter).stored_blocks[&height].timestamp_ms;
+    assert_eq!(cluster.get_time().wall_ms - proposed_at_ms, 3 * 3 + 2);
+}
+
+#[test]
+fn a_forward_step_of_every_clock_neither_stops_ordering_nor_enters_the_log() {
+    let mut cluster = Cluster::start_loaded(4);
+    for offset_ms in [365 * 86_400_000, 0] {
+        for validator in &mut cluster.validators {
+            validator.clock_offset_ms = offset_ms;
+        }
+        assert!(cluster.measure_latency(milliseconds(10_000)) < milliseconds(150));
+        let tip = cluster
+            .get_validator(0)
+            .stored_blocks
+            .values()
+            .next_back()
+            .unwrap();
+        assert!(tip.timestamp_ms.abs_diff(cluster.get_time().wall_ms) < 200);
+    }
 }
 
 #[test]
 fn an_idle_leader_proposes_one_block_a_second_and_keeps_its_view() {
-    let mut cluster = Cluster::new(4, CommitRule::Adaptive);
+    let mut cluster = Cluster::new(4);
     cluster.start_validators(&cluster.list_validators());
     cluster.run_for(milliseconds(10_000));
     assert_eq!((cluster.chain.len(), cluster.get_view()), (10, 1));
@@ -127,38 +116,32 @@ fn an_idle_leader_proposes_one_block_a_second_and_keeps_its_view() {
 
 #[test]
 fn links_as_slow_as_delta_cause_no_view_change() {
-    for rule in ALL_RULES {
-        let mut cluster = Cluster::new(5, rule);
-        cluster.control_delay = milliseconds(50);
-        cluster.start_validators(&cluster.list_validators());
-        cluster.active_lanes = cluster.list_validators();
-        cluster.wait_for_new_block(milliseconds(1_500));
-        cluster.kill_validators(&cluster.list_last_leaders(2));
-        cluster.measure_latency(milliseconds(5_000));
-        assert_eq!(
-            cluster.list_blame_reasons(cluster.get_view()),
-            [],
-            "{rule:?}"
-        );
-        assert_eq!(cluster.get_view(), 1, "{rule:?}");
-    }
+    let mut cluster = Cluster::new(5);
+    cluster.control_delay = milliseconds(50);
+    cluster.start_validators(&cluster.list_validators());
+    cluster.active_lanes = cluster.list_validators();
+    cluster.wait_for_new_block(milliseconds(1_500));
+    cluster.kill_validators(&cluster.list_last_leaders(2));
+    cluster.measure_latency(milliseconds(5_000));
+    assert_eq!(cluster.list_blame_reasons(cluster.get_view()), []);
+    assert_eq!(cluster.get_view(), 1);
 }
 
 #[test]
 fn slow_bulk_data_and_false_acknowledgements_neither_starve_a_lane_nor_depose_the_leader() {
-    let mut cluster = Cluster::start_loaded(5, CommitRule::Adaptive);
-    let (view, liars) = (cluster.get_view(), cluster.list_last_leaders(2));
+    let mut cluster = Cluster::start_loaded(5);
+    let (view, byzantine) = (cluster.get_view(), cluster.list_last_leaders(2));
     cluster.bulk_delay = milliseconds(3_000);
-    let lying_senders = liars.clone();
+    let byzantine_senders = byzantine.clone();
     cluster.filter = Box::new(move |sender, _, message| {
-        (!lying_senders.contains(&sender) || !matches!(message, Message::Attest { .. }))
+        (!byzantine_senders.contains(&sender) || !matches!(message, Message::Attest { .. }))
             .then_some(Duration::ZERO)
     });
-    // The owner and the two liars are a quorum, so each batch is announced 3 s before it is held.
+    // The owner and the two byzantine are a quorum, so each batch is announced 3 s before it is held.
     for _ in 0..400 {
         let height = cluster.now.as_millis() as u64 / 20 - 12;
         for lane in cluster.list_validators() {
-            for &peer in liars.iter().filter(|&&liar| liar != lane) {
+            for &peer in byzantine.iter().filter(|&&index| index != lane) {
                 let message = Message::Acknowledge(get_batch_id(lane, height));
                 cluster.apply_input(lane, Input::Message { peer, message });
             }
@@ -171,14 +154,20 @@ fn slow_bulk_data_and_false_acknowledgements_neither_starve_a_lane_nor_depose_th
 
 #[test]
 fn junk_signatures_of_a_minority_do_not_delay_the_rest() {
-    let mut cluster = Cluster::start_loaded(7, CommitRule::Adaptive);
-    let (view, liars) = (cluster.get_view(), cluster.list_last_leaders(3));
-    cluster.active_lanes.retain(|lane| !liars.contains(lane));
+    let mut cluster = Cluster::start_loaded(7);
+    let (view, byzantine) = (cluster.get_view(), cluster.list_last_leaders(3));
+    cluster
+        .active_lanes
+        .retain(|lane| !byzantine.contains(lane));
     cluster.filter = Box::new(move |sender, _, message| {
         if let Message::Vote { signature, .. }
         | Message::CommitVote { signature, .. }
+        | Message::Echo {
+            fast_vote: Some(signature),
+            ..
+        }
         | Message::Attest { signature, .. } = message
-            && liars.contains(&sender)
+            && byzantine.contains(&sender)
         {
             *signature = Signature([7; 64]);
         }
@@ -190,14 +179,17 @@ fn junk_signatures_of_a_minority_do_not_delay_the_rest() {
 
 #[test]
 fn echoing_to_the_leader_alone_does_not_keep_the_wide_setting() {
-    let mut cluster = Cluster::start_loaded(7, CommitRule::Adaptive);
-    let (leader, liars) = (cluster.get_leader(0), cluster.list_last_leaders(3));
+    let mut cluster = Cluster::start_loaded(7);
+    let (leader, byzantine) = (cluster.get_leader(0), cluster.list_last_leaders(3));
     cluster.filter = Box::new(move |sender, target, message| {
         let is_withheld = match message {
-            Message::Echo { .. } => target != leader,
+            Message::Echo { fast_vote, .. } => {
+                *fast_vote = None;
+                target != leader
+            }
             _ => matches!(message, Message::Vote { .. }),
         };
-        if is_withheld && liars.contains(&sender) {
+        if is_withheld && byzantine.contains(&sender) {
             *message = Message::CommitRequest {
                 finalized_height: u64::MAX,
             };
@@ -210,11 +202,11 @@ fn echoing_to_the_leader_alone_does_not_keep_the_wide_setting() {
 
 #[test]
 fn occasional_stalls_of_the_network_do_not_select_the_narrow_setting() {
-    let mut cluster = Cluster::start_loaded(7, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(7);
     let narrow_count = count_narrow_blocks(&cluster);
     for _ in 0..10 {
         cluster.filter = Box::new(|_, _, message| {
-            Some(milliseconds(if matches!(message, Message::Vote { .. }) {
+            Some(milliseconds(if matches!(message, Message::Echo { .. }) {
                 110
             } else {
                 0
@@ -229,7 +221,7 @@ fn occasional_stalls_of_the_network_do_not_select_the_narrow_setting() {
 
 #[test]
 fn memory_and_the_write_ahead_log_stay_bounded() {
-    let mut cluster = Cluster::start_loaded(4, CommitRule::Adaptive);
+    let mut cluster = Cluster::start_loaded(4);
     cluster.run_for(milliseconds(20_000));
     assert!(cluster.chain.len() > 750);
     assert!(cluster.get_status(0).header_count < 140);
@@ -239,7 +231,7 @@ fn memory_and_the_write_ahead_log_stay_bounded() {
 #[test]
 fn messages_of_large_committees_fit_the_limit_when_nobody_holds_every_tip() {
     for validator_count in [64, 65] {
-        let mut cluster = Cluster::new(validator_count, CommitRule::Adaptive);
+        let mut cluster = Cluster::new(validator_count);
         cluster.start_validators(&cluster.list_validators());
         cluster.wait_for_new_block(milliseconds(600));
         // Each batch is held by a different quorum, so the certificate needs every attestation.

@@ -7,17 +7,20 @@ use vatrena_consensus::{
     Attestation, Blame, Complaint, Equivocation, Input, Message, MessageError, Phase, Poll,
     SignedAttestation, WalRecord,
 };
-use vatrena_types::{BatchId, CommitRule, CommitVote, Digest};
+use vatrena_types::{BatchId, CommitVote, Digest};
 
-use crate::probe::{Probe, VALIDATOR_COUNT, build_rival};
+use crate::subject::{Subject, VALIDATOR_COUNT, build_rival};
 
 /// Returns a well-formed message of each kind for view 1.
-fn list_sample_messages(probe: &Probe) -> Vec<Message> {
-    let header = probe.build_block(None, 1, 0);
-    let (proposal, lock) = (probe.sign_proposal(&header), probe.certify_block(&header));
+fn list_sample_messages(subject: &Subject) -> Vec<Message> {
+    let header = subject.build_block(None, 1, 0);
+    let (proposal, lock) = (
+        subject.sign_proposal(&header),
+        subject.certify_block(&header),
+    );
     let (block, signature) = (proposal.block, proposal.signature);
     let batch = BatchId {
-        lane: probe.network.committee.get_leader(1),
+        lane: subject.network.committee.get_leader(1),
         height: 1,
         digest: Digest([1; 32]),
     };
@@ -31,7 +34,7 @@ fn list_sample_messages(probe: &Probe) -> Vec<Message> {
         held: attestation.held.clone(),
         signature,
     };
-    let certificate = probe.network.certify_statement(attestation.clone());
+    let certificate = subject.network.certify_statement(attestation.clone());
     vec![
         Message::Heartbeat {
             view: 1,
@@ -39,7 +42,7 @@ fn list_sample_messages(probe: &Probe) -> Vec<Message> {
             phase: Phase::Voting,
         },
         Message::Acknowledge(BatchId {
-            lane: probe.index,
+            lane: subject.index,
             ..batch
         }),
         Message::Announce(batch),
@@ -66,17 +69,22 @@ fn list_sample_messages(probe: &Probe) -> Vec<Message> {
         Message::Echo {
             proposal,
             finalized_height: 0,
+            fast_vote: Some(signature),
         },
         Message::Equivocation(Box::new(Equivocation {
             first: proposal,
-            second: probe.sign_proposal(&build_rival(&header)),
+            second: subject.sign_proposal(&build_rival(&header)),
         })),
         Message::Vote { block, signature },
-        Message::QuorumCertificate(lock.clone()),
+        Message::Lock(subject.fast_certify_block(&header)),
         Message::CommitVote { block, signature },
-        Message::CommitCertificate(Arc::new(probe.network.certify_statement(CommitVote(block)))),
+        Message::CommitCertificate(Arc::new(
+            subject.network.certify_statement(CommitVote(block)),
+        )),
         Message::Blame { view: 1, signature },
-        Message::BlameCertificate(Arc::new(probe.network.certify_statement(Blame { view: 5 }))),
+        Message::BlameCertificate(Arc::new(
+            subject.network.certify_statement(Blame { view: 5 }),
+        )),
         Message::Status {
             view: 1,
             lock: Some(lock.clone()),
@@ -100,9 +108,9 @@ fn list_sample_messages(probe: &Probe) -> Vec<Message> {
 }
 
 #[test]
-fn the_encodings_of_version_one_are_stable() {
-    let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-    let messages = list_sample_messages(&probe);
+fn the_encodings_are_stable() {
+    let mut subject = Subject::start_in_view_one();
+    let messages = list_sample_messages(&subject);
     let message_bytes: Vec<_> = messages
         .iter()
         .map(|message| message.encode_bounded(VALIDATOR_COUNT).unwrap())
@@ -113,20 +121,30 @@ fn the_encodings_of_version_one_are_stable() {
             Ok(message)
         );
     }
-    let header = probe.build_block(None, 1, 0);
-    probe.receive_proposal(&header);
-    probe.receive_quorum_certificate(&header);
-    probe.records.push(WalRecord::Finalized(Arc::new(
-        probe
+    let header = subject.build_block(None, 1, 0);
+    subject.receive_proposal(&header);
+    subject.receive_lock(&header);
+    subject.records.push(WalRecord::Finalized(Arc::new(
+        subject
             .network
             .certify_statement(CommitVote(header.get_ref())),
     )));
-    let record_bytes: Vec<_> = probe.records.iter().map(WalRecord::encode_record).collect();
+    let mut record_bytes: Vec<_> = subject
+        .records
+        .iter()
+        .map(WalRecord::encode_record)
+        .collect();
+    for (bytes, record) in record_bytes.iter_mut().zip(&subject.records) {
+        assert_eq!(WalRecord::decode_record(bytes).as_ref(), Ok(record));
+        // These records are the same in version 1, which must stay readable.
+        bytes[0] = 1;
+        assert_eq!(WalRecord::decode_record(bytes).as_ref(), Ok(record));
+    }
     let digests = [message_bytes, record_bytes]
         .map(|bytes| format!("{:?}", Digest::hash_value("test", &bytes)));
     assert_eq!(
         digests,
-        ["ef3d6ad26c61", "546a2e0e7041"],
+        ["f33387609127", "546a2e0e7041"],
         "a changed encoding needs a new version"
     );
 }
@@ -152,14 +170,14 @@ fn oversized_messages_and_other_versions_are_refused() {
         Err(error)
     );
     assert_eq!(
-        Message::decode_bounded(&[2, 0], 64),
-        Err(MessageError::UnsupportedVersion(2))
+        Message::decode_bounded(&[3, 0], 64),
+        Err(MessageError::UnsupportedVersion(3))
     );
     assert!(
-        WalRecord::decode_record(&[2, 0])
+        WalRecord::decode_record(&[3, 0])
             .unwrap_err()
             .to_string()
-            .contains("version 2")
+            .contains("version 3")
     );
 }
 
@@ -168,28 +186,28 @@ proptest! {
 
     #[test]
     fn arbitrary_bytes_never_panic_a_decoder(body in prop::collection::vec(any::<u8>(), 0..300), tag in 0..30_u8) {
-        let bytes = [&[1, tag], &body[..]].concat();
+        let bytes = [&[2, tag], &body[..]].concat();
         _ = Message::decode_bounded(&bytes, 64);
         _ = WalRecord::decode_record(&bytes);
     }
 
     #[test]
-    fn corrupted_messages_never_panic_a_follower_or_a_leader(
+    fn corrupted_messages_never_panic_a_voter_or_a_leader(
         view in prop::sample::select(vec![1, 6]),
         edits in prop::collection::vec((0..27_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
     ) {
-        let mut probe = Probe::start_in_view_one(CommitRule::Adaptive);
-        let samples = list_sample_messages(&probe);
+        let mut subject = Subject::start_in_view_one();
+        let samples = list_sample_messages(&subject);
         if view > 1 {
-            probe.activate_view(view);
+            subject.activate_view(view);
         }
         for (kind, peer_position, offset, length, is_from_leader) in edits {
             let mut bytes = samples[kind].encode_bounded(VALIDATOR_COUNT).unwrap();
             bytes.iter_mut().skip(offset).take(length).for_each(|byte| *byte = 0xff);
             if let Ok(message) = Message::decode_bounded(&bytes, VALIDATOR_COUNT) {
-                let peer = if is_from_leader { probe.network.committee.get_leader(1) } else { probe.list_peers()[peer_position] };
-                probe.apply_input(Input::Message { peer, message });
-                probe.advance_time(10);
+                let peer = if is_from_leader { subject.network.committee.get_leader(1) } else { subject.list_peers()[peer_position] };
+                subject.apply_input(Input::Message { peer, message });
+                subject.advance_time(10);
             }
         }
     }

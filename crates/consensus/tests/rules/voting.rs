@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use vatrena_consensus::{
-    Action, Attestation, Event, Input, Message, Poll, SignedAttestation, Violation,
+    Action, Attestation, Event, FastVote, Input, Message, Poll, SignedAttestation, Violation,
+    VoteCertificate,
 };
-use vatrena_types::{BatchId, BlockHeader, CommitRule, Digest, Signature, VoteSetting};
+use vatrena_types::{BatchId, BlockHeader, CommitVote, Digest, Signature, Vote, VoteSetting};
 
-use crate::probe::{Probe, build_rival, edit_block};
+use crate::subject::{Subject, build_rival, edit_block};
 
 const BATCH: BatchId = BatchId {
     lane: 2,
@@ -15,31 +16,31 @@ const BATCH: BatchId = BatchId {
     digest: Digest([9; 32]),
 };
 
-/// Returns a probe that has received round 0 of view 1, and that block.
-fn propose_first_block(commit_rule: CommitRule) -> (Probe, BlockHeader) {
-    let mut probe = Probe::start_in_view_one(commit_rule);
-    let block = probe.build_block(None, 1, 0);
-    probe.receive_proposal(&block);
-    (probe, block)
+/// Returns a subject that has received round 0 of view 1, and that block.
+pub fn propose_first_block() -> (Subject, BlockHeader) {
+    let mut subject = Subject::start_in_view_one();
+    let block = subject.build_block(None, 1, 0);
+    subject.receive_proposal(&block);
+    (subject, block)
 }
 
 /// Proposes a round 0 that orders `BATCH`.
-fn propose_batch(probe: &mut Probe) -> BlockHeader {
-    let block = edit_block(&probe.build_block(None, 1, 0), |fields| {
+fn propose_batch(subject: &mut Subject) -> BlockHeader {
+    let block = edit_block(&subject.build_block(None, 1, 0), |fields| {
         fields.lanes[2] = fields.lanes[2].advance_tip(&BATCH).unwrap();
     });
-    probe.receive_proposal(&block);
+    subject.receive_proposal(&block);
     block
 }
 
 /// Sends an availability certificate for `BATCH` after applying `edit` to its q attestations.
 fn send_availability(
-    probe: &mut Probe,
+    subject: &mut Subject,
     age_ms: u64,
     edit: impl FnOnce(&mut Vec<SignedAttestation>),
 ) {
     let poll = Poll {
-        timestamp_ms: probe.get_time().wall_ms - age_ms,
+        timestamp_ms: subject.get_time().wall_ms - age_ms,
         candidates: vec![BATCH],
     };
     let statement = Attestation::attest_all(&poll);
@@ -47,120 +48,120 @@ fn send_availability(
         .map(|signer| SignedAttestation {
             signer,
             held: statement.held.clone(),
-            signature: probe.sign_statement(signer, &statement),
+            signature: subject.sign_statement(signer, &statement),
         })
         .collect();
     edit(&mut attestations);
-    probe.receive_from_leader(Message::CertifiedPoll(poll));
-    probe.receive_from_leader(Message::Availability {
+    subject.receive_from_leader(Message::CertifiedPoll(poll));
+    subject.receive_from_leader(Message::Availability {
         poll: statement.poll,
         attestations,
     });
 }
 
+/// Returns a subject that has confirmed round 0, and an unproposed child in the wide setting.
+pub fn prepare_wide_block() -> (Subject, BlockHeader) {
+    let (mut subject, parent) = propose_first_block();
+    subject.receive_lock(&parent);
+    subject.actions.clear();
+    let child = subject.build_block(Some(&parent), 1, 1);
+    (subject, child)
+}
+
 #[test]
-fn a_vote_needs_the_echo_threshold_or_the_wait() {
-    let cases = [
-        (CommitRule::Wide, 4, 102),
-        (CommitRule::Wide, 5, 0),
-        (CommitRule::Narrow, 5, 51),
-        (CommitRule::Narrow, 6, 0),
-        (CommitRule::Adaptive, 4, 102),
-        (CommitRule::AlterBft, 0, 0),
-    ];
-    for (rule, peer_echo_count, expected_delay_ms) in cases {
-        let (mut probe, block) = propose_first_block(rule);
-        probe.receive_echoes(peer_echo_count, &block);
+fn round_zero_is_narrow_and_the_parent_selects_the_setting_of_its_child() {
+    for (setting, is_fast, expected_delay_ms) in [
+        (VoteSetting::Narrow, false, 51),
+        (VoteSetting::Wide, true, 102),
+    ] {
+        let mut subject = Subject::start_in_view_one();
+        let parent = edit_block(&subject.build_block(None, 1, 0), |fields| {
+            fields.child_setting = setting
+        });
+        subject.receive_proposal(&parent);
+        subject.receive_echoes(6, &parent);
         assert_eq!(
-            probe.measure_delay(|probe| probe.has_voted(&block)),
-            Some(expected_delay_ms),
-            "{rule:?}"
+            subject.measure_delay(|subject| subject.has_voted(&parent)),
+            Some(51)
+        );
+        assert!(!subject.has_fast_voted(&parent));
+        subject.receive_lock(&parent);
+        let child = subject.build_block(Some(&parent), 1, 1);
+        subject.receive_proposal(&child);
+        assert_eq!(subject.has_fast_voted(&child), is_fast);
+        assert_eq!(
+            subject.measure_delay(|subject| subject.has_voted(&child)),
+            Some(expected_delay_ms)
         );
     }
 }
 
 #[test]
-fn the_parent_selects_the_setting_of_its_child() {
-    let mut probe = Probe::start_in_view_one(CommitRule::Adaptive);
-    let parent = edit_block(&probe.build_block(None, 1, 0), |fields| {
-        fields.child_setting = VoteSetting::Narrow
-    });
-    probe.receive_proposal(&parent);
-    assert_eq!(
-        probe.measure_delay(|probe| probe.has_voted(&parent)),
-        Some(102)
-    );
-    let child = probe.build_block(Some(&parent), 1, 1);
-    probe.receive_proposal(&child);
-    probe.receive_echoes(5, &child);
-    assert_eq!(
-        probe.measure_delay(|probe| probe.has_voted(&child)),
-        Some(51)
-    );
+fn a_fast_certificate_needs_three_quarters_of_the_validators() {
+    let (mut subject, block) = prepare_wide_block();
+    subject.receive_proposal(&block);
+    for peer in subject.list_peers().into_iter().take(5) {
+        assert!(!subject.has_commit_voted(&block));
+        let message = Message::Echo {
+            proposal: subject.sign_proposal(&block),
+            finalized_height: 0,
+            fast_vote: Some(subject.sign_statement(peer, &FastVote(block.get_ref()))),
+        };
+        subject.apply_input(Input::Message { peer, message });
+    }
+    assert!(subject.has_commit_voted(&block));
 }
 
 #[test]
-fn votes_are_cast_in_round_order() {
-    let (mut probe, parent) = propose_first_block(CommitRule::Wide);
-    let child = probe.build_block(Some(&parent), 1, 1);
-    probe.receive_proposal(&child);
-    probe.receive_echoes(6, &child);
-    assert!(probe.has_echoed(&child) && !probe.has_voted(&child));
-    probe.receive_quorum_certificate(&parent);
-    assert!(probe.has_voted(&child));
-}
-
-#[test]
-fn the_wait_starts_at_the_flush_and_restarts_after_a_stall() {
-    let mut probe = Probe::start_in_view_one(CommitRule::Narrow);
-    probe.completes_flushes = false;
-    let block = probe.build_block(None, 1, 0);
-    probe.receive_proposal(&block);
-    probe.advance_time(80);
-    probe.completes_flushes = true;
-    probe.complete_operations();
-    probe.advance_time(50);
-    probe.apply_input(Input::Stalled);
-    assert_eq!(
-        probe.measure_delay(|probe| probe.has_voted(&block)),
-        Some(51)
-    );
+fn the_wide_child_of_a_narrow_block_gets_no_fast_vote_before_its_parent_is_confirmed() {
+    let (mut subject, parent) = propose_first_block();
+    let child = subject.build_block(Some(&parent), 1, 1);
+    subject.receive_proposal(&child);
+    subject.passes_barriers = false;
+    subject.receive_lock(&parent);
+    assert!(subject.has_echoed(&child) && !subject.has_fast_voted(&child));
+    subject.passes_barriers = true;
+    subject.complete_operations();
+    assert!(subject.has_fast_voted(&child));
 }
 
 #[test]
 fn the_child_of_a_block_whose_rival_is_certified_gets_no_vote() {
-    let (mut probe, parent) = propose_first_block(CommitRule::Wide);
-    let child = probe.build_block(Some(&parent), 1, 1);
-    probe.receive_proposal(&child);
-    probe.receive_quorum_certificate(&build_rival(&parent));
-    probe.receive_echoes(6, &child);
-    assert!(probe.has_echoed(&child) && !probe.has_voted(&child));
+    let (mut subject, parent) = propose_first_block();
+    let child = subject.build_block(Some(&parent), 1, 1);
+    subject.receive_proposal(&child);
+    subject.receive_lock(&build_rival(&parent));
+    subject.advance_time(200);
+    assert!(subject.has_echoed(&child));
+    assert!(!subject.has_voted(&child) && !subject.has_fast_voted(&child));
 }
 
 #[test]
 fn echoes_are_sent_again_on_a_new_connection() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    probe.actions.clear();
-    probe.apply_input(Input::Connected(probe.list_peers()[0]));
-    assert!(probe.has_echoed(&block));
+    let (mut subject, block) = propose_first_block();
+    subject.actions.clear();
+    subject.apply_input(Input::Connected(subject.list_peers()[0]));
+    assert!(subject.has_echoed(&block));
 }
 
 #[test]
-fn a_rival_echo_that_is_handled_before_the_tick_prevents_the_vote() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    probe.skip_time(120);
-    probe.receive_echoes(2, &block);
-    probe.receive_echoes(1, &build_rival(&block));
-    probe.receive_echoes(6, &block);
-    probe.receive_quorum_certificate(&block);
-    probe.advance_time(200);
-    assert!(!probe.has_voted(&block) && !probe.has_commit_voted(&block));
-    assert!(probe.has_sent(|message| matches!(message, Message::Blame { view: 1, .. })));
-    let evidence = probe.actions.iter().find_map(|action| match action {
+fn a_rival_echo_that_is_handled_before_the_barrier_prevents_the_vote() {
+    let (mut subject, block) = propose_first_block();
+    subject.passes_barriers = false;
+    subject.skip_time(120);
+    subject.receive_echoes(2, &block);
+    subject.receive_echoes(1, &build_rival(&block));
+    subject.receive_echoes(6, &block);
+    subject.passes_barriers = true;
+    subject.receive_lock(&block);
+    subject.advance_time(200);
+    assert!(!subject.has_voted(&block) && !subject.has_commit_voted(&block));
+    assert!(subject.has_sent(|message| matches!(message, Message::Blame { view: 1, .. })));
+    let evidence = subject.actions.iter().find_map(|action| match action {
         Action::Equivocation(evidence) => Some(evidence),
         _ => None,
     });
-    let committee = &probe.network.committee;
+    let committee = &subject.network.committee;
     assert_eq!(
         evidence.unwrap().verify_evidence(committee),
         Ok(committee.get_leader(1))
@@ -169,91 +170,86 @@ fn a_rival_echo_that_is_handled_before_the_tick_prevents_the_vote() {
 
 #[test]
 fn evidence_about_a_later_view_changes_nothing() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    let future = probe.build_block(None, 2, 0);
-    probe.receive_echoes(1, &future);
-    probe.receive_echoes(1, &build_rival(&future));
-    probe.receive_echoes(5, &block);
-    assert!(probe.has_voted(&block));
+    let (mut subject, block) = propose_first_block();
+    let future = subject.build_block(None, 2, 0);
+    subject.receive_echoes(1, &future);
+    subject.receive_echoes(1, &build_rival(&future));
+    subject.advance_time(51);
+    assert!(subject.has_voted(&block));
 }
 
 #[test]
 fn a_signature_too_far_ahead_to_record_makes_the_validator_abstain() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    probe.receive_echoes(1, &probe.build_block(None, 1, 5_000));
-    let parent = probe.build_block(Some(&block), 1, 4_999);
-    probe.receive_quorum_certificate(&parent);
-    probe.receive_from_leader(Message::Header(parent.clone()));
-    let rival = probe.build_block(Some(&parent), 1, 5_000);
-    probe.receive_proposal(&rival);
+    let (mut subject, block) = propose_first_block();
+    subject.receive_echoes(1, &subject.build_block(None, 1, 5_000));
+    let parent = subject.build_block(Some(&block), 1, 4_999);
+    subject.receive_lock(&parent);
+    subject.receive_from_leader(Message::Header(parent.clone()));
+    let rival = subject.build_block(Some(&parent), 1, 5_000);
+    subject.receive_proposal(&rival);
     assert_eq!(
-        probe.measure_delay(|probe| probe.has_echoed(&rival) || probe.has_voted(&rival)),
+        subject.measure_delay(|subject| subject.has_echoed(&rival) || subject.has_voted(&rival)),
         None
     );
 }
 
 #[test]
 fn no_vote_is_cast_on_a_timer_without_a_timely_quorum() {
-    let (mut probe, block) = propose_first_block(CommitRule::Narrow);
-    for peer in probe.list_peers().into_iter().take(4) {
-        probe.apply_input(Input::LinkMeasured {
+    let (mut subject, block) = propose_first_block();
+    for peer in subject.list_peers().into_iter().take(4) {
+        subject.apply_input(Input::LinkMeasured {
             peer,
             round_trip: Some(std::time::Duration::from_millis(101)),
         });
     }
-    assert_eq!(probe.measure_delay(|probe| probe.has_voted(&block)), None);
-    probe.connect_peers();
     assert_eq!(
-        probe.measure_delay(|probe| probe.has_voted(&block)),
-        Some(51)
+        subject.measure_delay(|subject| subject.has_voted(&block)),
+        None
     );
+    subject.connect_peers();
+    assert!(subject.has_voted(&block));
 }
 
 #[test]
 fn neither_vote_precedes_its_sync() {
-    let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-    let block = probe.build_block(None, 1, 0);
-    probe.completes_syncs = false;
-    probe.receive_proposal(&block);
-    probe.receive_echoes(6, &block);
-    assert!(probe.has_echoed(&block) && !probe.has_voted(&block));
-    probe.completes_syncs = true;
-    probe.complete_operations();
-    assert!(probe.has_voted(&block));
+    let mut subject = Subject::start_in_view_one();
+    let block = subject.build_block(None, 1, 0);
+    subject.completes_syncs = false;
+    subject.receive_proposal(&block);
+    subject.advance_time(60);
+    assert!(subject.has_echoed(&block) && !subject.has_voted(&block));
+    subject.completes_syncs = true;
+    subject.complete_operations();
+    assert!(subject.has_voted(&block));
 
-    probe.completes_syncs = false;
-    probe.receive_quorum_certificate(&block);
-    assert!(!probe.has_commit_voted(&block));
-    probe.completes_syncs = true;
-    probe.complete_operations();
-    assert!(probe.has_commit_voted(&block));
-}
+    subject.completes_syncs = false;
+    subject.receive_lock(&block);
+    assert!(!subject.has_commit_voted(&block));
+    subject.completes_syncs = true;
+    subject.complete_operations();
+    assert!(subject.has_commit_voted(&block));
 
-#[test]
-fn the_alter_bft_rule_commit_votes_after_two_delta_or_on_all_echoes() {
-    for (peer_echo_count, expected_delay_ms) in [(5, 102), (6, 0)] {
-        let (mut probe, block) = propose_first_block(CommitRule::AlterBft);
-        probe.receive_echoes(peer_echo_count, &block);
-        probe.receive_quorum_certificate(&block);
-        assert_eq!(
-            probe.measure_delay(|probe| probe.has_commit_voted(&block)),
-            Some(expected_delay_ms)
-        );
-    }
+    subject.completes_syncs = false;
+    let child = subject.build_block(Some(&block), 1, 1);
+    subject.receive_proposal(&child);
+    assert!(!subject.has_fast_voted(&child));
+    subject.completes_syncs = true;
+    subject.complete_operations();
+    assert!(subject.has_fast_voted(&child));
 }
 
 #[test]
 fn proposals_beyond_the_window_wait_for_the_lock() {
-    let (mut probe, first) = propose_first_block(CommitRule::Wide);
+    let (mut subject, first) = propose_first_block();
     let mut tip = first.clone();
     for round in 1..=32 {
-        assert!(probe.has_echoed(&tip));
-        tip = probe.build_block(Some(&tip), 1, round);
-        probe.receive_proposal(&tip);
+        assert!(subject.has_echoed(&tip));
+        tip = subject.build_block(Some(&tip), 1, round);
+        subject.receive_proposal(&tip);
     }
-    assert!(!probe.has_echoed(&tip));
-    probe.receive_quorum_certificate(&first);
-    assert!(probe.has_echoed(&tip));
+    assert!(!subject.has_echoed(&tip));
+    subject.receive_lock(&first);
+    assert!(subject.has_echoed(&tip));
 }
 
 #[test]
@@ -264,13 +260,13 @@ fn a_future_timestamp_is_deferred_and_an_old_one_is_rejected() {
         (-1_700, Some(0)),
         (-1_701, None),
     ] {
-        let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-        let block = edit_block(&probe.build_block(None, 1, 0), |fields| {
+        let mut subject = Subject::start_in_view_one();
+        let block = edit_block(&subject.build_block(None, 1, 0), |fields| {
             fields.timestamp_ms = fields.timestamp_ms.strict_add_signed(offset_ms);
         });
-        probe.receive_proposal(&block);
+        subject.receive_proposal(&block);
         assert_eq!(
-            probe.measure_delay(|probe| probe.has_echoed(&block)),
+            subject.measure_delay(|subject| subject.has_echoed(&block)),
             expected_delay_ms
         );
     }
@@ -278,20 +274,20 @@ fn a_future_timestamp_is_deferred_and_an_old_one_is_rejected() {
 
 #[test]
 fn a_block_is_accepted_once_its_tip_is_held_or_certified() {
-    let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-    let block = propose_batch(&mut probe);
-    probe.apply_input(Input::Held(BatchId {
+    let mut subject = Subject::start_in_view_one();
+    let block = propose_batch(&mut subject);
+    subject.apply_input(Input::Held(BatchId {
         digest: Digest::ZERO,
         ..BATCH
     }));
-    assert!(!probe.has_echoed(&block));
-    probe.apply_input(Input::Held(BATCH));
-    assert!(probe.has_echoed(&block));
+    assert!(!subject.has_echoed(&block));
+    subject.apply_input(Input::Held(BATCH));
+    assert!(subject.has_echoed(&block));
 
-    let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-    let block = propose_batch(&mut probe);
-    send_availability(&mut probe, 10_000, |_| ());
-    assert!(probe.has_echoed(&block));
+    let mut subject = Subject::start_in_view_one();
+    let block = propose_batch(&mut subject);
+    send_availability(&mut subject, 10_000, |_| ());
+    assert!(subject.has_echoed(&block));
 }
 
 #[test]
@@ -306,10 +302,10 @@ fn a_short_repeated_forged_or_expired_availability_certificate_is_refused() {
         (0, |attestations| attestations[3].held.0[0] = 0),
     ];
     for (age_ms, edit) in cases {
-        let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-        let block = propose_batch(&mut probe);
-        send_availability(&mut probe, age_ms, edit);
-        assert!(!probe.has_echoed(&block));
+        let mut subject = Subject::start_in_view_one();
+        let block = propose_batch(&mut subject);
+        send_availability(&mut subject, age_ms, edit);
+        assert!(!subject.has_echoed(&block));
     }
 }
 
@@ -321,62 +317,64 @@ fn only_a_poll_within_the_clock_skew_is_answered() {
         (-1_050, true),
         (-1_051, false),
     ] {
-        let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-        probe.apply_input(Input::Held(BATCH));
+        let mut subject = Subject::start_in_view_one();
+        subject.apply_input(Input::Held(BATCH));
         let candidates = vec![BatchId { lane: 1, ..BATCH }, BATCH];
         let poll = Poll {
-            timestamp_ms: probe.get_time().wall_ms.strict_add_signed(offset_ms),
+            timestamp_ms: subject.get_time().wall_ms.strict_add_signed(offset_ms),
             candidates,
         };
-        probe.receive_from_leader(Message::Poll { round: 0, poll });
-        let has_answer = probe.has_sent(|message| matches!(message, Message::Attest { attestation, .. } if attestation.held.0 == [0b10]));
+        subject.receive_from_leader(Message::Poll { round: 0, poll });
+        let has_answer = subject.has_sent(|message| matches!(message, Message::Attest { attestation, .. } if attestation.held.0 == [0b10]));
         assert_eq!(has_answer, is_answered);
     }
 }
 
 #[test]
 fn an_invalid_certificate_mutes_its_sender() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    let mut certificate = probe.certify_block(&block);
-    Arc::make_mut(&mut certificate).signatures[0].1 = Signature([1; 64]);
-    probe.receive_from_leader(Message::QuorumCertificate(certificate));
-    probe.receive_quorum_certificate(&block);
-    let status = probe.machine.get_status();
+    let (mut subject, block) = propose_first_block();
+    let mut certificate = subject.network.certify_statement(Vote(block.get_ref()));
+    certificate.signatures[0].1 = Signature([1; 64]);
+    subject.receive_from_leader(Message::Lock(VoteCertificate::Ordinary(Arc::new(
+        certificate,
+    ))));
+    subject.receive_lock(&block);
+    let status = subject.machine.get_status();
     assert_eq!(status.lock, None);
     let event = Event::PeerMuted {
         peer: status.leader,
         violation: Violation::Certificate,
     };
-    assert!(probe.actions.contains(&Action::Report(event)));
+    assert!(subject.actions.contains(&Action::Report(event)));
 }
 
 #[test]
 fn a_flood_of_requests_gets_a_bounded_number_of_answers() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    probe.actions.clear();
+    let (mut subject, block) = propose_first_block();
+    subject.actions.clear();
     for nonce in 0..2_000 {
-        probe.receive_from_peers(1, &Message::HeaderRequest(block.get_hash()));
-        probe.receive_from_peers(1, &Message::StateRequest { nonce });
+        subject.receive_from_peers(1, &Message::HeaderRequest(block.get_hash()));
+        subject.receive_from_peers(1, &Message::StateRequest { nonce });
     }
     assert!(
-        (32..64).contains(&probe.actions.len()),
+        (32..64).contains(&subject.actions.len()),
         "{} actions",
-        probe.actions.len()
+        subject.actions.len()
     );
 }
 
 #[test]
 fn a_commit_certificate_finalizes_the_ancestors_in_order_whenever_the_headers_arrive() {
-    let mut probe = Probe::start_in_view_one(CommitRule::Wide);
-    let parent = probe.build_block(None, 1, 0);
-    let child = probe.build_block(Some(&parent), 1, 1);
-    probe.receive_commit_certificate(&child);
+    let mut subject = Subject::start_in_view_one();
+    let parent = subject.build_block(None, 1, 0);
+    let child = subject.build_block(Some(&parent), 1, 1);
+    subject.receive_commit_certificate(&child);
     for header in [&child, &parent] {
-        probe.advance_time(5);
-        assert!(probe.has_sent(|message| *message == Message::HeaderRequest(header.get_hash())));
-        probe.receive_from_peers(1, &Message::Header(header.clone()));
+        subject.advance_time(5);
+        assert!(subject.has_sent(|message| *message == Message::HeaderRequest(header.get_hash())));
+        subject.receive_from_peers(1, &Message::Header(header.clone()));
     }
-    let finalized = probe.actions.iter().filter_map(|action| match action {
+    let finalized = subject.actions.iter().filter_map(|action| match action {
         Action::Finalized(block) => Some((block.header.height, block.certificate.is_some())),
         _ => None,
     });
@@ -385,27 +383,80 @@ fn a_commit_certificate_finalizes_the_ancestors_in_order_whenever_the_headers_ar
 
 #[test]
 fn a_certificate_of_another_chain_is_reported_and_not_finalized() {
-    let (mut probe, block) = propose_first_block(CommitRule::Wide);
-    probe.receive_commit_certificate(&block);
-    let foreign = probe.build_block(Some(&build_rival(&block)), 1, 1);
-    probe.receive_commit_certificate(&foreign);
-    probe.receive_from_leader(Message::Header(foreign.clone()));
-    assert!(probe.actions.contains(&Action::SafetyViolation {
-        finalized: block.get_ref(),
-        conflicting: foreign.get_ref()
-    }));
-    assert_eq!(probe.machine.get_status().finalized_height, 1);
+    let (mut subject, block) = propose_first_block();
+    subject.receive_commit_certificate(&block);
+    let foreign = subject.build_block(Some(&build_rival(&block)), 1, 1);
+    subject.receive_commit_certificate(&foreign);
+    subject.receive_from_leader(Message::Header(foreign.clone()));
+    assert!(
+        subject.actions.contains(&Action::SafetyViolation {
+            finalized: block.get_ref(),
+            certificate: Arc::new(
+                subject
+                    .network
+                    .certify_statement(CommitVote(foreign.get_ref()))
+            ),
+            headers: vec![foreign],
+        })
+    );
+    assert_eq!(subject.machine.get_status().finalized_height, 1);
 }
 
 #[test]
 fn a_leader_cannot_raise_the_echo_rate_above_three_per_block_interval() {
-    let (mut probe, mut tip) = propose_first_block(CommitRule::Wide);
+    let (mut subject, mut tip) = propose_first_block();
     // The burst is 2W = 64 rounds.
     for round in 1..=64 {
-        assert!(probe.has_echoed(&tip));
-        probe.receive_quorum_certificate(&tip);
-        tip = probe.build_block(Some(&tip), 1, round);
-        probe.receive_proposal(&tip);
+        assert!(subject.has_echoed(&tip));
+        subject.receive_commit_certificate(&tip);
+        tip = subject.build_block(Some(&tip), 1, round);
+        subject.receive_proposal(&tip);
     }
-    assert_eq!(probe.measure_delay(|probe| probe.has_echoed(&tip)), Some(9));
+    assert_eq!(
+        subject.measure_delay(|subject| subject.has_echoed(&tip)),
+        Some(9)
+    );
+}
+
+#[test]
+fn an_old_commit_certificate_for_another_block_is_reported() {
+    let (mut subject, first) = propose_first_block();
+    let second = subject.build_block(Some(&first), 1, 1);
+    subject.receive_proposal(&second);
+    subject.receive_commit_certificate(&second);
+    subject.receive_commit_certificate(&first);
+    let is_violation = |action: &Action| matches!(action, Action::SafetyViolation { .. });
+    assert!(!subject.actions.iter().any(is_violation));
+    subject.receive_commit_certificate(&build_rival(&first));
+    assert!(subject.actions.iter().any(is_violation));
+}
+
+/// A leader once released only its oldest commit certificate, which restarted every timer.
+#[test]
+fn commits_that_lag_behind_the_proposals_stop_acceptance_and_depose_the_leader() {
+    let (mut subject, first) = propose_first_block();
+    let mut blocks = vec![first];
+    for round in 1..=64 {
+        let parent = &blocks[blocks.len() - 1];
+        assert!(subject.has_echoed(parent));
+        subject.receive_lock(parent);
+        blocks.push(subject.build_block(Some(parent), 1, round));
+        subject.receive_proposal(&blocks[blocks.len() - 1]);
+        subject.advance_time(2);
+    }
+    subject.advance_time(100);
+    assert!(
+        !subject.has_echoed(&blocks[64]),
+        "a block 2W above the committed height was accepted"
+    );
+    subject.receive_commit_certificate(&blocks[0]);
+    assert!(subject.has_echoed(&blocks[64]));
+    let has_blamed = |subject: &Subject| {
+        subject.has_sent(|message| matches!(message, Message::Blame { view: 1, .. }))
+    };
+    assert!(
+        subject
+            .measure_delay(has_blamed)
+            .is_some_and(|delay_ms| delay_ms < 150)
+    );
 }

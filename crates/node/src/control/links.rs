@@ -1,135 +1,56 @@
-//! The control connections: envelopes, receive limits, and the measurement of every delay.
+//! The control connections, and the measurement of every delay on them.
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tracing::warn;
-use vatrena_consensus::{Urgency, get_message_limit};
-use vatrena_network::{Frame, Mesh, Priority, ReceiveLimit, SendError};
-use vatrena_types::{Parameters, ValidatorIndex};
+use vatrena_network::{Frame, Mesh, Priority, SendError};
+use vatrena_replica::control_plane::ControlFrame;
+use vatrena_types::ValidatorSet;
 
-use super::{
-    ControlLinkReport,
-    wire::{ControlChannel, ControlFrame},
-};
-
-/// Execution signatures wait at most this long for another message to the same peer.
-const EXECUTION_DELAY: Duration = Duration::from_millis(30);
-/// The allowance of a peer, in messages of maximum size per block interval. An honest leader needs
-/// about 5 and any other validator less than one, but liars can make it send far more: the limit
-/// must cover the table "Honest traffic that liars can cause" in `docs/protocol.md`.
-const LEADER_MESSAGES_PER_BLOCK: u64 = 20;
-const PEER_MESSAGES_PER_BLOCK: u64 = 6;
-/// The allowance for traffic that does not depend on the block interval, such as acknowledgements.
-const BASE_BYTES_PER_SECOND: u64 = 512 << 10;
-/// Covers a state exchange, and a new leader that this validator does not know as such yet.
-const BURST_MESSAGE_COUNT: u64 = 128;
-/// Per round of the window: the echo and both votes of each of the 2W acceptances of one burst.
-const BURST_BYTES_PER_ROUND: u64 = 2 * 3 * (ReceiveLimit::FRAME_COST_BYTES as u64 + 256);
+use super::ControlLinkReport;
 
 pub(super) struct Links {
     pub mesh: Mesh,
-    parameters: Parameters,
     delta: Duration,
-    leader: ValidatorIndex,
-    lazy_delay: Duration,
-    /// Shared by all lazy messages until it passes, so that one wake-up sends them all.
-    lazy_deadline: Instant,
     reports: Vec<ControlLinkReport>,
     /// When the last consensus message of each peer's current connection was handled.
     last_message_times: Vec<Option<Instant>>,
 }
 
 impl Links {
-    pub fn new(mesh: Mesh, parameters: Parameters, lazy_delay: Duration) -> Self {
-        let delta = Duration::from_millis(parameters.delta_ms);
+    pub fn new(mesh: Mesh, delta: Duration) -> Self {
         let peer_count = mesh.get_peer_count();
-        let mut links = Self {
+        Self {
             mesh,
-            parameters,
             delta,
-            lazy_delay,
-            leader: 0,
-            lazy_deadline: Instant::now(),
             reports: vec![ControlLinkReport::default(); peer_count],
             last_message_times: vec![None; peer_count],
-        };
-        (0..peer_count).for_each(|peer| links.update_receive_limit(peer));
-        links
-    }
-
-    /// Moves the leader's higher receive limit to `leader`.
-    pub fn set_leader(&mut self, leader: ValidatorIndex) {
-        let previous_leader = std::mem::replace(&mut self.leader, leader);
-        if previous_leader != leader {
-            self.update_receive_limit(previous_leader.into());
-            self.update_receive_limit(leader.into());
         }
     }
 
-    fn update_receive_limit(&mut self, peer: usize) {
-        let message_bytes = get_message_limit(self.reports.len()) as u64;
-        let message_count = match peer == usize::from(self.leader) {
-            true => LEADER_MESSAGES_PER_BLOCK,
-            false => PEER_MESSAGES_PER_BLOCK,
-        };
-        // A leader polls early to retry, so a long block interval does not lower the allowance.
-        let interval_ms = self
-            .parameters
-            .block_interval_ms
-            .min(Parameters::MIN_RECOMMENDED_INTERVAL_MS)
-            .min((self.parameters.delta_ms / 2).max(1));
-        let limit = ReceiveLimit {
-            bytes_per_second: BASE_BYTES_PER_SECOND
-                + message_count * message_bytes * 1_000 / interval_ms,
-            burst_bytes: BURST_MESSAGE_COUNT * message_bytes
-                + BURST_BYTES_PER_ROUND * self.parameters.window_rounds,
-        };
-        self.mesh.set_receive_limit(peer, Some(limit));
-    }
-
-    /// Queues a consensus message, dated `decided_at`.
-    pub fn send_consensus(
+    pub fn send_frame(
         &mut self,
-        recipients: impl Iterator<Item = ValidatorIndex>,
-        payload: Bytes,
-        urgency: Urgency,
-        decided_at: Instant,
+        recipients: ValidatorSet,
+        frame: ControlFrame,
+        deadline: Option<Instant>,
     ) {
-        let timestamp_us = self.mesh.get_timestamp_us(decided_at);
-        let frame = ControlFrame {
-            channel: ControlChannel::Consensus,
-            timestamp_us,
-            payload,
-        }
-        .encode();
-        if urgency == Urgency::Lazy && self.lazy_deadline <= decided_at {
-            self.lazy_deadline = decided_at + self.lazy_delay;
-        }
-        let deadline = (urgency == Urgency::Lazy).then_some(self.lazy_deadline);
-        recipients.for_each(|peer| self.send_frame(peer.into(), frame.clone(), deadline));
-    }
-
-    pub fn broadcast_execution(&mut self, payload: Bytes) {
-        let frame = ControlFrame {
-            channel: ControlChannel::Execution,
-            timestamp_us: 0,
-            payload,
-        }
-        .encode();
-        let deadline = Some(Instant::now() + EXECUTION_DELAY);
-        (0..self.reports.len()).for_each(|peer| self.send_frame(peer, frame.clone(), deadline));
-    }
-
-    fn send_frame(&mut self, peer: usize, frame: Frame, deadline: Option<Instant>) {
-        let result = match deadline {
-            Some(deadline) => self.mesh.send_lazily(peer, Priority::Live, frame, deadline),
-            None => self.mesh.send_frame(peer, Priority::Live, frame),
+        let frame = Frame {
+            head: frame.encode_head(),
+            body: frame.payload,
         };
-        // Consensus requires that a message is lost only together with its connection.
-        if let Err(error @ (SendError::QueueFull | SendError::TooLarge)) = result {
-            warn!(peer, %error, "closing a control connection");
-            self.mesh.disconnect_peer(peer);
+        for peer in recipients.iter().map(usize::from) {
+            let result = match deadline {
+                Some(deadline) => {
+                    self.mesh
+                        .send_lazily(peer, Priority::Live, frame.clone(), deadline)
+                }
+                None => self.mesh.send_frame(peer, Priority::Live, frame.clone()),
+            };
+            // Consensus requires that a message is lost only together with its connection.
+            if let Err(error @ (SendError::QueueFull | SendError::TooLarge)) = result {
+                warn!(peer, %error, "closing a control connection");
+                self.mesh.disconnect_peer(peer);
+            }
         }
     }
 
@@ -147,8 +68,7 @@ impl Links {
                 .delay
                 .record_sample(delay, self.delta, unix_time_ms)
         {
-            let (delay_ms, delta_ms) =
-                (delay.as_micros().div_ceil(1_000), self.parameters.delta_ms);
+            let (delay_ms, delta_ms) = (delay.as_micros().div_ceil(1_000), self.delta.as_millis());
             warn!(
                 peer,
                 delay_ms, delta_ms, "a control message breached the delay bound"

@@ -9,39 +9,39 @@ pub mod evidence;
 mod links;
 mod report;
 mod wal_thread;
-pub mod wire;
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use vatrena_consensus::get_message_limit;
 use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig};
+use vatrena_replica::control_plane::ENVELOPE_BYTES;
 
 pub(crate) use self::context::{ControlContext, ControlQueues};
+use self::driver::Driver;
 pub use self::report::{ControlLinkReport, ControlReport, Phase};
-use self::{driver::Driver, wire::ENVELOPE_BYTES};
 
 /// The nice value of the control and write-ahead log threads.
 const THREAD_NICE_VALUE: i32 = -15;
 
 /// Replays the write-ahead log and starts the control threads.
 pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> Result<()> {
-    let signer = context.signer.clone();
     let validators = context.genesis.validators.iter();
     let members = validators.map(|validator| (validator.key, &validator.control_address));
     let config = MeshConfig::new_control(
         context.committee.get_chain_id(),
         &context.secret_key,
         Some(context.config.control_listen),
-        PeerConfig::list_full_mesh(signer.get_index().into(), members),
+        PeerConfig::list_full_mesh(context.signer.get_index().into(), members),
         ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
         Duration::from_millis(context.genesis.parameters.delta_ms),
     );
+    let max_stall = config.get_max_stall();
     let mesh = Mesh::bind(config, hooks).context("cannot use control_listen")?;
     let waker = mesh.get_waker();
     context.queues.control.set_waker(move || waker.wake());
     let (wal, records) = wal_thread::start_thread(context, mesh.get_waker())?;
-    let mut driver = Driver::new(context.clone(), signer, mesh, wal, records)?;
+    let mut driver = Driver::new(context.clone(), mesh, max_stall, wal, records)?;
     context
         .supervisor
         .spawn_thread("control", move |supervisor| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_consensus::{Message, SignedProposal};
+use vatrena_consensus::{FastVote, Message, SignedProposal, VoteCertificate};
 use vatrena_types::{
     Batch, BlockFields, BlockHeader, BlockRef, Certificate, CommitVote, Digest, Proposal,
     Signature, SignatureCollector, SignedBatchHeader, Statement, ValidatorIndex, Vote,
@@ -135,8 +135,8 @@ impl Strategy<ControlMessage> for Proposals {
                     );
                 }
             }
-            Message::QuorumCertificate(certificate)
-                if self.hides_block(&certificate.statement.0, peer, coalition) =>
+            Message::Lock(certificate)
+                if self.hides_block(&certificate.get_block(), peer, coalition) =>
             {
                 return Disposition::Discard("withheld_certificates");
             }
@@ -148,6 +148,7 @@ impl Strategy<ControlMessage> for Proposals {
             &Message::Echo {
                 proposal,
                 finalized_height,
+                fast_vote,
             } if coalition.is_victim(peer) => {
                 if let Some(rival) = self.rivals.get(&proposal.block) {
                     let proposal = SignedProposal {
@@ -159,6 +160,8 @@ impl Strategy<ControlMessage> for Proposals {
                         Message::Echo {
                             proposal,
                             finalized_height,
+                            fast_vote: fast_vote
+                                .map(|_| coalition.sign_statement(&FastVote(proposal.block))),
                         }
                         .into(),
                     );
@@ -228,7 +231,7 @@ impl Strategy<ControlMessage> for Proposals {
                     if let Some(certificate) =
                         collect_signature(&mut rival.votes, coalition, peer, signature)
                     {
-                        let message = Message::QuorumCertificate(certificate);
+                        let message = Message::Lock(VoteCertificate::Ordinary(certificate));
                         outbox.send_lie(
                             "rival_quorum_certificates",
                             coalition.iter_victims(),

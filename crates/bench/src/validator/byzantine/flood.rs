@@ -43,7 +43,7 @@ impl Strategy<ControlMessage> for ControlFlood {
             ControlMessage::Consensus(Message::Proposal { header, .. }) => {
                 self.header = Some(header.clone())
             }
-            ControlMessage::Consensus(message @ Message::QuorumCertificate(_)) => {
+            ControlMessage::Consensus(message @ Message::Lock(_)) => {
                 self.certificate = Some(message.clone())
             }
             _ => {}

@@ -32,7 +32,7 @@ impl Strategy<ControlMessage> for SlowLeader {
                     | Message::Proposal { .. }
                     | Message::Echo { .. }
                     | Message::Header(_)
-                    | Message::QuorumCertificate(_)
+                    | Message::Lock(_)
                     | Message::CommitCertificate(_)
             )
         );

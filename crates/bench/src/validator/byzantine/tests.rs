@@ -119,7 +119,9 @@ fn equivocating_leader_certifies_a_rival_with_the_victims_votes() {
         let (block, signature) = (second.block, signer.sign_statement(&Vote(second.block)));
         sent = fixture.receive_message(victim, Message::Vote { block, signature });
     }
-    let Some(Message::QuorumCertificate(certificate)) = sent.first() else {
+    let Some(Message::Lock(vatrena_consensus::VoteCertificate::Ordinary(certificate))) =
+        sent.first()
+    else {
         panic!("{sent:?}");
     };
     assert_eq!(certificate.statement, Vote(second.block));

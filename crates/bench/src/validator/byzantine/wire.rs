@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatrena_consensus::Message;
 use vatrena_network::{Frame, Priority};
-use vatrena_node::control::wire::{ControlChannel, ControlFrame};
+use vatrena_replica::control_plane::{ControlChannel, ControlFrame};
 use vatrena_replica::header_sync::message::Message as ChainMessage;
 use vatrena_replica::routing::Channel;
 
@@ -68,7 +68,7 @@ impl WireMessage for ControlMessage {
         match ControlFrame::decode(frame.to_bytes()) {
             Some(mut envelope) if envelope.timestamp_us > 0 => {
                 envelope.timestamp_us += delay.as_micros() as u64;
-                envelope.encode()
+                envelope.encode().into()
             }
             _ => frame,
         }
@@ -92,7 +92,7 @@ pub fn wrap_payload(payload: Bytes) -> Frame {
         timestamp_us: 0,
         payload,
     };
-    envelope.encode()
+    envelope.encode().into()
 }
 
 #[derive(Clone, Debug, PartialEq)]

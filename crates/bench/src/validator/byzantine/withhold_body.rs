@@ -151,12 +151,14 @@ impl Strategy<ControlMessage> for Availability {
             &Message::Echo {
                 proposal,
                 finalized_height,
+                ..
             } => match &self.fabricated {
                 Some(fabricated) if fabricated.original == proposal.block => {
                     let proposal = fabricated.proposal;
                     Disposition::Replace(
                         "phantom_echoes",
                         Message::Echo {
+                            fast_vote: None,
                             proposal,
                             finalized_height,
                         }

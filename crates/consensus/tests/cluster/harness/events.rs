@@ -7,6 +7,9 @@ use vatrena_types::{BlockHeader, ValidatorIndex};
 
 use super::{BATCH_INTERVAL, Cluster, SYNC_LATENCY, draw_fraction, get_batch_id, milliseconds};
 
+/// Deferred verifications ask for ticks at once, but each tick does some of them.
+const MAX_TICKS_PER_STEP: usize = 200;
+
 pub(super) enum Scheduled {
     /// An input that is lost if the validator restarts.
     Input {
@@ -31,34 +34,29 @@ pub(super) enum Scheduled {
 }
 
 impl Cluster {
-    /// Advances time by one millisecond, handles what is due, and then ticks.
+    /// Advances time by one millisecond, and handles the events and ticks that are due.
     pub(super) fn run_step(&mut self) {
         self.now += milliseconds(1);
-        while let Some(entry) = self
-            .queue
-            .first_entry()
-            .filter(|entry| entry.key().0 <= self.now)
-        {
-            let scheduled = entry.remove();
-            self.handle_scheduled(scheduled);
-        }
-        for index in self.list_running() {
-            let get_deadline = |cluster: &Self| {
-                cluster
-                    .get_validator(index)
-                    .machine
-                    .as_ref()
-                    .unwrap()
-                    .get_next_deadline()
-            };
-            if get_deadline(self) <= self.now {
+        for _ in 0..MAX_TICKS_PER_STEP {
+            while let Some(entry) =
+                (self.queue.first_entry()).filter(|entry| entry.key().0 <= self.now)
+            {
+                let scheduled = entry.remove();
+                self.handle_scheduled(scheduled);
+            }
+            let mut due = self.list_running();
+            due.retain(|&index| {
+                let machine = self.get_validator(index).machine.as_ref().unwrap();
+                machine.get_next_deadline() <= self.now
+            });
+            if due.is_empty() {
+                return;
+            }
+            for index in due {
                 self.apply_input(index, Input::Tick);
-                assert!(
-                    get_deadline(self) > self.now,
-                    "validator {index} asks for a tick in the past"
-                );
             }
         }
+        panic!("a validator keeps asking for a tick in the past");
     }
 
     fn handle_scheduled(&mut self, scheduled: Scheduled) {
@@ -147,7 +145,8 @@ impl Cluster {
     }
 
     pub fn apply_input(&mut self, index: ValidatorIndex, input: Input) {
-        let now = self.get_time();
+        let mut now = self.get_time();
+        now.wall_ms += self.get_validator(index).clock_offset_ms;
         let Some(machine) = &mut self.validators[usize::from(index)].machine else {
             return;
         };
@@ -174,8 +173,13 @@ impl Cluster {
                     self.send_message(index, target, message.clone());
                 }
             }
-            Action::AwaitFlush(token) => {
-                self.schedule_input(index, Duration::ZERO, Input::Flushed(token))
+            Action::StartBarrier(token) => {
+                let started_at = self.now;
+                self.schedule_input(
+                    index,
+                    Duration::ZERO,
+                    Input::BarrierPassed { token, started_at },
+                );
             }
             Action::AppendWal(record) => validator.written_records.push(reencode_record(&record)),
             Action::RewriteWal(records) => {
@@ -197,7 +201,8 @@ impl Cluster {
             Action::HeaderRecovered(header) => validator.recovered_headers.push(header),
             Action::Report(event) => validator.events.push(event),
             Action::SafetyViolation { .. } => panic!("validator {index} reports {action:?}"),
-            Action::Acknowledged { .. } | Action::Equivocation(_) => {}
+            Action::Acknowledged { .. } | Action::Equivocation(_) | Action::CheckCertificate(_) => {
+            }
         }
     }
 

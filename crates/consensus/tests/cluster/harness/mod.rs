@@ -16,7 +16,7 @@ use vatrena_consensus::{
     BlameReason, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, WalRecord,
 };
 use vatrena_types::{
-    BatchId, BlockHeader, CommitRule, Committee, Digest, Parameters, Signer, ValidatorIndex,
+    BatchId, BlockHeader, Committee, Digest, Signer, ValidatorIndex,
     testing::{TestNetwork, derive_key},
 };
 
@@ -37,6 +37,8 @@ pub type Filter = Box<dyn FnMut(ValidatorIndex, ValidatorIndex, &mut Message) ->
 pub struct Validator {
     machine: Option<Consensus>,
     instance: u64,
+    /// How far the wall clock is ahead.
+    pub clock_offset_ms: u64,
     written_records: Vec<WalRecord>,
     pub synced_records: Vec<WalRecord>,
     pub stored_blocks: BTreeMap<u64, BlockHeader>,
@@ -90,7 +92,7 @@ pub fn draw_fraction(seed: impl Hash) -> f64 {
 
 impl Cluster {
     /// Creates a cluster with Δ = 50 ms in which no validator runs yet.
-    pub fn new(validator_count: usize, commit_rule: CommitRule) -> Self {
+    pub fn new(validator_count: usize) -> Self {
         let network = TestNetwork::new(validator_count);
         let committee = Arc::new(Committee::clone(&network.committee).with_simulated_signatures());
         let signers = (0..validator_count)
@@ -98,10 +100,7 @@ impl Cluster {
                 Signer::new(committee.clone(), derive_key(&format!("validator-{index}"))).unwrap()
             })
             .collect();
-        let mut config = Config::new(Parameters {
-            commit_rule,
-            ..network.genesis.parameters
-        });
+        let mut config = Config::new(network.genesis.parameters);
         config.checkpoint_record_count = 32;
         Self {
             committee,
@@ -123,8 +122,8 @@ impl Cluster {
     }
 
     /// Returns a cluster that is finalizing batches of every lane.
-    pub fn start_loaded(validator_count: usize, commit_rule: CommitRule) -> Self {
-        let mut cluster = Self::new(validator_count, commit_rule);
+    pub fn start_loaded(validator_count: usize) -> Self {
+        let mut cluster = Self::new(validator_count);
         cluster.start_validators(&cluster.list_validators());
         cluster.wait_for_new_block(milliseconds(600));
         cluster.active_lanes = cluster.list_validators();

@@ -93,7 +93,7 @@ fn each_kind_of_invalid_response_is_named() {
             vec![forge_block(&chain[1], 90)],
             ResponseError::InvalidCertificate {
                 height: 90,
-                cause: CertificateError::InvalidSignature(0),
+                cause: CertificateError::InvalidSignature,
             },
         ),
         (

@@ -3,37 +3,37 @@
 use std::{sync::Arc, time::Duration};
 
 use vatrena_consensus::{
-    Action, Blame, Config, Consensus, FlushToken, Input, Message, Now, Phase, SignedProposal,
-    SyncToken, WalRecord,
+    Action, BarrierToken, Blame, Config, Consensus, FastVote, Input, Message, Now, Phase,
+    SignedProposal, SyncToken, VoteCertificate, WalRecord,
 };
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitRule, CommitVote, Committee, Digest, Parameters, Proposal,
-    QuorumCertificate, Signature, Signer, Statement, ValidatorIndex, Vote,
+    BlockFields, BlockHeader, Certificate, CommitVote, Committee, Digest, Proposal, Signature,
+    Signer, Statement, ValidatorIndex, Vote,
     testing::{TestNetwork, derive_key, extend_block},
 };
 
-/// With n = 7: f = 3, q = 4, the wide threshold is 6 and the narrow one 7.
+/// With n = 7: f = 3, q = 4, and E = 6.
 pub const VALIDATOR_COUNT: usize = 7;
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
 
-pub struct Probe {
+pub struct Subject {
     pub network: TestNetwork,
     pub machine: Consensus,
     pub index: ValidatorIndex,
     pub records: Vec<WalRecord>,
-    /// Everything but flushes, syncs and appends.
+    /// Everything but barriers, syncs and appends.
     pub actions: Vec<Action>,
     pub completes_syncs: bool,
-    pub completes_flushes: bool,
+    pub passes_barriers: bool,
     config: Config,
     elapsed_ms: u64,
     pending_sync: Option<SyncToken>,
-    pending_flush: Option<FlushToken>,
+    pending_barrier: Option<(BarrierToken, Duration)>,
 }
 
-impl Probe {
+impl Subject {
     /// Returns a validator that has just been created. It leads view 6.
-    pub fn new(commit_rule: CommitRule) -> Self {
+    pub fn new() -> Self {
         let mut network = TestNetwork::new(VALIDATOR_COUNT);
         // A fixed chain id keeps the leader schedule and the encoded fixtures independent of defaults.
         let keys = network
@@ -51,10 +51,7 @@ impl Probe {
             .unwrap();
         }
         let index = network.committee.get_leader(6);
-        let config = Config::new(Parameters {
-            commit_rule,
-            ..network.genesis.parameters
-        });
+        let config = Config::new(network.genesis.parameters);
         let now = Now {
             monotonic: Duration::ZERO,
             wall_ms: WALL_ORIGIN_MS,
@@ -72,20 +69,20 @@ impl Probe {
             records: Vec::new(),
             actions: Vec::new(),
             completes_syncs: true,
-            completes_flushes: true,
+            passes_barriers: true,
             config,
             elapsed_ms: 0,
             pending_sync: None,
-            pending_flush: None,
+            pending_barrier: None,
         }
     }
 
     /// Returns a validator for which view 1 is active.
-    pub fn start_in_view_one(commit_rule: CommitRule) -> Self {
-        let mut probe = Self::new(commit_rule);
-        probe.finish_startup(0);
-        probe.activate_view(1);
-        probe
+    pub fn start_in_view_one() -> Self {
+        let mut subject = Self::new();
+        subject.finish_startup(0);
+        subject.activate_view(1);
+        subject
     }
 
     /// Replaces the machine by one that replays the log and uses nonce 1.
@@ -98,7 +95,7 @@ impl Probe {
             1,
             self.get_time(),
         );
-        (self.pending_sync, self.pending_flush) = (None, None);
+        (self.pending_sync, self.pending_barrier) = (None, None);
     }
 
     pub fn connect_peers(&mut self) {
@@ -181,7 +178,9 @@ impl Probe {
         self.machine.handle_input(self.get_time(), input);
         while let Some(action) = self.machine.poll_action() {
             match action {
-                Action::AwaitFlush(token) => self.pending_flush = Some(token),
+                Action::StartBarrier(token) => {
+                    self.pending_barrier = Some((token, self.get_time().monotonic))
+                }
                 Action::SyncWal(token) => self.pending_sync = Some(token),
                 Action::AppendWal(record) => self.records.push(record),
                 other => self.actions.push(other),
@@ -190,10 +189,10 @@ impl Probe {
         self.complete_operations();
     }
 
-    /// Reports the flushes and syncs that the test does not hold back.
+    /// Reports the barriers and syncs that the test does not hold back.
     pub fn complete_operations(&mut self) {
-        if let Some(token) = self.pending_flush.take_if(|_| self.completes_flushes) {
-            self.apply_input(Input::Flushed(token));
+        if let Some((token, started_at)) = self.pending_barrier.take_if(|_| self.passes_barriers) {
+            self.apply_input(Input::BarrierPassed { token, started_at });
         }
         if let Some(token) = self.pending_sync.take_if(|_| self.completes_syncs) {
             self.apply_input(Input::Synced(token));
@@ -231,8 +230,19 @@ impl Probe {
         }
     }
 
-    pub fn certify_block(&self, header: &BlockHeader) -> Arc<QuorumCertificate> {
-        Arc::new(self.network.certify_statement(Vote(header.get_ref())))
+    pub fn certify_block(&self, header: &BlockHeader) -> VoteCertificate {
+        VoteCertificate::Ordinary(Arc::new(
+            self.network.certify_statement(Vote(header.get_ref())),
+        ))
+    }
+
+    pub fn fast_certify_block(&self, header: &BlockHeader) -> VoteCertificate {
+        let statement = FastVote(header.get_ref());
+        let signatures = (0..6).map(|signer| (signer, self.sign_statement(signer, &statement)));
+        VoteCertificate::Fast(Arc::new(Certificate {
+            statement,
+            signatures: signatures.collect(),
+        }))
     }
 
     /// Returns an empty child of `parent`, or of the genesis block, that is dated now.
@@ -260,12 +270,13 @@ impl Probe {
             &Message::Echo {
                 proposal: self.sign_proposal(header),
                 finalized_height: 0,
+                fast_vote: None,
             },
         );
     }
 
-    pub fn receive_quorum_certificate(&mut self, header: &BlockHeader) {
-        self.receive_from_leader(Message::QuorumCertificate(self.certify_block(header)));
+    pub fn receive_lock(&mut self, header: &BlockHeader) {
+        self.receive_from_leader(Message::Lock(self.certify_block(header)));
     }
 
     pub fn receive_commit_certificate(&mut self, header: &BlockHeader) {
@@ -281,6 +292,17 @@ impl Probe {
 
     pub fn has_echoed(&self, header: &BlockHeader) -> bool {
         self.has_sent(|message| matches!(message, Message::Echo { proposal, .. } if proposal.block == header.get_ref()))
+    }
+
+    pub fn has_fast_voted(&self, header: &BlockHeader) -> bool {
+        self.has_sent(|message| match message {
+            Message::Echo {
+                proposal,
+                fast_vote,
+                ..
+            } => proposal.block == header.get_ref() && fast_vote.is_some(),
+            _ => false,
+        })
     }
 
     pub fn has_voted(&self, header: &BlockHeader) -> bool {

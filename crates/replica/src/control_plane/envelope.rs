@@ -3,7 +3,6 @@
 //! The wire version of the mesh covers this format.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use vatrena_network::Frame;
 
 pub const ENVELOPE_BYTES: usize = 9;
 
@@ -25,14 +24,16 @@ pub struct ControlFrame {
 }
 
 impl ControlFrame {
-    pub fn encode(self) -> Frame {
+    /// Returns the envelope, which precedes the payload.
+    pub fn encode_head(&self) -> Bytes {
         let mut head = BytesMut::with_capacity(ENVELOPE_BYTES);
         head.put_u8(self.channel as u8);
         head.put_u64_le(self.timestamp_us);
-        Frame {
-            head: head.freeze(),
-            body: self.payload,
-        }
+        head.freeze()
+    }
+
+    pub fn encode(&self) -> Bytes {
+        [&self.encode_head()[..], &self.payload].concat().into()
     }
 
     /// Returns `None` if the envelope is truncated or names an unknown channel.
@@ -63,7 +64,7 @@ mod tests {
             timestamp_us: 0x0102,
             payload,
         };
-        let message = frame.clone().encode().to_bytes();
+        let message = frame.encode();
         assert_eq!(message, b"\x01\x02\x01\0\0\0\0\0\0x"[..]);
         assert_eq!(ControlFrame::decode(message.clone()), Some(frame));
         assert_eq!(

@@ -1,0 +1,44 @@
+//! The clock that dates blocks: the wall clock, without its forward steps.
+//!
+//! Block timestamps never decrease, and payments expire by them. If a quorum followed a wrong time
+//! source for one block, every payment would be expired until that time came.
+
+use std::time::Duration;
+
+use crate::Now;
+
+/// A forward step is followed at this fraction of the elapsed time.
+const SLEW_DIVISOR: u32 = 64;
+
+#[derive(Debug)]
+pub(crate) struct LedgerClock {
+    /// The greatest credible Unix time at `updated_at`.
+    limit: Duration,
+    updated_at: Duration,
+}
+
+impl LedgerClock {
+    pub fn new(now: Now) -> Self {
+        Self {
+            // The wall clock is truncated to milliseconds.
+            limit: Duration::from_millis(now.wall_ms + 1),
+            updated_at: now.monotonic,
+        }
+    }
+
+    /// Returns the wall clock, or less if that has advanced faster than the monotonic clock.
+    pub fn read_time_ms(&mut self, monotonic: Duration, wall_ms: u64) -> u64 {
+        let elapsed = monotonic - std::mem::replace(&mut self.updated_at, monotonic);
+        self.limit += elapsed;
+        if self.limit < Duration::from_millis(wall_ms) {
+            self.limit += elapsed / SLEW_DIVISOR;
+        }
+        wall_ms.min(self.limit.as_millis() as u64)
+    }
+
+    /// Makes `time_ms` credible as the present time.
+    pub fn trust_time(&mut self, monotonic: Duration, time_ms: u64) {
+        self.read_time_ms(monotonic, 0);
+        self.limit = self.limit.max(Duration::from_millis(time_ms));
+    }
+}

@@ -1,0 +1,328 @@
+//! Leader signatures and equivocation (C0), and the acceptance of proposals (C1).
+
+use std::time::Duration;
+
+use vatrena_types::{
+    BlockHeader, BlockRef, Digest, Signature, ValidatorIndex, ValidatorSet, VoteSetting,
+};
+
+use super::{Consensus, Verdict, voting::RoundVotes};
+use crate::{
+    Action, BlameReason, Equivocation, Message, SignedAttestation, SignedProposal, SyncToken,
+    Violation, VoteCertificate,
+    availability::Availability,
+    config::{RemovedRule, select_vote_setting},
+    fetcher::Purpose,
+    peers::Work,
+    vote_certificate::Rank,
+};
+
+/// Leader signatures are recorded up to this many windows past the highest certified round.
+const RECORDED_WINDOW_COUNT: u64 = 32;
+
+/// A round for which a leader signature has been verified.
+#[derive(Debug)]
+pub(super) struct Round {
+    pub proposal: SignedProposal,
+    pub echoes: ValidatorSet,
+    pub received: Option<ReceivedHeader>,
+    pub acceptance: Option<Acceptance>,
+    pub votes: RoundVotes,
+}
+
+#[derive(Debug)]
+pub(super) struct ReceivedHeader {
+    pub header: BlockHeader,
+    pub received_at: Duration,
+    received_at_ledger_ms: u64,
+    /// How many of the header's new lane tips, in execution order, are known to be available.
+    available_tip_count: usize,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Acceptance {
+    pub parent: Digest,
+    pub setting: VoteSetting,
+    pub header_sync: SyncToken,
+}
+
+impl Consensus {
+    /// C0: records a leader signature. Returns whether `proposal` is the only one of a retained round.
+    pub(super) fn record_proposal(
+        &mut self,
+        sender: ValidatorIndex,
+        proposal: SignedProposal,
+    ) -> Result<bool, Violation> {
+        let BlockRef { view, round, .. } = proposal.block;
+        if view != self.view.number
+            || round < self.view.first_retained_round
+            || self.view.equivocation.is_some()
+        {
+            return Ok(false);
+        }
+        let recorded = self.view.rounds.get(&round).map(|state| state.proposal);
+        if recorded.is_some_and(|recorded| recorded.block == proposal.block) {
+            return Ok(true);
+        }
+        let distance = round.saturating_sub(self.view.get_uncertified_round());
+        let is_too_far = distance >= RECORDED_WINDOW_COUNT * self.settings.window_rounds;
+        if is_too_far && round < self.view.first_recorded_round {
+            return Ok(false);
+        }
+        if sender != self.index && !proposal.verify_signature(&self.committee) {
+            return Err(Violation::LeaderSignature);
+        }
+        if let Some(first) = recorded {
+            self.record_equivocation(Equivocation {
+                first,
+                second: proposal,
+            });
+            return Ok(false);
+        }
+        if is_too_far {
+            // The signature may reveal a rival later, so a validator that drops it must never vote
+            // in that round. Doubling the distance bounds the number of such verifications.
+            self.view.first_recorded_round = round.saturating_add(distance);
+            self.view.first_votable_round = self.view.first_recorded_round;
+            return Ok(false);
+        }
+        let state = Round {
+            proposal,
+            echoes: ValidatorSet::default(),
+            received: None,
+            acceptance: None,
+            votes: RoundVotes::new(proposal.block, &self.settings),
+        };
+        self.view.rounds.insert(round, state);
+        Ok(true)
+    }
+
+    pub(super) fn handle_evidence(&mut self, evidence: Equivocation) -> Verdict {
+        if evidence.get_view() == self.view.number && self.view.equivocation.is_none() {
+            evidence
+                .verify_evidence(&self.committee)
+                .map_err(|_| Violation::Evidence)?;
+            self.record_equivocation(evidence);
+        }
+        Ok(())
+    }
+
+    fn record_equivocation(&mut self, evidence: Equivocation) {
+        self.view.equivocation = Some(evidence);
+        self.peers.equivocators.insert(self.view.leader);
+        self.broadcast_message(Message::Equivocation(Box::new(evidence)));
+        self.actions
+            .push_back(Action::Equivocation(Box::new(evidence)));
+        self.blame_leader(BlameReason::Equivocation);
+    }
+
+    pub(super) fn handle_proposal(
+        &mut self,
+        sender: ValidatorIndex,
+        header: &BlockHeader,
+        signature: Signature,
+    ) -> Verdict {
+        let proposal = SignedProposal {
+            block: header.get_ref(),
+            signature,
+        };
+        self.record_proposal(sender, proposal)?;
+        self.handle_header(header);
+        Ok(())
+    }
+
+    /// Buffers `header` if it is the recorded proposal of a round near the window. From then on, the
+    /// leader must get it finalized in time.
+    pub(super) fn buffer_header(&mut self, header: &BlockHeader) {
+        let received_at_ledger_ms = self.read_ledger_time_ms();
+        if header.round < self.get_buffer_end()
+            && let Some(state) = self.view.rounds.get_mut(&header.round)
+            && state.proposal.block == header.get_ref()
+            && state.received.is_none()
+        {
+            state.received = Some(ReceivedHeader {
+                header: header.clone(),
+                received_at: self.clock.now,
+                received_at_ledger_ms,
+                available_tip_count: 0,
+            });
+            self.observe_proposal(header);
+        }
+    }
+
+    /// Returns the lowest round for which neither headers nor commit votes are kept.
+    pub(super) fn get_buffer_end(&self) -> u64 {
+        self.view.get_uncertified_round() + 2 * self.settings.window_rounds
+    }
+
+    /// Fetches the header of a block that `sender` has echoed, unless the proposal follows soon.
+    pub(super) fn fetch_echoed_header(&mut self, sender: ValidatorIndex, block: BlockRef) {
+        if block.round < self.view.get_uncertified_round() + self.settings.window_rounds {
+            let due_at = self.clock.now + self.timeouts.hop / 2;
+            self.fetcher
+                .start_fetch(block.hash, Purpose::Echoed, Some(sender), due_at);
+        }
+    }
+
+    pub(super) fn handle_parent_certificate(
+        &mut self,
+        sender: ValidatorIndex,
+        certificate: VoteCertificate,
+    ) -> Verdict {
+        if sender == self.view.leader
+            && certificate.get_rank().precedes_view(self.view.number)
+            && self.get_locked_block() != Some(certificate.get_block())
+            && (sender == self.index || self.admit_work(sender, Work::ParentCertificate))
+        {
+            self.verify_votes(sender, &certificate)?;
+            self.view.parent_certificate = Some(certificate);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_availability(
+        &mut self,
+        sender: ValidatorIndex,
+        poll: Digest,
+        attestations: Vec<SignedAttestation>,
+    ) -> Verdict {
+        if sender != self.view.leader {
+            return Ok(());
+        }
+        self.view.availability.insert_attestations(
+            &self.committee,
+            poll,
+            attestations,
+            sender == self.index,
+        )
+    }
+
+    /// C1.1: returns whether a block at `round` and `height` is near enough to the certified round
+    /// and the committed height. Round 0 always is, so that a new view can commit its ancestors.
+    pub(super) fn is_within_window(&self, round: u64, height: u64) -> bool {
+        let window = self.settings.window_rounds;
+        round < self.view.get_uncertified_round() + window
+            && (round == 0
+                || height <= self.finality.get_committed_block().height + 2 * window
+                || self.settings.is_removed(RemovedRule::FinalityBound))
+    }
+
+    /// C1: accepts buffered proposals in round order.
+    pub(super) fn accept_proposals(&mut self) {
+        while self.view.is_open()
+            && let Some((header, parent)) = self.find_acceptable_proposal()
+        {
+            if let Some(certificate) = self.view.parent_certificate.take()
+                && header.round == 0
+                && certificate.get_block().hash == header.parent
+            {
+                self.set_lock(certificate);
+            }
+            let acceptance = Acceptance {
+                parent: header.parent,
+                setting: select_vote_setting(header.round, parent.child_setting),
+                header_sync: self.log_header(&header),
+            };
+            self.view.last_accepted = Some(header.get_ref());
+            self.start_voting(header.round, acceptance);
+            self.observe_ordered_height(&header);
+        }
+    }
+
+    /// Returns the next round's header and its parent, if every condition of C1 holds.
+    fn find_acceptable_proposal(&mut self) -> Option<(BlockHeader, BlockHeader)> {
+        let round = self.view.get_round_after(self.view.last_accepted);
+        let received = self.view.rounds.get(&round)?.received.as_ref()?;
+        let header = received.header.clone();
+        let min_timestamp_ms = (received.received_at_ledger_ms)
+            .saturating_sub(self.settings.get_max_proposal_age_ms());
+        if round < self.view.first_votable_round
+            || !self.is_within_window(round, header.height)
+            || !self.has_justified_parent(&header)
+        {
+            return None;
+        }
+        let parent = self.require_header(header.parent, Some(self.view.leader))?;
+        let is_acceptable = header.extends_header(&parent)
+            && header.timestamp_ms >= min_timestamp_ms
+            && !self.defers_timestamp(&header, &parent)
+            && self.is_available(&header)
+            && self.admit_paced_work(self.view.leader, Work::Acceptance);
+        is_acceptable.then_some((header, parent))
+    }
+
+    /// C1.2.
+    fn has_justified_parent(&self, header: &BlockHeader) -> bool {
+        if let Some(parent_round) = header.round.checked_sub(1) {
+            return [self.view.last_accepted, self.view.certified]
+                .iter()
+                .flatten()
+                .any(|block| block.hash == header.parent && block.round == parent_round);
+        }
+        let describe = |lock: &VoteCertificate| (lock.get_rank(), lock.get_block());
+        let committed = self.finality.get_committed_block();
+        let committed = (Rank::from_committed_block(committed), committed);
+        let lock = self.lock.as_ref().map(describe);
+        let own = lock.map_or(committed, |lock| lock.max(committed));
+        let offered = (self.view.parent_certificate.as_ref().map(describe))
+            .filter(|(rank, _)| *rank >= own.0 || self.settings.is_removed(RemovedRule::Lock));
+        let unlocked = Some(committed).filter(|_| self.settings.is_removed(RemovedRule::Lock));
+        [Some(own), offered, unlocked]
+            .iter()
+            .flatten()
+            .any(|(rank, block)| {
+                block.hash == header.parent && rank.precedes_view(self.view.number)
+            })
+    }
+
+    /// C1.4: returns whether the timestamp is too far in the future as yet.
+    fn defers_timestamp(&mut self, header: &BlockHeader, parent: &BlockHeader) -> bool {
+        let max_timestamp_ms =
+            (self.read_ledger_time_ms()).saturating_add(self.settings.max_clock_skew_ms);
+        let is_deferred = header.timestamp_ms > max_timestamp_ms.max(parent.timestamp_ms + 1);
+        if is_deferred {
+            let delay = Duration::from_millis(header.timestamp_ms - max_timestamp_ms);
+            self.clock
+                .schedule_tick(self.clock.now + delay.min(self.settings.delta));
+        }
+        is_deferred
+    }
+
+    /// C1.5: returns whether each new lane tip is held or has an unexpired availability certificate.
+    fn is_available(&mut self, header: &BlockHeader) -> bool {
+        let min_timestamp_ms =
+            (self.clock.wall_ms).saturating_sub(self.settings.availability_ttl_ms);
+        let Some(received) =
+            (self.view.rounds.get_mut(&header.round)).and_then(|state| state.received.as_mut())
+        else {
+            return false;
+        };
+        for (lane, entry) in header
+            .iter_advanced_lanes()
+            .skip(received.available_tip_count)
+        {
+            let tip = entry.get_tip_id(lane);
+            if !self.holdings.holds_batch(&tip) {
+                let availability = self.view.availability.verify_availability(
+                    &self.committee,
+                    &tip,
+                    min_timestamp_ms,
+                    || {
+                        self.verification_allowance
+                            .take_certificate(&mut self.clock)
+                    },
+                );
+                match availability {
+                    Availability::Proven => {}
+                    Availability::Unproven => return false,
+                    Availability::Forged => {
+                        self.mute_peer(self.view.leader, Violation::Attestation);
+                        return false;
+                    }
+                }
+            }
+            received.available_tip_count += 1;
+        }
+        true
+    }
+}

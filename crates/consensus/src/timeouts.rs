@@ -1,0 +1,111 @@
+//! The timeouts of C6. No safety property depends on them, so they follow the measured network.
+//!
+//! Each is the longest that an honest leader needs if every message takes the *hop allowance*. That
+//! allowance grows to Δ if leaders keep being replaced, and then no honest leader is blamed.
+
+use std::time::Duration;
+
+use vatrena_types::VoteSetting;
+
+use crate::{LeaderStage, config::IDLE_BLOCK_INTERVAL, config::Settings};
+
+/// Scheduling delays on a loaded host reach this whatever the round trip, unless Δ says otherwise.
+const MIN_HOP_ALLOWANCE: Duration = Duration::from_millis(40);
+/// The hop allowance doubles after this many recent timeouts of leaders.
+const REPLACEMENTS_PER_DOUBLING: u32 = 4;
+/// One replacement is forgotten per this interval, which bounds their sustained rate.
+const BACK_OFF_DECAY_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Counts the recent views whose leaders may have been replaced too early.
+#[derive(Debug, Default)]
+pub(crate) struct BackOff {
+    /// The time at which all of them will have been forgotten.
+    forgotten_at: Duration,
+}
+
+impl BackOff {
+    pub fn record_replacement(&mut self, delta: Duration, now: Duration) {
+        let doublings_to_delta =
+            (delta.as_millis() / MIN_HOP_ALLOWANCE.as_millis() + 1).ilog2() + 1;
+        let longest =
+            BACK_OFF_DECAY_INTERVAL * REPLACEMENTS_PER_DOUBLING * (doublings_to_delta + 1);
+        self.forgotten_at =
+            (self.forgotten_at.max(now) + BACK_OFF_DECAY_INTERVAL).min(now + longest);
+    }
+
+    fn get_factor(&self, now: Duration) -> u32 {
+        let remaining = self.forgotten_at.saturating_sub(now);
+        let replacement_count = (remaining.as_secs() / BACK_OFF_DECAY_INTERVAL.as_secs()) as u32;
+        1 << (replacement_count / REPLACEMENTS_PER_DOUBLING)
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Timeouts {
+    /// The allowance for one message.
+    pub hop: Duration,
+    round_trip: Duration,
+    delta: Duration,
+    block_interval: Duration,
+    wide_wait: Duration,
+    sync_latency: Duration,
+}
+
+impl Timeouts {
+    pub fn new(
+        settings: &Settings,
+        quorum_round_trip: Duration,
+        sync_latency: Duration,
+        back_off: &BackOff,
+        now: Duration,
+    ) -> Self {
+        let measured = (2 * quorum_round_trip).max(MIN_HOP_ALLOWANCE);
+        Self {
+            hop: (measured * back_off.get_factor(now)).min(settings.delta),
+            round_trip: quorum_round_trip,
+            delta: settings.delta,
+            block_interval: settings.block_interval,
+            wide_wait: settings.get_vote_wait(VoteSetting::Wide),
+            sync_latency,
+        }
+    }
+
+    /// Returns how long the leader waits for answers: to a poll, or after its activation.
+    pub fn get_answer_timeout(&self) -> Duration {
+        2 * self.hop
+    }
+
+    /// Returns how long after activation a validator waits for round 0.
+    pub fn get_first_proposal_timeout(&self) -> Duration {
+        7 * self.hop + 4 * self.sync_latency
+    }
+
+    /// Returns how long after an announcement or a complaint its sender waits for a proposal.
+    pub fn get_proposal_timeout(&self) -> Duration {
+        self.block_interval + 5 * self.hop
+    }
+
+    /// Returns how long after its arrival a proposal must be finalized.
+    pub fn get_commit_timeout(&self) -> Duration {
+        self.wide_wait + self.block_interval + 6 * self.hop + 4 * self.sync_latency
+    }
+
+    /// Returns how long a view may finalize nothing, even without traffic.
+    pub fn get_progress_timeout(&self) -> Duration {
+        IDLE_BLOCK_INTERVAL + 14 * self.delta
+    }
+
+    /// Returns how long an announced tip stays unordered before its owner complains.
+    pub fn get_complaint_delay(&self) -> Duration {
+        self.block_interval + 4 * self.hop
+    }
+
+    /// Returns the duration that `stage` of an honest leader rarely exceeds.
+    pub fn get_stage_allowance(&self, stage: LeaderStage) -> Duration {
+        let own_wait = match stage {
+            LeaderStage::Poll => self.block_interval.max(self.round_trip),
+            LeaderStage::Proposal => self.block_interval / 4,
+        };
+        own_wait + 2 * self.round_trip + self.hop
+    }
+}

@@ -1,0 +1,74 @@
+//! What the control loop needs from its host: the node's thread, or the simulator.
+
+use std::{collections::VecDeque, fmt::Display, time::Duration};
+
+use bytes::Bytes;
+use vatrena_consensus::{Action, Now, SyncToken};
+use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
+
+use super::{ControlFrame, ReceiveBudget};
+use crate::routing::ControlInput;
+
+#[derive(Debug)]
+pub enum ControlEvent {
+    /// An encoded [`ControlFrame`].
+    Frame(ValidatorIndex, Bytes),
+    Connected(ValidatorIndex),
+    Disconnected(ValidatorIndex),
+    /// Follows the events of all input that had reached the host when this barrier began, except
+    /// from peers that exceed their budget. Each barrier is reported once, in order.
+    BarrierPassed(u64),
+    /// Peers may have been unable to send, because this host did not read.
+    InputInterrupted,
+    Synced(SyncToken),
+    Input(ControlInput),
+}
+
+/// No method but [`Self::poll_events`] may block.
+pub trait ControlIo {
+    fn read_clock(&mut self) -> Now;
+
+    /// Waits up to `timeout` for events, and appends a bounded number, from the peers in turn.
+    fn poll_events(&mut self, timeout: Duration, events: &mut VecDeque<ControlEvent>);
+
+    /// Queues `frame` for each connected recipient; a connection that cannot take it is closed. With
+    /// a `deadline`, the frame may wait until then for another one to the same peer.
+    fn send_frame(
+        &mut self,
+        recipients: ValidatorSet,
+        frame: ControlFrame,
+        deadline: Option<Duration>,
+    );
+
+    /// Starts the pending disk writes, and writes every queued frame that has no deadline to the
+    /// kernel. A connection that cannot take its frames is closed.
+    fn flush_output(&mut self);
+
+    /// Returns the id of a new barrier. Ids ascend.
+    fn begin_barrier(&mut self) -> u64;
+
+    /// Returns the latest round trip, or `None` if no probe has returned for too long.
+    fn get_round_trip(&mut self, peer: ValidatorIndex) -> Option<Duration>;
+
+    fn set_receive_budget(&mut self, peer: ValidatorIndex, budget: ReceiveBudget);
+
+    /// Returns whether the block store's queue accepted the block.
+    fn publish_block(&mut self, block: &FinalizedBlock) -> bool;
+
+    /// Passes on a peer's [`ControlInput::BroadcastExecution`].
+    fn forward_result_signatures(&mut self, peer: ValidatorIndex, payload: Bytes);
+
+    /// `action` is never a message, a barrier or a finalized block, which have methods of their own.
+    fn execute_action(&mut self, action: Action);
+
+    /// Returns `time` on the clock by which peers measure delays. For monitoring only.
+    fn convert_timestamp(&mut self, _time: Duration) -> u64 {
+        0
+    }
+
+    /// Notes that a consensus message is being handled. For monitoring only.
+    fn record_message(&mut self, _peer: ValidatorIndex, _timestamp_us: u64) {}
+
+    /// For monitoring only.
+    fn record_invalid_message(&mut self, _peer: ValidatorIndex, _error: &dyn Display) {}
+}

@@ -1,0 +1,300 @@
+//! The loop of a validator's control thread, around the consensus state machine.
+//!
+//! Unlike the other machines it calls out, through [`ControlIo`], because the order of its writes,
+//! clock readings and barriers is what safety rests on (S1 and S3 of `docs/protocol.md`).
+
+mod envelope;
+mod interface;
+mod receive_budget;
+
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+
+use bytes::Bytes;
+use vatrena_consensus::{
+    Action, BarrierToken, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, Urgency,
+    WalRecord,
+};
+use vatrena_types::{FinalizedBlock, Parameters, Signer, ValidatorIndex, ValidatorSet};
+
+pub use self::{
+    envelope::{ControlChannel, ControlFrame, ENVELOPE_BYTES},
+    interface::{ControlEvent, ControlIo},
+    receive_budget::ReceiveBudget,
+};
+use crate::routing::ControlInput;
+
+/// An iteration stops handling events after this long, and writes what they caused.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+/// Execution signatures wait at most this long for another message to the same peer.
+const EXECUTION_DELAY: Duration = Duration::from_millis(30);
+/// Round trips are passed to consensus this often, and a change in timeliness within Δ/2.
+const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub struct ControlPlane {
+    consensus: Consensus,
+    parameters: Parameters,
+    own_index: ValidatorIndex,
+    validator_count: usize,
+    delta: Duration,
+    lazy_delay: Duration,
+    /// Shared by all lazy messages until it passes, so that one wake-up sends them all.
+    lazy_deadline: Duration,
+    /// Polled but not yet handled.
+    events: VecDeque<ControlEvent>,
+    requested_barrier: Option<BarrierToken>,
+    /// The transport's id, the machine's token and the start time of each open barrier.
+    open_barriers: VecDeque<(u64, BarrierToken, Duration)>,
+    /// The leader for which the receive budgets are set.
+    budget_leader: Option<ValidatorIndex>,
+    links_checked_at: Duration,
+    round_trips_passed_at: Duration,
+    /// Spans the finalized blocks that the block store's queue refused and the store still lacks.
+    dropped_heights: Option<RangeInclusive<u64>>,
+}
+
+impl ControlPlane {
+    /// The arguments are those of [`Consensus::new`], and the height up to which the block store is
+    /// durable.
+    pub fn new(
+        config: Config,
+        signer: Signer,
+        records: Vec<WalRecord>,
+        nonce: u64,
+        contiguous_height: u64,
+        now: Now,
+    ) -> Self {
+        let stored = ControlInput::LogStored {
+            contiguous_height,
+            received_height: 0,
+        };
+        Self {
+            parameters: config.parameters,
+            own_index: signer.get_index(),
+            validator_count: signer.get_committee().get_size(),
+            delta: Duration::from_millis(config.parameters.delta_ms),
+            lazy_delay: config.lazy_delay,
+            lazy_deadline: now.monotonic,
+            events: VecDeque::from([ControlEvent::Input(stored)]),
+            requested_barrier: None,
+            open_barriers: VecDeque::new(),
+            budget_leader: None,
+            links_checked_at: now.monotonic,
+            round_trips_passed_at: now.monotonic,
+            dropped_heights: None,
+            consensus: Consensus::new(config, signer, records, nonce, now),
+        }
+    }
+
+    pub fn get_status(&self) -> ConsensusStatus {
+        self.consensus.get_status()
+    }
+
+    /// Returns the time by which the next iteration must run, even without an event.
+    pub fn get_next_deadline(&self) -> Duration {
+        if !self.events.is_empty() {
+            return Duration::ZERO;
+        }
+        (self.consensus.get_next_deadline()).min(self.links_checked_at + self.delta / 2)
+    }
+
+    /// Waits for an event or the next deadline, handles events for at most one time slice, and
+    /// writes the messages that they caused.
+    pub fn run_iteration(&mut self, io: &mut impl ControlIo) {
+        self.update_receive_budgets(io);
+        if self.events.is_empty() {
+            let timeout = self
+                .get_next_deadline()
+                .saturating_sub(io.read_clock().monotonic);
+            io.poll_events(timeout, &mut self.events);
+        }
+        let mut now = io.read_clock();
+        let slice_end = now.monotonic + TIME_SLICE;
+        while now.monotonic < slice_end
+            && let Some(event) = self.events.pop_front()
+        {
+            self.handle_event(io, now, event);
+            now = io.read_clock();
+        }
+        self.check_links(io, now);
+        if self.consensus.get_next_deadline() <= now.monotonic {
+            self.apply_input(io, now, Input::Tick);
+        }
+        io.flush_output();
+        if let Some(token) = self.requested_barrier.take() {
+            // The clock is read after the write and before the barrier, so a stall on either side
+            // only makes the barrier prove less.
+            let started_at = io.read_clock().monotonic;
+            (self.open_barriers).push_back((io.begin_barrier(), token, started_at));
+        }
+    }
+
+    fn handle_event(&mut self, io: &mut impl ControlIo, now: Now, event: ControlEvent) {
+        let input = match event {
+            ControlEvent::Frame(peer, frame) => self.decode_frame(io, peer, frame),
+            ControlEvent::Connected(peer) => Some(Input::Connected(peer)),
+            ControlEvent::Disconnected(peer) => Some(Input::Disconnected(peer)),
+            ControlEvent::BarrierPassed(id) => (self.open_barriers)
+                .pop_front_if(|(open_id, ..)| *open_id <= id)
+                .map(|(_, token, started_at)| Input::BarrierPassed { token, started_at }),
+            ControlEvent::InputInterrupted => Some(Input::InputInterrupted),
+            ControlEvent::Synced(token) => Some(Input::Synced(token)),
+            ControlEvent::Input(input) => self.convert_input(io, now, input),
+        };
+        if let Some(input) = input {
+            self.apply_input(io, now, input);
+        }
+    }
+
+    fn decode_frame(
+        &mut self,
+        io: &mut impl ControlIo,
+        peer: ValidatorIndex,
+        frame: Bytes,
+    ) -> Option<Input> {
+        let Some(frame) = ControlFrame::decode(frame) else {
+            io.record_invalid_message(peer, &"malformed envelope");
+            return None;
+        };
+        if frame.channel == ControlChannel::Execution {
+            io.forward_result_signatures(peer, frame.payload);
+            return None;
+        }
+        let message = Message::decode_bounded(&frame.payload, self.validator_count)
+            .inspect_err(|error| io.record_invalid_message(peer, error))
+            .ok()?;
+        io.record_message(peer, frame.timestamp_us);
+        Some(Input::Message { peer, message })
+    }
+
+    fn convert_input(
+        &mut self,
+        io: &mut impl ControlIo,
+        now: Now,
+        input: ControlInput,
+    ) -> Option<Input> {
+        match input {
+            ControlInput::Held(batch) => Some(Input::Held(batch)),
+            ControlInput::RequestHeader { hash, .. } => Some(Input::RequestHeader(hash)),
+            ControlInput::BroadcastExecution(payload) => {
+                let frame = ControlFrame {
+                    channel: ControlChannel::Execution,
+                    timestamp_us: 0,
+                    payload,
+                };
+                io.send_frame(
+                    self.list_peers(),
+                    frame,
+                    Some(now.monotonic + EXECUTION_DELAY),
+                );
+                None
+            }
+            ControlInput::LogStored {
+                contiguous_height,
+                received_height,
+            } => {
+                (self.dropped_heights).take_if(|heights| *heights.end() <= contiguous_height);
+                let last_undropped =
+                    (self.dropped_heights.as_ref()).map_or(u64::MAX, |heights| heights.start() - 1);
+                Some(Input::LogStored {
+                    contiguous_height,
+                    emitted_height: received_height.min(last_undropped),
+                })
+            }
+        }
+    }
+
+    fn list_peers(&self) -> ValidatorSet {
+        let validators = 0..self.validator_count as ValidatorIndex;
+        validators.filter(|&peer| peer != self.own_index).collect()
+    }
+
+    fn check_links(&mut self, io: &mut impl ControlIo, now: Now) {
+        if now.monotonic < self.links_checked_at + self.delta / 2 {
+            return;
+        }
+        self.links_checked_at = now.monotonic;
+        let passes_all = now.monotonic >= self.round_trips_passed_at + ROUND_TRIP_INTERVAL;
+        if passes_all {
+            self.round_trips_passed_at = now.monotonic;
+        }
+        let timely_peers = self.get_status().timely_peers;
+        for peer in self.list_peers().iter() {
+            let round_trip = io.get_round_trip(peer);
+            let is_timely = round_trip.is_some_and(|round_trip| round_trip <= 2 * self.delta);
+            if is_timely != timely_peers.contains(peer) || (is_timely && passes_all) {
+                self.apply_input(io, now, Input::LinkMeasured { peer, round_trip });
+            }
+        }
+    }
+
+    /// Gives the links of the current leader their larger budget.
+    fn update_receive_budgets(&mut self, io: &mut impl ControlIo) {
+        let leader = self.get_status().leader;
+        if self.budget_leader.replace(leader) == Some(leader) {
+            return;
+        }
+        for peer in self.list_peers().iter() {
+            let budget = ReceiveBudget::new(
+                &self.parameters,
+                self.validator_count,
+                peer == leader,
+                self.own_index == leader,
+            );
+            io.set_receive_budget(peer, budget);
+        }
+    }
+
+    fn apply_input(&mut self, io: &mut impl ControlIo, now: Now, input: Input) {
+        self.consensus.handle_input(now, input);
+        while let Some(action) = self.consensus.poll_action() {
+            match action {
+                Action::Send {
+                    recipients,
+                    message,
+                    urgency,
+                } => self.send_message(io, now, recipients, &message, urgency),
+                Action::StartBarrier(token) => self.requested_barrier = Some(token),
+                Action::Finalized(block) => self.publish_block(io, &block),
+                Action::Report(Event::PeerMuted { peer, violation }) => {
+                    io.record_invalid_message(peer, &violation);
+                    io.execute_action(action);
+                }
+                action => io.execute_action(action),
+            }
+        }
+    }
+
+    fn send_message(
+        &mut self,
+        io: &mut impl ControlIo,
+        now: Now,
+        recipients: ValidatorSet,
+        message: &Message,
+        urgency: Urgency,
+    ) {
+        let payload = (message.encode_bounded(self.validator_count))
+            .expect("consensus emits no message above the limit");
+        let frame = ControlFrame {
+            channel: ControlChannel::Consensus,
+            timestamp_us: io.convert_timestamp(now.monotonic),
+            payload: payload.into(),
+        };
+        let deadline = (urgency == Urgency::Lazy).then(|| {
+            if self.lazy_deadline <= now.monotonic {
+                self.lazy_deadline = now.monotonic + self.lazy_delay;
+            }
+            self.lazy_deadline
+        });
+        io.send_frame(recipients, frame, deadline);
+    }
+
+    fn publish_block(&mut self, io: &mut impl ControlIo, block: &FinalizedBlock) {
+        if !io.publish_block(block) {
+            let height = block.header.height;
+            let first_height =
+                (self.dropped_heights.take()).map_or(height, |heights| *heights.start());
+            self.dropped_heights = Some(first_height..=height);
+        }
+    }
+}
