@@ -8,7 +8,7 @@ use libfuzzer_sys::fuzz_target;
 use vatrena_fuzz::{
     BATCHES, BLOCKS, NETWORK, VALIDATOR_COUNT, join_parts, split_parts, write_seeds,
 };
-use vatrena_lanes::{Action, BatchRange, Config, Dissemination, Input, Lanes, Message, Recovered};
+use vatrena_lanes::{Action, BatchRange, Config, Input, Lanes, Message, Recovered};
 use vatrena_types::Batch;
 
 const LIAR: usize = 1;
@@ -52,7 +52,6 @@ fn start_lanes() -> Lanes<usize> {
         own_lane: Some(0),
         sources: vec![false, true, true],
         link_bytes_per_second: 1e8,
-        dissemination: Dissemination::Relay,
     };
     let recovered = Recovered {
         assembled_height: 0,

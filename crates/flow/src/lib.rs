@@ -3,8 +3,16 @@
 //! Every `now` is the time since an origin that the caller chooses, such as `origin.elapsed()` for
 //! an `Instant`, or the virtual time of a simulation.
 
+mod fair_scheduler;
+mod peer_scores;
 mod rate_limiter;
 mod rate_meter;
+mod request_tracker;
+mod serving_budget;
 
+pub use fair_scheduler::FairScheduler;
+pub use peer_scores::{Outcome, PeerScores};
 pub use rate_limiter::{RateLimit, RateLimiter};
 pub use rate_meter::RateMeter;
+pub use request_tracker::RequestTracker;
+pub use serving_budget::ServingBudget;

@@ -6,15 +6,17 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatrena_flow::RateMeter;
+use vatrena_flow::{PeerScores, RateLimit, RateLimiter, RateMeter};
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
-use crate::{Dissemination, PeerIndex, peers::Peers};
+use crate::PeerIndex;
 
 /// The share of the egress rate for own batches while the direct copies reach half a quorum.
 const DIRECT_EGRESS_SHARE: f64 = 0.8;
 /// The share once they cannot: further direct copies would then gain no latency.
 const RELAYED_EGRESS_SHARE: f64 = 0.5;
+/// The copies of a burst that the rate estimate has not seen yet may queue for this long.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(40);
 const MIN_RELAY_COUNT: usize = 2;
 /// An owner whose median round trip exceeds its shortest by this much sends through its nearest
 /// peers. Directly, its batches would be ordered long before half the validators received them, and
@@ -60,11 +62,12 @@ struct SentBatch {
 
 #[derive(Debug)]
 pub(crate) struct Disseminator {
-    mode: Dissemination,
     egress_bytes_per_second: f64,
     quorum: usize,
     receivers: Vec<Receiver>,
     rate: RateMeter,
+    /// Models the send queue: it is empty while the limiter is full.
+    egress: RateLimiter,
     /// The batches whose acknowledgements and delivery reports are not due yet.
     recent_batches: VecDeque<SentBatch>,
     /// A peer that has not acknowledged this height is lagging.
@@ -72,26 +75,27 @@ pub(crate) struct Disseminator {
     rotation: usize,
 }
 
+fn create_egress_limit(bytes_per_second: f64) -> RateLimit {
+    RateLimit::with_burst_duration(bytes_per_second as u64, MAX_QUEUE_TIME)
+}
+
 impl Disseminator {
-    pub fn new(
-        mode: Dissemination,
-        egress_bytes_per_second: f64,
-        validator_count: usize,
-        quorum: usize,
-    ) -> Self {
+    pub fn new(egress_bytes_per_second: f64, validator_count: usize, quorum: usize) -> Self {
         Self {
-            mode,
             egress_bytes_per_second,
             quorum,
             receivers: vec![Receiver::default(); validator_count],
             rate: RateMeter::default(),
+            egress: RateLimiter::new(create_egress_limit(egress_bytes_per_second)),
             recent_batches: VecDeque::new(),
             due_height: 0,
             rotation: 0,
         }
     }
 
-    pub fn set_egress_rate(&mut self, bytes_per_second: f64) {
+    pub fn set_egress_rate(&mut self, now: Duration, bytes_per_second: f64) {
+        self.egress
+            .set_limit(now, create_egress_limit(bytes_per_second));
         self.egress_bytes_per_second = bytes_per_second;
     }
 
@@ -138,7 +142,7 @@ impl Disseminator {
         now: Duration,
         height: u64,
         size_bytes: usize,
-        peers: &Peers,
+        peers: &PeerScores,
         get_lane_rate: impl Fn(PeerIndex) -> f64,
     ) -> Vec<Route> {
         self.review_relays(now, peers);
@@ -151,7 +155,7 @@ impl Disseminator {
             )
         });
 
-        let mut routes = match self.select_fan_out(now, &targets, peers) {
+        let mut routes = match self.select_fan_out(now, size_bytes, &targets, peers) {
             None => targets.iter().map(|&peer| (peer, Vec::new())).collect(),
             Some(fan_out) => {
                 let spare_rate =
@@ -162,6 +166,8 @@ impl Disseminator {
                 self.assign_relays(&targets, fan_out, &candidates)
             }
         };
+        self.egress
+            .consume_tokens(now, (routes.len() * size_bytes) as u64);
         // The quorum completes when its most distant member has the batch, so that copy leaves first.
         let quorum_length = routes.len().min(self.quorum);
         routes[..quorum_length].reverse();
@@ -183,16 +189,14 @@ impl Disseminator {
     fn select_fan_out(
         &self,
         now: Duration,
+        size_bytes: usize,
         targets: &[PeerIndex],
-        peers: &Peers,
+        peers: &PeerScores,
     ) -> Option<FanOut> {
-        let nearest_round_trip = peers.get_round_trip(
-            *targets
-                .first()
-                .filter(|_| self.mode == Dissemination::Relay)?,
-        );
+        let nearest_round_trip = peers.get_round_trip(*targets.first()?);
         let get_copy_count = |egress_share: f64| {
-            (egress_share * self.egress_bytes_per_second / self.rate.get_rate(now)) as usize
+            let sustained = egress_share * self.egress_bytes_per_second / self.rate.get_rate(now);
+            (sustained as usize).min(self.egress.get_available_tokens(now) as usize / size_bytes)
         };
         let (direct_count, relay_count) = (
             get_copy_count(DIRECT_EGRESS_SHARE),
@@ -290,8 +294,8 @@ impl Disseminator {
     }
 
     /// Excludes each relay most of whose targets reported a later batch, but not the one it was given.
-    /// A target that reports nothing is down, slow or lying, and says nothing about its relay.
-    fn review_relays(&mut self, now: Duration, peers: &Peers) {
+    /// A target that reports nothing is down, slow or Byzantine, and says nothing about its relay.
+    fn review_relays(&mut self, now: Duration, peers: &PeerScores) {
         let timeout = 3 * peers.get_median_round_trip() + REPORT_MARGIN;
         while let Some(batch) = self
             .recent_batches

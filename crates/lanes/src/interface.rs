@@ -10,15 +10,16 @@ use crate::{BatchRange, Message};
 /// A validator index, or a higher number for a follower or an upstream that is not a validator.
 pub type PeerIndex = usize;
 
-/// How a lane is disseminated when the uplink cannot carry a copy for every validator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Dissemination {
-    /// Send every copy directly, even if the uplink saturates. It gains nothing over `Relay`, which
-    /// also sends directly while it can; it exists for comparison (`journal/hot-lanes.md`).
-    Direct,
-    /// Send as many copies as the uplink allows, and have their receivers forward the others.
-    Relay,
+/// A liveness rule that the simulator removes, to show that it can find the resulting halt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[cfg_attr(not(feature = "simulation"), expect(dead_code))]
+pub enum RemovedRule {
+    /// Only a verified batch causes a request for an ancestor.
+    AuthenticatedAncestors,
+    /// Requests for ancestors do not occupy the window of ordered batches.
+    SeparateAncestorBudget,
+    /// A lane's batches are held only as fast as its earlier ones spread.
+    SpreadWindow,
 }
 
 #[derive(Debug, Clone)]
@@ -29,7 +30,6 @@ pub struct Config {
     pub sources: Vec<bool>,
     /// The rate of the bulk link in each direction.
     pub link_bytes_per_second: f64,
-    pub dissemination: Dissemination,
 }
 
 /// What the disk holds at start-up.
@@ -97,6 +97,8 @@ pub enum Action<L> {
     /// Check the body against the header, and the owner's signature; then store the batch.
     Verify {
         id: BatchId,
+        /// The peer that delivered it. The driver shares its CPU time fairly among senders.
+        sender: PeerIndex,
         bytes: Bytes,
         /// Whether to check the network and the signature of every transaction too. That is
         /// unnecessary at a finalized lane height: an honest holder has checked the ordered batch.

@@ -1,11 +1,16 @@
 //! The batches of one lane that no assembled block has ordered yet. An owner may fork its lane, so
 //! they form a forest.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
+use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{BatchHeader, BatchId, Digest, LaneEntry, SignedBatchHeader, ValidatorIndex};
 
-use crate::{BatchRange, PeerIndex, fetcher::Need};
+use crate::{BatchRange, intake::Delivery, need::Need};
 
 /// The unfinalized data of one lane that a validator stores unasked.
 pub const LANE_QUOTA_BYTES: usize = 128 << 20;
@@ -17,6 +22,11 @@ pub const OWN_LANE_QUOTA_BYTES: usize = 48 << 20;
 const MAX_ENTRY_COUNT: usize = 16_384;
 /// How far below the finalized height a batch that arrives late is still stored unasked.
 const MAX_LATE_HEIGHTS: u64 = 2_048;
+/// The branches of a lane that are stored unasked. An honest owner adds one when it loses its disk.
+const MAX_BRANCH_COUNT: usize = 4;
+/// The stored bytes of a lane that no block orders. They stay on disk. The burst covers the branches
+/// that an honest owner abandons, and the rate is 1.4 GB a day.
+const ABANDONED_BYTES_LIMIT: RateLimit = RateLimit::per_second(16 << 10, LANE_QUOTA_BYTES as u64);
 
 /// Returns what a batch counts toward a quota. The minimum bounds the number of batches.
 pub fn get_quota_charge(header: &BatchHeader) -> usize {
@@ -30,22 +40,12 @@ pub struct LaneProgress {
     pub assembled_height: u64,
 }
 
-/// The peer that delivered a copy of a batch, and the subject of a ban if the copy is invalid.
-///
-/// The two roles are banned separately. An owner can make an honest relay forward an invalid batch,
-/// and that relay may be the only source of a batch that a block orders.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Sender {
-    pub peer: PeerIndex,
-    /// Whether the copy is a `Fetched` message with a batch that a finalized block orders.
-    pub serves_ordered_batch: bool,
-}
-
 #[derive(Debug)]
 pub(crate) enum BatchState<L> {
-    /// `need` is fetched again if this copy proves invalid.
     Verifying {
-        sender: Option<Sender>,
+        /// The first is being verified, and the next replaces it if it is invalid. Empty for an own batch.
+        deliveries: Vec<Delivery>,
+        /// Fetched again if every delivery is invalid.
         need: Option<Need>,
     },
     Stored {
@@ -66,7 +66,7 @@ impl<L: Copy> Entry<L> {
         Self {
             signed_header,
             state: BatchState::Verifying {
-                sender: None,
+                deliveries: Vec::new(),
                 need: None,
             },
         }
@@ -94,8 +94,13 @@ fn get_key_range(heights: RangeInclusive<u64>) -> RangeInclusive<Key> {
 pub(crate) struct Lane<L> {
     index: ValidatorIndex,
     entries: BTreeMap<Key, Entry<L>>,
-    /// The quota charge of the entries above the finalized height.
+    /// The quota charge of the stored entries above the finalized height.
     charged_bytes: usize,
+    abandoned_bytes: RateLimiter,
+    /// The parents that were not stored when their child was.
+    gaps: BTreeSet<Key>,
+    /// The heights at which a batch may have become ready to be held.
+    candidate_heights: BTreeSet<u64>,
     pub progress: LaneProgress,
 }
 
@@ -110,6 +115,9 @@ impl<L: Copy> Lane<L> {
             index,
             entries: BTreeMap::new(),
             charged_bytes: 0,
+            abandoned_bytes: RateLimiter::new(ABANDONED_BYTES_LIMIT),
+            gaps: BTreeSet::new(),
+            candidate_heights: BTreeSet::new(),
             progress,
         }
     }
@@ -122,100 +130,120 @@ impl<L: Copy> Lane<L> {
         self.get_entry(id)?.get_location()
     }
 
-    /// Returns whether there is room for a batch that this node did not ask for.
-    pub fn admits_batch(&self, header: &BatchHeader) -> bool {
+    pub fn get_state_mut(&mut self, id: &BatchId) -> Option<&mut BatchState<L>> {
+        Some(&mut self.entries.get_mut(&(id.height, id.digest))?.state)
+    }
+
+    /// Returns whether there is room for a batch that no block is known to order. Only verified
+    /// batches and the sender's own deliveries count, so a peer cannot fill another owner's lane.
+    pub fn admits_batch(&self, now: Duration, header: &BatchHeader, sender: usize) -> bool {
         let LaneProgress {
             finalized_height,
             assembled_height,
             ..
         } = self.progress;
-        if header.height <= assembled_height || self.entries.len() >= MAX_ENTRY_COUNT {
+        let branch_count = self
+            .iter_height(header.height)
+            .filter(|(_, entry)| match &entry.state {
+                BatchState::Verifying { deliveries, .. } => deliveries
+                    .iter()
+                    .any(|delivery| delivery.sender.peer == sender),
+                BatchState::Stored { .. } => true,
+            })
+            .count();
+        if header.height <= assembled_height || !self.abandoned_bytes.has_tokens(now) {
             false
         } else if header.height <= finalized_height {
             finalized_height - header.height < MAX_LATE_HEIGHTS
-                && self.iter_height(header.height).next().is_none()
+                && branch_count == 0
+                && self.entries.len() < MAX_ENTRY_COUNT
         } else {
-            self.charged_bytes + get_quota_charge(header) <= LANE_QUOTA_BYTES
+            branch_count < MAX_BRANCH_COUNT
+                && self.charged_bytes + get_quota_charge(header) <= LANE_QUOTA_BYTES
+                && self.entries.len() < MAX_ENTRY_COUNT
         }
     }
 
+    /// Adds a batch that the lane does not have, in the state of verification.
     pub fn insert_entry(&mut self, id: &BatchId, entry: Entry<L>) {
-        self.remove_entry(id);
-        if id.height > self.progress.finalized_height {
-            self.charged_bytes += get_quota_charge(&entry.signed_header.header);
-        }
         self.entries.insert((id.height, id.digest), entry);
     }
 
-    pub fn remove_entry(&mut self, id: &BatchId) -> Option<Entry<L>> {
-        let entry = self.entries.remove(&(id.height, id.digest))?;
-        if id.height > self.progress.finalized_height {
-            self.charged_bytes -= get_quota_charge(&entry.signed_header.header);
-        }
-        Some(entry)
+    /// Removes a batch that is still in the state of verification.
+    pub fn remove_entry(&mut self, id: &BatchId) {
+        self.entries.remove(&(id.height, id.digest));
     }
 
-    /// Records that a batch is on disk, and returns the batches that become held, parents first.
-    pub fn mark_stored(&mut self, id: &BatchId, location: L) -> Vec<BatchId> {
-        let Some(entry) = self
-            .entries
-            .get_mut(&(id.height, id.digest))
-            .filter(|entry| entry.get_location().is_none())
-        else {
-            return Vec::new();
-        };
+    /// Records that a batch is on disk, and returns its parent if that is needed and not stored.
+    pub fn mark_stored(&mut self, id: &BatchId, location: L) -> Option<BatchId> {
+        let entry = self.entries.get_mut(&(id.height, id.digest));
+        let entry = entry.filter(|entry| entry.get_location().is_none())?;
         entry.state = BatchState::Stored {
             location,
             is_held: false,
         };
-        self.promote_batches(id.height)
+        let header = entry.signed_header.header;
+        self.gaps.remove(&(id.height, id.digest));
+        if id.height <= self.progress.finalized_height {
+            return None;
+        }
+        self.charged_bytes += get_quota_charge(&header);
+        self.candidate_heights.insert(id.height);
+        let parent = header.get_parent_id();
+        let is_gap =
+            parent.height > self.progress.finalized_height && self.get_location(&parent).is_none();
+        is_gap.then(|| {
+            self.gaps.insert((parent.height, parent.digest));
+            parent
+        })
     }
 
-    /// Raises the finalized height, and returns the batches that become held, parents first.
-    pub fn raise_finalized_height(&mut self, height: u64) -> Vec<BatchId> {
-        let previous_height = self.progress.finalized_height;
-        if height <= previous_height {
-            return Vec::new();
-        }
-        let finalized = self
-            .entries
-            .range(get_key_range(previous_height + 1..=height));
-        self.charged_bytes -= finalized
-            .map(|(_, entry)| get_quota_charge(&entry.signed_header.header))
+    pub fn raise_finalized_height(&mut self, height: u64) {
+        let heights = self.progress.finalized_height + 1..=height;
+        self.charged_bytes -= self
+            .iter_stored(heights)
+            .map(get_quota_charge)
             .sum::<usize>();
         self.progress.finalized_height = height;
-        self.promote_batches(height + 1)
+        self.gaps = self.gaps.split_off(&(height + 1, Digest::ZERO));
+        self.candidate_heights = self.candidate_heights.split_off(&(height + 1));
+        self.candidate_heights.insert(height + 1);
     }
 
-    /// Marks the stored batches from `first_height` upward as held, while their parents allow it.
-    fn promote_batches(&mut self, first_height: u64) -> Vec<BatchId> {
-        let mut promoted = Vec::new();
-        let base_height = self.progress.finalized_height + 1;
-        for height in (first_height..=u64::MAX).take_while(|&height| height >= base_height) {
-            let previous_count = promoted.len();
-            promoted.extend(self.iter_height(height).filter_map(|(id, entry)| {
+    /// Iterates over the headers of the stored batches at `heights`.
+    pub fn iter_stored(&self, heights: RangeInclusive<u64>) -> impl Iterator<Item = &BatchHeader> {
+        (self.entries.range(get_key_range(heights)))
+            .filter(|(_, entry)| entry.get_location().is_some())
+            .map(|(_, entry)| &entry.signed_header.header)
+    }
+
+    /// Marks as held, and returns, the lowest stored batch whose parent allows it, if `is_admitted`.
+    pub fn hold_next_batch(
+        &mut self,
+        is_admitted: impl FnOnce(&BatchHeader) -> bool,
+    ) -> Option<BatchId> {
+        let (id, header) = loop {
+            let height = *self.candidate_heights.first()?;
+            let candidate = self.iter_height(height).find(|(_, entry)| {
                 let parent = entry.signed_header.header.get_parent_id();
-                let is_waiting = matches!(entry.state, BatchState::Stored { is_held: false, .. });
-                (is_waiting
-                    && (height == base_height
-                        || self.get_entry(&parent).is_some_and(Entry::is_held)))
-                .then_some(id)
-            }));
-            if promoted.len() == previous_count {
-                break;
-            }
-            self.progress.held_height = self.progress.held_height.max(height);
-            for id in &promoted[previous_count..] {
-                if let Some(Entry {
-                    state: BatchState::Stored { is_held, .. },
-                    ..
-                }) = self.entries.get_mut(&(height, id.digest))
-                {
-                    *is_held = true;
-                }
-            }
+                matches!(entry.state, BatchState::Stored { is_held: false, .. })
+                    && (parent.height == self.progress.finalized_height
+                        || self.get_entry(&parent).is_some_and(Entry::is_held))
+            });
+            match candidate.map(|(id, entry)| (id, entry.signed_header.header)) {
+                Some(candidate) => break candidate,
+                None => self.candidate_heights.pop_first(),
+            };
+        };
+        if !is_admitted(&header) {
+            return None;
         }
-        promoted
+        if let Some(BatchState::Stored { is_held, .. }) = self.get_state_mut(&id) {
+            *is_held = true;
+        }
+        self.progress.held_height = self.progress.held_height.max(id.height);
+        self.candidate_heights.insert(id.height + 1);
+        Some(id)
     }
 
     /// Walks `tip` and its ancestors down to `need.first_height`, attaches `need` to those still in
@@ -226,25 +254,27 @@ impl<L: Copy> Lane<L> {
             let Some(entry) = self.entries.get_mut(&(id.height, id.digest)) else {
                 return Some(id);
             };
-            if let BatchState::Verifying {
-                need: attached_need,
-                ..
-            } = &mut entry.state
-            {
-                *attached_need = Some(need.merge_with(*attached_need));
+            match &mut entry.state {
+                BatchState::Verifying {
+                    need: attached_need,
+                    ..
+                } => *attached_need = Some(need.merge_with(*attached_need)),
+                BatchState::Stored { .. } if need.is_ordered() => {}
+                // Any gap below it was recorded when it was stored.
+                BatchState::Stored { .. } => return None,
             }
             id = entry.signed_header.header.get_parent_id();
         }
         None
     }
 
-    /// Iterates, lowest first, over the absent and unfinalized parents of stored batches.
-    pub fn iter_absent_parents(&self) -> impl Iterator<Item = BatchId> {
-        let first_height = self.progress.finalized_height.saturating_add(2);
-        (self.entries.range((first_height, Digest::ZERO)..))
-            .filter(|(_, entry)| entry.get_location().is_some() && !entry.is_held())
-            .map(|(_, entry)| entry.signed_header.header.get_parent_id())
-            .filter(|parent| self.get_entry(parent).is_none())
+    /// Iterates, lowest first, over the unfinalized parents of stored batches that are not stored.
+    pub fn iter_gaps(&self) -> impl Iterator<Item = BatchId> {
+        self.gaps.iter().map(|&(height, digest)| BatchId {
+            lane: self.index,
+            height,
+            digest,
+        })
     }
 
     /// Returns the absent `tip` with the ancestors at whose heights the lane has no batch at all. If
@@ -260,24 +290,26 @@ impl<L: Copy> Lane<L> {
         }
     }
 
-    /// Returns the batches that `entry` orders, tip first, if all of them are stored.
-    pub fn collect_range(&self, entry: &LaneEntry) -> Option<Vec<(SignedBatchHeader, L)>> {
-        let mut id = entry.get_tip_id(self.index);
-        (0..entry.batch_count)
-            .map(|_| {
-                let batch = self.get_entry(&id)?;
-                id = batch.signed_header.header.get_parent_id();
-                Some((batch.signed_header, batch.get_location()?))
-            })
-            .collect()
+    /// Returns a stored batch.
+    pub fn get_batch(&self, id: &BatchId) -> Option<(SignedBatchHeader, L)> {
+        let entry = self.get_entry(id)?;
+        Some((entry.signed_header, entry.get_location()?))
     }
 
-    /// Forgets every batch, ordered or not, at the heights of an assembled entry.
-    pub fn remove_assembled(&mut self, entry: &LaneEntry) {
-        self.entries
-            .extract_if(get_key_range(entry.get_heights()), |_, _| true)
-            .for_each(drop);
+    /// Forgets the stored batches at the heights of an assembled entry, which orders `ordered_bytes`.
+    pub fn remove_assembled(&mut self, now: Duration, entry: &LaneEntry, ordered_bytes: u64) {
+        let is_stored = |_: &Key, entry: &mut Entry<L>| entry.get_location().is_some();
+        let stored_bytes: u64 = (self.entries)
+            .extract_if(get_key_range(entry.get_heights()), is_stored)
+            .map(|(_, entry)| u64::from(entry.signed_header.header.size_bytes))
+            .sum();
+        self.record_abandoned(now, stored_bytes - ordered_bytes);
         self.progress.assembled_height = entry.height;
+    }
+
+    /// Counts stored bytes that no block will order.
+    pub fn record_abandoned(&mut self, now: Duration, size_bytes: u64) {
+        self.abandoned_bytes.consume_tokens(now, size_bytes);
     }
 
     /// Returns another stored batch at the height of `id`.

@@ -8,17 +8,19 @@
 
 mod dissemination;
 mod fetcher;
+mod intake;
 mod interface;
 mod lane;
 mod machine;
 mod message;
-mod peers;
+mod need;
 mod resumption;
 mod server;
+mod window;
 
-pub use interface::{
-    Action, Config, Dissemination, Input, PeerIndex, Priority, ReadRequest, Recovered,
-};
+#[cfg(feature = "simulation")]
+pub use interface::RemovedRule;
+pub use interface::{Action, Config, Input, PeerIndex, Priority, ReadRequest, Recovered};
 pub use lane::{LANE_QUOTA_BYTES, LaneProgress, OWN_LANE_QUOTA_BYTES, get_quota_charge};
 pub use machine::Lanes;
 pub use message::{BatchRange, Message};

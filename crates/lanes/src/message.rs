@@ -39,6 +39,16 @@ pub enum Message {
     /// Relays delivered the batches at these heights of the receiver's lane. Acknowledgements cannot
     /// tell the owner that, because one lost batch withholds all later ones.
     Delivered(Vec<u64>),
+    /// The sender stores the bodies of all blocks up to this height.
+    Assembled(u64),
+    /// Asks for each new batch of this lane, for a short time, since its owner does not deliver them.
+    Subscribe(ValidatorIndex),
+    /// Like `Fetched`, from a busy source. The receiver serves the other validators that wait for it.
+    Delegated {
+        waiting_peers: Vec<ValidatorIndex>,
+        #[borsh(skip)]
+        bytes: Bytes,
+    },
 }
 
 impl Message {
@@ -47,7 +57,9 @@ impl Message {
         self.serialize(buffer)
             .expect("writing to a vector succeeds");
         match self {
-            Self::Batch { bytes, .. } | Self::Fetched { bytes } => bytes,
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } | Self::Delegated { bytes, .. } => {
+                bytes
+            }
             _ => Bytes::new(),
         }
     }
@@ -56,7 +68,11 @@ impl Message {
         let mut remainder = &frame[..];
         let mut message = Self::deserialize(&mut remainder).map_err(DecodeError::new::<Self>)?;
         match &mut message {
-            Self::Batch { relay_targets, .. } if relay_targets.len() > MAX_VALIDATORS => {
+            Self::Batch { relay_targets, .. }
+            | Self::Delegated {
+                waiting_peers: relay_targets,
+                ..
+            } if relay_targets.len() > MAX_VALIDATORS => {
                 return Err(DecodeError::new::<Self>(format!(
                     "{} relay targets",
                     relay_targets.len()
@@ -71,7 +87,7 @@ impl Message {
                     heights.len()
                 )));
             }
-            Self::Batch { bytes, .. } | Self::Fetched { bytes } => {
+            Self::Batch { bytes, .. } | Self::Fetched { bytes } | Self::Delegated { bytes, .. } => {
                 *bytes = frame.slice_ref(remainder)
             }
             _ if !remainder.is_empty() => {

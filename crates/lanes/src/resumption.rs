@@ -25,13 +25,14 @@ pub(crate) struct Resumption {
 
 impl Resumption {
     /// Records the first answer of `peer`. Only a tip that the owner itself signed counts.
+    /// Returns whether it is the highest so far.
     pub fn add_answer(
         &mut self,
         committee: &Committee,
         own_lane: ValidatorIndex,
         peer: ValidatorIndex,
         tip: Option<&SignedBatchHeader>,
-    ) {
+    ) -> bool {
         if self.answers.insert(peer)
             && let Some(tip) = tip
             && tip.header.lane == own_lane
@@ -41,7 +42,9 @@ impl Resumption {
             && tip.verify_signature(committee)
         {
             self.highest_tip = Some(tip.header.compute_id());
+            return true;
         }
+        false
     }
 
     pub fn handle_finality(&mut self, now: Duration) {

@@ -1,29 +1,34 @@
-//! Scheduling of the batches that peers ask for: round-robin, within a share of the uplink.
+//! Scheduling of the batches that peers ask for: fair among peers, within the serving budget.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use vatrena_flow::RateMeter;
+use vatrena_flow::{FairScheduler, ServingBudget};
 use vatrena_types::{BatchId, ValidatorIndex};
 
-use crate::{BatchRange, PeerIndex, Priority};
+use crate::{BatchRange, PeerIndex};
 
-/// The share of the uplink for answers, whoever asks and however often.
-const LINK_SHARE: f64 = 0.5;
-/// A validator that is served more than this share is a heavy client. Catch-up from a large
-/// committee and repairs stay below it; a liar that requests history without pause does not.
-const LIGHT_CLIENT_SHARE: f64 = 0.01;
-/// The share of the uplink for all heavy clients together. Followers need the ledger's whole rate
-/// from one node, and are admitted by its operator, so they never count as heavy.
-const HEAVY_CLIENTS_SHARE: f64 = 0.15;
-/// Per peer: 500 kB. An honest peer's window stays below it.
+/// The ranges that one peer may have queued, about 500 kB of memory.
 const MAX_QUEUED_RANGES: usize = 4_096;
 /// At most 32 MiB of batches are being read.
 const MAX_CONCURRENT_READS: usize = 32;
-/// A read counts as at least this many bytes, so that requests for absent batches are bounded too.
-const MIN_READ_BYTES: usize = 4_096;
+/// The seek and the system calls of a read.
+const MIN_READ_COST_BYTES: usize = 16 << 10;
+/// An urgent range that has waited this long is dropped, since the peer has asked others by then.
+const MAX_URGENT_WAIT: Duration = Duration::from_secs(1);
+/// A delegate may be Byzantine, so a peer that keeps asking for a batch is served directly.
+const MAX_DELEGATIONS: usize = 2;
+const DELEGATION_HISTORY_LENGTH: usize = 256;
+
+/// Why a peer is served, from most to least urgent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Demand {
+    Urgent,
+    CatchUp,
+    Subscription,
+}
 
 /// The lane and the first height of a range. Neither changes while the range is served.
 type RangeKey = (ValidatorIndex, u64);
@@ -32,52 +37,85 @@ fn get_key(range: &BatchRange) -> RangeKey {
     (range.tip.lane, range.first_height)
 }
 
+#[derive(Debug, Clone, Copy)]
+struct QueuedRange {
+    range: BatchRange,
+    demand: Demand,
+    /// When it was queued or last advanced; `None` while its tip is being read.
+    waiting_since: Option<Duration>,
+}
+
 #[derive(Debug, Default)]
 struct Client {
     /// The ranges that are queued or being read. They do not overlap.
-    ranges: BTreeMap<RangeKey, (BatchRange, Priority)>,
-    queue: VecDeque<RangeKey>,
-    rate: RateMeter,
+    ranges: BTreeMap<RangeKey, QueuedRange>,
+    /// The batches that were last delegated to other peers, oldest first.
+    delegated_ids: VecDeque<BatchId>,
+    /// By [`Demand`].
+    queues: [VecDeque<RangeKey>; 3],
+    /// The cost of the peer's next turn, since the size of a batch is known only once it is read.
+    last_read_bytes: usize,
     is_congested: bool,
     is_scheduled: bool,
+}
+
+impl Client {
+    fn start_read(&mut self, now: Duration, key: RangeKey) -> Option<(BatchRange, Demand)> {
+        let queued = self.ranges.get_mut(&key)?;
+        let waited = now - queued.waiting_since.take()?;
+        if queued.demand != Demand::CatchUp && waited > MAX_URGENT_WAIT {
+            self.ranges.remove(&key);
+            return None;
+        }
+        Some((queued.range, queued.demand))
+    }
+
+    fn get_queue(&mut self, demand: Demand) -> &mut VecDeque<RangeKey> {
+        &mut self.queues[demand as usize]
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Server {
     clients: Vec<Client>,
-    schedule: VecDeque<PeerIndex>,
+    schedule: FairScheduler<PeerIndex, PeerIndex>,
     read_count: usize,
-    rate: RateMeter,
-    heavy_rate: RateMeter,
-    link_bytes_per_second: f64,
-    /// For each peer, whether it is a source of this node, and so not a follower.
-    sources: Vec<bool>,
 }
 
 impl Server {
-    pub fn new(sources: &[bool], link_bytes_per_second: f64) -> Self {
+    pub fn new(peer_count: usize) -> Self {
         Self {
-            clients: sources.iter().map(|_| Client::default()).collect(),
-            schedule: VecDeque::new(),
+            clients: (0..peer_count).map(|_| Client::default()).collect(),
+            schedule: FairScheduler::default(),
             read_count: 0,
-            rate: RateMeter::default(),
-            heavy_rate: RateMeter::default(),
-            link_bytes_per_second,
-            sources: sources.to_vec(),
         }
     }
 
     /// Queues a range, unless the peer's queue is full or overlaps it. A peer repeats a request that
     /// times out; serving the repeats too would lengthen the queue until every request timed out.
-    pub fn add_range(&mut self, peer: PeerIndex, mut range: BatchRange, priority: Priority) {
+    pub fn add_range(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        mut range: BatchRange,
+        demand: Demand,
+    ) {
         range.first_height = range.first_height.min(range.tip.height);
         let client = &mut self.clients[peer];
         let lower_keys = (range.tip.lane, 0)..=(range.tip.lane, range.tip.height);
         let is_overlapping = (client.ranges.range(lower_keys).next_back())
-            .is_some_and(|(_, (queued, _))| queued.tip.height >= range.first_height);
-        if !is_overlapping && client.ranges.len() < MAX_QUEUED_RANGES {
-            client.ranges.insert(get_key(&range), (range, priority));
-            client.queue.push_back(get_key(&range));
+            .is_some_and(|(_, queued)| queued.range.tip.height >= range.first_height);
+        if !is_overlapping && client.get_queue(demand).len() < MAX_QUEUED_RANGES {
+            let waiting_since = Some(now);
+            client.ranges.insert(
+                get_key(&range),
+                QueuedRange {
+                    range,
+                    demand,
+                    waiting_since,
+                },
+            );
+            client.get_queue(demand).push_back(get_key(&range));
             self.schedule_client(peer);
         }
     }
@@ -89,7 +127,7 @@ impl Server {
 
     pub fn clear_client(&mut self, peer: PeerIndex) {
         self.clients[peer].ranges.clear();
-        self.clients[peer].queue.clear();
+        self.clients[peer].queues = Default::default();
     }
 
     /// Returns whether ranges are waiting for the rate limit or for reads to finish.
@@ -98,27 +136,24 @@ impl Server {
     }
 
     /// Returns the next range whose tip should be read.
-    pub fn start_read(&mut self, now: Duration) -> Option<(PeerIndex, BatchRange, Priority)> {
-        while self.read_count < MAX_CONCURRENT_READS
-            && self.has_backlog()
-            && self.is_within_share(now, &self.rate, LINK_SHARE)
-        {
-            let admits_heavy = self.is_within_share(now, &self.heavy_rate, HEAVY_CLIENTS_SHARE);
-            let position = self
-                .schedule
-                .iter()
-                .position(|&peer| admits_heavy || !self.is_heavy(now, peer))?;
-            let peer = self.schedule.remove(position)?;
+    pub fn start_read(
+        &mut self,
+        now: Duration,
+        budget: &ServingBudget,
+    ) -> Option<(PeerIndex, BatchRange, Demand)> {
+        while self.read_count < MAX_CONCURRENT_READS {
+            let is_admitted = |peer| budget.admits_peer(now, peer);
+            let peer = self.schedule.pop_admitted_item(is_admitted)?;
             let client = &mut self.clients[peer];
             client.is_scheduled = false;
             if !client.is_congested
-                && let Some(key) = client.queue.pop_front()
+                && let Some(key) = client.queues.iter_mut().find_map(VecDeque::pop_front)
             {
-                let queued = client.ranges.get(&key).copied();
+                let read = client.start_read(now, key);
                 self.schedule_client(peer);
-                if let Some((range, priority)) = queued {
+                if let Some((range, demand)) = read {
                     self.read_count += 1;
-                    return Some((peer, range, priority));
+                    return Some((peer, range, demand));
                 }
             }
         }
@@ -136,36 +171,61 @@ impl Server {
         next_tip: Option<BatchId>,
     ) {
         self.read_count -= 1;
-        let charged_bytes = size_bytes.max(MIN_READ_BYTES);
-        self.rate.add_bytes(now, charged_bytes);
-        if self.is_heavy(now, peer) {
-            self.heavy_rate.add_bytes(now, charged_bytes);
-        }
-        self.clients[peer].rate.add_bytes(now, charged_bytes);
         let (client, key) = (&mut self.clients[peer], get_key(&range));
-        if let (Some((_, priority)), Some(tip)) = (client.ranges.remove(&key), next_tip) {
-            client
-                .ranges
-                .insert(key, (BatchRange { tip, ..range }, priority));
-            client.queue.push_front(key);
+        client.last_read_bytes = size_bytes;
+        if let (Some(mut queued), Some(tip)) = (client.ranges.remove(&key), next_tip) {
+            (queued.range.tip, queued.waiting_since) = (tip, Some(now));
+            client.ranges.insert(key, queued);
+            client.get_queue(queued.demand).push_front(key);
             self.schedule_client(peer);
         }
     }
 
-    fn is_heavy(&self, now: Duration, peer: PeerIndex) -> bool {
-        self.sources[peer]
-            && !self.is_within_share(now, &self.clients[peer].rate, LIGHT_CLIENT_SHARE)
-    }
-
-    fn is_within_share(&self, now: Duration, rate: &RateMeter, link_share: f64) -> bool {
-        rate.get_rate(now) < link_share * self.link_bytes_per_second
+    /// Removes the batch `id` from the urgent ranges of the peers that `is_eligible`, and returns
+    /// those peers. Their ranges continue with `parent`.
+    pub fn delegate_batch(
+        &mut self,
+        now: Duration,
+        id: BatchId,
+        parent: BatchId,
+        is_eligible: impl Fn(PeerIndex) -> bool,
+    ) -> Vec<ValidatorIndex> {
+        let mut waiting_peers = Vec::new();
+        for (peer, client) in self.clients.iter_mut().enumerate() {
+            let lower_keys = (id.lane, 0)..=(id.lane, id.height);
+            if let Some((&key, queued)) = client.ranges.range_mut(lower_keys).next_back()
+                && queued.range.tip == id
+                && queued.demand != Demand::CatchUp
+                && queued.waiting_since.is_some()
+                && is_eligible(peer)
+                && client
+                    .delegated_ids
+                    .iter()
+                    .filter(|&&known| known == id)
+                    .count()
+                    < MAX_DELEGATIONS
+            {
+                (queued.range.tip, queued.waiting_since) = (parent, Some(now));
+                if parent.height < key.1.max(1) {
+                    client.ranges.remove(&key);
+                }
+                if client.delegated_ids.len() == DELEGATION_HISTORY_LENGTH {
+                    client.delegated_ids.pop_front();
+                }
+                client.delegated_ids.push_back(id);
+                waiting_peers.push(peer as ValidatorIndex);
+            }
+        }
+        waiting_peers
     }
 
     fn schedule_client(&mut self, peer: PeerIndex) {
         let client = &mut self.clients[peer];
-        if !client.is_scheduled && !client.is_congested && !client.queue.is_empty() {
+        let has_ranges = client.queues.iter().any(|queue| !queue.is_empty());
+        if !client.is_scheduled && !client.is_congested && has_ranges {
             client.is_scheduled = true;
-            self.schedule.push_back(peer);
+            let cost = client.last_read_bytes.max(MIN_READ_COST_BYTES);
+            self.schedule.push_item(peer, cost as u64, peer);
         }
     }
 }
@@ -187,14 +247,15 @@ mod tests {
 
     #[test]
     fn retries_of_a_range_in_service_cause_no_further_read() {
-        let (mut server, now) = (Server::new(&[true], 1e9), Duration::ZERO);
-        server.add_range(0, build_range(3, 5), Priority::Repair);
-        server.add_range(0, build_range(1, 2), Priority::Repair);
+        let (mut server, now) = (Server::new(1), Duration::ZERO);
+        let budget = ServingBudget::new(&[true], 1e9);
+        server.add_range(now, 0, build_range(3, 5), Demand::Urgent);
+        server.add_range(now, 0, build_range(1, 2), Demand::Urgent);
         let mut read_heights = Vec::new();
-        while let Some((peer, range, priority)) = server.start_read(now) {
+        while let Some((peer, range, demand)) = server.start_read(now, &budget) {
             read_heights.push(range.tip.height);
             assert!(read_heights.len() <= 5, "read {read_heights:?}");
-            server.add_range(peer, range, priority);
+            server.add_range(now, peer, range, demand);
             let next_tip = Some(build_range(0, range.tip.height - 1).tip)
                 .filter(|tip| tip.height >= range.first_height);
             server.finish_read(now, peer, range, 0, next_tip);

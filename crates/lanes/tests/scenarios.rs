@@ -7,9 +7,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use bytes::Bytes;
 use cluster::Cluster;
 use proptest::prelude::*;
-use vatrena_lanes::{
-    BatchRange, Dissemination, Input, LANE_QUOTA_BYTES, Message, get_quota_charge,
-};
+use vatrena_lanes::{BatchRange, Input, LANE_QUOTA_BYTES, Message, get_quota_charge};
 use vatrena_types::Batch;
 
 fn corrupt_body(bytes: &Bytes) -> Bytes {
@@ -112,16 +110,15 @@ fn a_full_quota_jams_only_its_own_lane_and_not_ordered_data() {
     while batches.len() <= quota_count {
         batches.push(cluster.create_batch(0, batches.last().map(Batch::get_id), 1));
     }
-    batches
-        .iter()
-        .for_each(|batch| cluster.push_batch(batch, 1));
+    for batch in &batches {
+        cluster.push_batch(batch, 1);
+        cluster.run_for_ms(1);
+    }
     let other_lane = cluster.append_chain(2, None, 2, 1);
     cluster.run_for_ms(50);
-    assert_eq!(
-        cluster.nodes[1].machine.get_lane_progress(0).held_height,
-        quota_count as u64
-    );
-    assert!(cluster.nodes[1].held.contains(&other_lane));
+    let stored_count = cluster.nodes[1].disk.len() - 2;
+    assert_eq!(stored_count, quota_count);
+    assert!(cluster.nodes[1].held.contains_key(&other_lane));
 
     let fork = cluster.create_batch(0, None, 2);
     cluster.push_batch(&fork, 2);
@@ -131,7 +128,7 @@ fn a_full_quota_jams_only_its_own_lane_and_not_ordered_data() {
 }
 
 #[test]
-fn catches_up_from_an_empty_disk_among_lying_and_silent_sources() {
+fn catches_up_from_an_empty_disk_among_byzantine_and_silent_sources() {
     let mut cluster = Cluster::new(9);
     let mut tips = [None; 3];
     for _ in 0..150 {
@@ -210,7 +207,7 @@ fn repairs_an_ordered_batch() {
 #[test]
 fn relays_keep_a_hot_lane_within_the_uplink_and_avoid_bad_relays() {
     const LINK_BYTES_PER_SECOND: f64 = 4e6;
-    let mut cluster = Cluster::with_link(16, Dissemination::Relay, LINK_BYTES_PER_SECOND);
+    let mut cluster = Cluster::with_link(16, LINK_BYTES_PER_SECOND);
     // Validators 1 to 4 acknowledge, but forward and serve nothing. The lane carries 0.5 MB/s.
     let dropped_count = Rc::new(Cell::new(0));
     let filter_count = dropped_count.clone();
@@ -255,7 +252,7 @@ proptest! {
     }
 
     #[test]
-    fn arbitrary_frames_hold_nothing(tag in 0..6_u8, tail in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..300)) {
+    fn arbitrary_frames_hold_nothing(tag in 0..9_u8, tail in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..300)) {
         let mut cluster = Cluster::new(3);
         if let Ok(message) = Message::decode([&[tag], &tail[..]].concat().into()) {
             cluster.deliver_input(0, Input::Message(1, message));
@@ -301,7 +298,7 @@ fn relaying_an_invalid_batch_does_not_ban_the_relay_as_a_source_of_ordered_batch
 #[test]
 fn a_validator_that_requests_without_pause_gets_a_small_share_of_the_uplink() {
     const LINK_BYTES_PER_SECOND: f64 = 20e6;
-    let mut cluster = Cluster::with_link(4, Dissemination::Relay, LINK_BYTES_PER_SECOND);
+    let mut cluster = Cluster::with_link(16, LINK_BYTES_PER_SECOND);
     let tip = cluster.append_chain(0, None, 20, 60);
     cluster.finalize_tips(&[tip]);
     cluster.run_for_ms(100);

@@ -4,7 +4,6 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vatrena_lanes::Dissemination;
 pub use vatrena_storage::NodeDirectory;
 use vatrena_types::{Genesis, Parameters, PublicKey};
 
@@ -61,7 +60,6 @@ pub struct NodeConfig {
     pub verification_pool_us: u64,
     /// The most blocks between two state snapshots. Under load, the transaction count triggers one sooner.
     pub snapshot_interval_blocks: u64,
-    pub dissemination: Dissemination,
     /// The keys of the followers that may read from this node.
     pub followers: Vec<PublicKey>,
     /// Required for a follower, that is, a node whose key is not in the genesis file.
@@ -89,7 +87,6 @@ impl Default for NodeConfig {
             api_buffer_mib: 1_024,
             verification_pool_us: 2_000,
             snapshot_interval_blocks: 4_096,
-            dissemination: Dissemination::Relay,
             followers: Vec::new(),
             upstreams: Vec::new(),
         }

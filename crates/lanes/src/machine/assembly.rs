@@ -2,19 +2,42 @@
 
 use std::time::Duration;
 
-use vatrena_types::BlockHeader;
+use vatrena_types::{BatchId, BlockHeader, SignedBatchHeader};
 
 use super::Lanes;
 use crate::{
-    Action, BatchRange,
-    fetcher::{Need, Purpose},
+    Action, BatchRange, Message, Priority,
+    need::{Need, Purpose},
 };
 
 /// The look-ahead of assembly: at most this many blocks, and this many requests for their batches.
-const MAX_QUEUED_BLOCKS: usize = 512;
-const MAX_REQUESTS: usize = 16_384;
+const MAX_QUEUED_BLOCKS: usize = 2_048;
+const MAX_REQUESTS: usize = 65_536;
 /// A block this much older than the newest finalized one is fetched at catch-up priority.
 const CATCH_UP_AGE: Duration = Duration::from_secs(2);
+/// How often the assembled height is reported while it rises, and the windows are released.
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+const WINDOW_UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The walk through a block's batches, which resumes at the batch that was not stored.
+#[derive(Debug)]
+pub(super) struct PartialBody<L> {
+    batches: Vec<(SignedBatchHeader, L)>,
+    /// The number of advanced lanes whose batches are all in `batches`.
+    complete_lane_count: usize,
+    /// `None` at the tip of a lane.
+    next_id: Option<BatchId>,
+}
+
+impl<L> Default for PartialBody<L> {
+    fn default() -> Self {
+        Self {
+            batches: Vec::new(),
+            complete_lane_count: 0,
+            next_id: None,
+        }
+    }
+}
 
 impl<L: Copy> Lanes<L> {
     /// Returns the height that the next [`crate::Input::NextBlock`] must have, or `None` while the
@@ -38,15 +61,20 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.finalized_timestamp_ms = header.timestamp_ms;
-        for (index, entry) in self.committee.iter_validators().zip(&header.lanes) {
+        self.windows.add_block(header);
+        for (index, entry) in (0..).zip(&header.lanes) {
             let lane = &mut self.lanes[usize::from(index)];
-            if entry.height > lane.progress.finalized_height {
-                self.actions.extend(
-                    lane.raise_finalized_height(entry.height)
-                        .into_iter()
-                        .map(Action::Held),
-                );
+            let previous_height = lane.progress.finalized_height;
+            if entry.height > previous_height {
+                lane.raise_finalized_height(entry.height);
                 self.fetcher.cancel_ancestors(index, entry.height);
+                if self.config.own_lane.is_some() {
+                    (self.windows).record_ordered(index.into(), previous_height, entry.height);
+                    for stored in lane.iter_stored(previous_height + 1..=entry.height) {
+                        self.windows.record_batch(stored);
+                    }
+                }
+                self.hold_batches(now, index.into());
             }
             if self.config.own_lane == Some(index) && entry.height > self.own_entry.height {
                 (self.own_entry, self.own_progress_at) = (*entry, now);
@@ -89,22 +117,61 @@ impl<L: Copy> Lanes<L> {
         self.blocks.push_back(header);
     }
 
-    pub(super) fn assemble_blocks(&mut self) {
+    pub(super) fn assemble_blocks(&mut self, now: Duration) {
         while let Some(header) = self.blocks.front() {
-            let mut batches = Vec::new();
-            for (lane, entry) in header.iter_advanced_lanes() {
-                match self.lanes[usize::from(lane)].collect_range(entry) {
-                    Some(range) => batches.extend(range),
-                    None => return,
+            let body = &mut self.partial_body;
+            for (lane, entry) in header.iter_advanced_lanes().skip(body.complete_lane_count) {
+                let id = body.next_id.get_or_insert(entry.get_tip_id(lane));
+                while id.height >= *entry.get_heights().start() {
+                    let Some(batch) = self.lanes[usize::from(lane)].get_batch(id) else {
+                        return;
+                    };
+                    *id = batch.0.header.get_parent_id();
+                    body.batches.push(batch);
                 }
+                (body.complete_lane_count, body.next_id) = (body.complete_lane_count + 1, None);
             }
+            let batches = std::mem::take(body).batches;
+            let mut sizes = batches
+                .iter()
+                .map(|(signed, _)| u64::from(signed.header.size_bytes));
             for (lane, entry) in header.iter_advanced_lanes() {
-                self.lanes[usize::from(lane)].remove_assembled(entry);
+                let ordered_bytes = sizes.by_ref().take(entry.get_heights().count()).sum();
+                self.lanes[usize::from(lane)].remove_assembled(now, entry, ordered_bytes);
             }
             self.assembled_height = header.height;
             self.actions
                 .push_back(Action::Assembled(header.clone(), batches));
             self.blocks.pop_front();
+        }
+    }
+
+    /// Reports the assembled height, and holds the batches for which the peers' reports make room.
+    pub(super) fn update_windows(&mut self, now: Duration) {
+        if now < self.next_window_update {
+            return;
+        }
+        self.next_window_update = now + WINDOW_UPDATE_INTERVAL;
+        (self.windows).release_blocks(now, &self.peers, self.assembled_height);
+        let majority_height = self.windows.get_majority_height(&self.peers);
+        let is_old = |header: &BlockHeader| {
+            Duration::from_millis(self.finalized_timestamp_ms - header.timestamp_ms) > CATCH_UP_AGE
+        };
+        let old_height = self.assembled_height + self.blocks.partition_point(is_old) as u64;
+        self.fetcher.spread_height = old_height.min(majority_height);
+        for lane in 0..self.lanes.len() {
+            self.hold_batches(now, lane);
+        }
+        if self.config.own_lane.is_some()
+            && self.reported_height < self.assembled_height
+            && now >= self.next_report
+        {
+            (self.reported_height, self.next_report) =
+                (self.assembled_height, now + REPORT_INTERVAL);
+            let message = Message::Assembled(self.assembled_height);
+            let send_report = |peer| Action::Send(peer, Priority::Live, message.clone());
+            self.actions
+                .extend(self.peers.iter_sources().map(send_report));
         }
     }
 

@@ -2,42 +2,31 @@
 
 mod assembly;
 mod reception;
+mod relaying;
 mod sending;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use vatrena_flow::RateMeter;
+use vatrena_flow::{PeerScores, RateMeter, ServingBudget};
 use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex, ValidatorSet};
 
+use self::{assembly::PartialBody, relaying::Relaying};
 use crate::{
     Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
     dissemination::Disseminator,
-    fetcher::Fetcher,
-    lane::{Entry, Lane, Sender},
-    peers::Peers,
+    fetcher::{Environment, Fetcher},
+    intake::Intake,
+    interface::RemovedRule,
+    lane::{Entry, Lane},
     resumption::Resumption,
-    server::Server,
+    server::{Demand, Server},
+    window::Windows,
 };
 
 /// How often work that waits for a rate limit is reconsidered.
 const RATE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// How often the slow timers of the own lane are checked.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// What arrives of one lane.
-#[derive(Debug, Clone, Default)]
-struct LaneTraffic {
-    live_rate: RateMeter,
-    relay_rate: RateMeter,
-    /// Whether the lane's last needed batch had to be fetched, and none has arrived in time since.
-    is_late: bool,
-    /// The heights that relays delivered since the last report to the owner.
-    delivered_heights: Vec<u64>,
-}
 
 /// The data plane of one node. `L` is the driver's storage location of a batch.
 ///
@@ -48,13 +37,18 @@ pub struct Lanes<L> {
     config: Config,
     committee: Arc<Committee>,
     lanes: Vec<Lane<L>>,
-    traffic: Vec<LaneTraffic>,
-    live_rate: RateMeter,
-    next_delivery_report: Duration,
+    /// For each lane, the rate at which its owner delivers it.
+    lane_rates: Vec<RateMeter>,
     next_gap_scan: Duration,
-    peers: Peers,
-    /// Until when a sender's batches of a lane are ignored, after an invalid one.
-    bans: BTreeMap<(Sender, ValidatorIndex), Duration>,
+    peers: PeerScores,
+    budget: ServingBudget,
+    intake: Intake,
+    windows: Windows,
+    /// When the windows are next released, and the assembled height is next reported.
+    next_window_update: Duration,
+    next_report: Duration,
+    reported_height: u64,
+    relaying: Relaying,
     fetcher: Fetcher,
     server: Server,
     disseminator: Disseminator,
@@ -69,33 +63,37 @@ pub struct Lanes<L> {
     own_progress_at: Duration,
     /// The finalized blocks after the assembled one, without gaps.
     blocks: VecDeque<BlockHeader>,
+    /// The stored batches of the first of `blocks`.
+    partial_body: PartialBody<L>,
     assembled_height: u64,
     finalized_timestamp_ms: u64,
+    removed_rules: Vec<RemovedRule>,
     actions: VecDeque<Action<L>>,
 }
 
 impl<L: Copy> Lanes<L> {
     pub fn new(config: Config, committee: Arc<Committee>, recovered: Recovered<L>) -> Self {
         let (peer_count, link_rate) = (config.sources.len(), config.link_bytes_per_second);
+        let (lane_count, quorum) = (committee.get_size(), committee.get_quorum());
+        let windows = Windows::new(&recovered.lane_heights, peer_count, quorum, link_rate);
         let lanes = committee.iter_validators().zip(recovered.lane_heights);
         let mut machine = Self {
             lanes: lanes
                 .map(|(index, height)| Lane::new(index, height))
                 .collect(),
-            traffic: vec![LaneTraffic::default(); committee.get_size()],
-            live_rate: RateMeter::default(),
+            lane_rates: vec![RateMeter::default(); lane_count],
             next_gap_scan: Duration::ZERO,
-            next_delivery_report: Duration::ZERO,
-            peers: Peers::new(&config.sources),
-            bans: BTreeMap::new(),
-            fetcher: Fetcher::new(peer_count, link_rate),
-            server: Server::new(&config.sources, link_rate),
-            disseminator: Disseminator::new(
-                config.dissemination,
-                link_rate,
-                peer_count,
-                committee.get_quorum(),
-            ),
+            peers: PeerScores::new(&config.sources),
+            budget: ServingBudget::new(&config.sources, link_rate),
+            intake: Intake::new(peer_count),
+            windows,
+            next_window_update: Duration::ZERO,
+            next_report: Duration::ZERO,
+            reported_height: recovered.assembled_height,
+            relaying: Relaying::new(lane_count, link_rate),
+            fetcher: Fetcher::new(lane_count, peer_count, link_rate),
+            server: Server::new(peer_count),
+            disseminator: Disseminator::new(link_rate, peer_count, quorum),
             resumption: config.own_lane.map(|_| Resumption::default()),
             own_entry: LaneEntry::default(),
             last_sealed: None,
@@ -104,6 +102,8 @@ impl<L: Copy> Lanes<L> {
             blocks: VecDeque::new(),
             assembled_height: recovered.assembled_height,
             finalized_timestamp_ms: 0,
+            partial_body: PartialBody::default(),
+            removed_rules: Vec::new(),
             actions: VecDeque::new(),
             config,
             committee,
@@ -113,28 +113,47 @@ impl<L: Copy> Lanes<L> {
             let lane = &mut machine.lanes[usize::from(id.lane)];
             if lane.get_entry(&id).is_none() {
                 lane.insert_entry(&id, Entry::new_local(signed_header));
-                machine.actions.extend(
-                    lane.mark_stored(&id, location)
-                        .into_iter()
-                        .map(Action::Held),
-                );
+                lane.mark_stored(&id, location);
             }
+        }
+        for lane in 0..lane_count {
+            machine.hold_batches(Duration::ZERO, lane);
         }
         machine
     }
 
+    /// Makes the protocol lose liveness, to show that the simulator finds it.
+    #[cfg(feature = "simulation")]
+    pub fn remove_rule(&mut self, rule: RemovedRule) {
+        self.removed_rules.push(rule);
+        self.fetcher.separates_ancestors = self.has_rule(RemovedRule::SeparateAncestorBudget);
+    }
+
+    fn has_rule(&self, rule: RemovedRule) -> bool {
+        !self.removed_rules.contains(&rule)
+    }
+
+    fn borrow_fetcher(&mut self, now: Duration) -> (&mut Fetcher, Environment<'_>) {
+        let environment = Environment {
+            now,
+            peers: &mut self.peers,
+            reported_heights: self.windows.get_reported_heights(),
+        };
+        (&mut self.fetcher, environment)
+    }
+
     pub fn handle_input(&mut self, now: Duration, input: Input<L>) {
         match input {
-            Input::Connected(peer) => self.handle_connection(peer),
+            Input::Connected(peer) => self.handle_connection(now, peer),
             Input::Disconnected(peer) => {
                 self.peers.set_connected(peer, false);
                 self.fetcher.handle_disconnection(peer);
                 self.server.clear_client(peer);
             }
-            Input::RoundTrip(peer, round_trip) => self.peers.set_round_trip(peer, round_trip),
+            Input::RoundTrip(peer, round_trip) => self.peers.record_round_trip(peer, round_trip),
             Input::PacedRates { egress, ingress } => {
-                self.disseminator.set_egress_rate(egress);
-                self.fetcher.set_ingress_rate(ingress);
+                self.disseminator.set_egress_rate(now, egress);
+                self.fetcher.pacer.set_ingress_rate(ingress);
             }
             Input::Congested(peer, is_congested) => self.server.set_congested(peer, is_congested),
             Input::Message(peer, message) => self.handle_message(now, peer, message),
@@ -160,16 +179,22 @@ impl<L: Copy> Lanes<L> {
 
     /// Assembles blocks, and starts the fetches and reads that are due.
     pub fn handle_timers(&mut self, now: Duration) {
-        self.assemble_blocks();
+        self.assemble_blocks(now);
+        self.update_windows(now);
         self.advance_resumption(now);
         self.resend_stuck_lane(now);
         self.request_absent_parents(now);
         self.report_deliveries(now);
         let get_gap =
             |id: BatchId, first_height| self.lanes[usize::from(id.lane)].get_gap(id, first_height);
-        let requests =
-            self.fetcher
-                .issue_requests(now, &self.peers, self.live_rate.get_rate(now), get_gap);
+        let mut environment = Environment {
+            now,
+            peers: &mut self.peers,
+            reported_heights: self.windows.get_reported_heights(),
+        };
+        self.fetcher.next_block_height = self.assembled_height + 1;
+        let unverified_bytes = self.intake.get_ordered_bytes();
+        let requests = (self.fetcher).issue_requests(&mut environment, unverified_bytes, get_gap);
         self.actions.extend(
             requests
                 .into_iter()
@@ -205,18 +230,27 @@ impl<L: Copy> Lanes<L> {
     }
 
     fn handle_message(&mut self, now: Duration, peer: PeerIndex, message: Message) {
+        let item_count = match &message {
+            Message::Fetch { ranges, .. } => Some(ranges.len()),
+            Message::Delivered(heights) => Some(heights.len()),
+            Message::Batch { .. } | Message::Fetched { .. } | Message::Delegated { .. } => None,
+            _ => Some(0),
+        };
+        if item_count.is_some_and(|count| !self.intake.admit_message(now, peer, count)) {
+            return;
+        }
         match message {
             Message::Fetch { ranges, is_urgent } => {
-                let priority = if is_urgent {
-                    Priority::Repair
+                let demand = if is_urgent {
+                    Demand::Urgent
                 } else {
-                    Priority::CatchUp
+                    Demand::CatchUp
                 };
                 for range in ranges
                     .into_iter()
                     .filter(|range| usize::from(range.tip.lane) < self.lanes.len())
                 {
-                    self.server.add_range(peer, range, priority);
+                    self.server.add_range(now, peer, range, demand);
                 }
             }
             // A follower may only ask.
@@ -224,9 +258,20 @@ impl<L: Copy> Lanes<L> {
             Message::Batch {
                 relay_targets,
                 bytes,
-            } => self.receive_live_batch(now, peer, &relay_targets, bytes),
-            Message::Fetched { bytes } => self.receive_fetched_batch(now, peer, bytes),
-            Message::Missing(id) => self.fetcher.handle_missing(now, peer, id, &self.peers),
+            } => self.receive_batch(now, peer, true, relay_targets, bytes),
+            Message::Fetched { bytes } => self.receive_batch(now, peer, false, Vec::new(), bytes),
+            Message::Delegated {
+                waiting_peers,
+                bytes,
+            } => self.receive_batch(now, peer, false, waiting_peers, bytes),
+            Message::Missing(id) => {
+                let (fetcher, mut environment) = self.borrow_fetcher(now);
+                fetcher.handle_missing(&mut environment, peer, id);
+            }
+            Message::Assembled(height) => self.windows.record_report(peer, height),
+            // The sources of a follower are its upstreams, which have no lanes.
+            _ if self.config.own_lane.is_none() => {}
+            Message::Subscribe(lane) => self.add_subscriber(now, peer, lane),
             Message::Delivered(heights) => self.disseminator.record_deliveries(peer, &heights),
             Message::Tip(tip) => self.handle_own_tip(now, peer as ValidatorIndex, tip.as_deref()),
         }

@@ -3,208 +3,218 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex, ValidatorSet};
+use vatrena_flow::Outcome;
+use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, Message, PeerIndex, Priority,
-    dissemination::DELIVERY_REPORT_INTERVAL,
-    fetcher::{Need, Purpose},
-    lane::{BatchState, Entry, Sender},
-    message::MAX_LIST_LENGTH,
+    Action, PeerIndex,
+    fetcher::MAX_ANCESTOR_REQUESTS,
+    intake::{Delivery, Sender},
+    interface::RemovedRule,
+    lane::{BatchState, Entry},
+    need::{Need, Purpose},
 };
 
-const BAN_DURATION: Duration = Duration::from_secs(10);
-/// The share of the uplink that one owner can make this validator spend on relaying.
-const RELAY_LINK_SHARE: f64 = 0.5;
-/// An owner that signs batches with unobtainable parents causes at most this many requests.
-const MAX_ANCESTOR_REQUESTS: usize = 32;
 /// How often the lanes are scanned for gaps that no request covers.
 const GAP_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// Added to the median round trip to give the time for which an absent batch may still be in flight.
 const ARRIVAL_MARGIN: Duration = Duration::from_millis(10);
-/// How much sooner the batches of a late lane are fetched. On a node whose own links take seconds,
-/// every lane is late and waiting remains cheaper than receiving everything twice.
-const LATE_LANE_ADVANCE: Duration = Duration::from_millis(250);
+/// How much sooner the batches of an undelivered lane are fetched. On a node whose own links take
+/// seconds, every lane is late and waiting remains cheaper than receiving everything twice.
+const UNDELIVERED_LANE_ADVANCE: Duration = Duration::from_millis(250);
 
 impl<L: Copy> Lanes<L> {
-    pub(super) fn receive_live_batch(
+    /// Handles a message with a batch. The parameters are the fields of a [`Delivery`].
+    pub(super) fn receive_batch(
         &mut self,
         now: Duration,
         peer: PeerIndex,
-        relay_targets: &[ValidatorIndex],
+        is_pushed: bool,
+        targets: Vec<ValidatorIndex>,
         bytes: Bytes,
     ) {
-        let Some((id, signed_header)) = self.decode_header(&bytes) else {
+        let Ok(signed_header) = SignedBatchHeader::decode_prefix(&bytes) else {
             return;
         };
-        let lane = usize::from(id.lane);
-        self.live_rate.add_bytes(now, bytes.len());
-        if peer != lane && self.traffic[lane].delivered_heights.len() < MAX_LIST_LENGTH {
-            self.traffic[lane].delivered_heights.push(id.height);
-        }
-        let sender = Sender {
-            peer,
-            serves_ordered_batch: false,
-        };
-        if !self.accept_batch(now, sender, id, signed_header, &bytes) {
-            return;
-        }
-        self.traffic[lane].live_rate.add_bytes(now, bytes.len());
-        self.traffic[lane].is_late &= id.height <= self.lanes[lane].progress.finalized_height;
-        if peer == lane {
-            self.relay_batch(now, lane, relay_targets, &bytes);
-        }
-    }
-
-    pub(super) fn receive_fetched_batch(&mut self, now: Duration, peer: PeerIndex, bytes: Bytes) {
-        self.fetcher.count_bytes(now, bytes.len());
-        let Some((id, signed_header)) = self.decode_header(&bytes) else {
-            return;
-        };
+        let (id, lane) = (
+            signed_header.header.compute_id(),
+            usize::from(signed_header.header.lane),
+        );
         let need = self.fetcher.get_need(&id);
-        let sender = Sender {
-            peer,
-            serves_ordered_batch: need.is_some_and(|need| need.purpose != Purpose::Ancestor),
-        };
-        if self.accept_batch(now, sender, id, signed_header, &bytes) && need.is_some() {
-            self.fetcher.record_answer(peer, &id, bytes.len());
-            self.traffic[usize::from(id.lane)].is_late |=
-                need.is_some_and(|need| !need.is_catch_up());
-        }
-    }
-
-    fn decode_header(&self, bytes: &[u8]) -> Option<(BatchId, SignedBatchHeader)> {
-        let signed_header = SignedBatchHeader::decode_prefix(bytes).ok()?;
-        (usize::from(signed_header.header.lane) < self.lanes.len())
-            .then(|| (signed_header.header.compute_id(), signed_header))
-    }
-
-    /// Starts to verify the batch, and returns true, unless it is known, banned or over the quota.
-    fn accept_batch(
-        &mut self,
-        now: Duration,
-        sender: Sender,
-        id: BatchId,
-        signed_header: SignedBatchHeader,
-        bytes: &Bytes,
-    ) -> bool {
-        let lane = &mut self.lanes[usize::from(id.lane)];
-        let need = self.fetcher.get_need(&id);
-        let is_ordered = need.is_some_and(|need| need.purpose != Purpose::Ancestor);
-        let is_banned = self
-            .bans
-            .get(&(sender, id.lane))
-            .is_some_and(|&until| now < until);
-        if is_banned
-            || lane.get_entry(&id).is_some()
-            || !(is_ordered || lane.admits_batch(&signed_header.header))
+        if lane >= self.lanes.len() || !(need.is_some() || self.intake.admit_message(now, peer, 0))
         {
-            return false;
+            return;
         }
+        let is_ordered = need.is_some_and(|need| need.is_ordered());
+        let delivery = Delivery {
+            sender: Sender {
+                peer,
+                serves_ordered_batch: is_ordered && !is_pushed,
+            },
+            bytes,
+            is_pushed,
+            targets,
+        };
+        if self.lanes[lane].get_entry(&id).is_some() {
+            return self.receive_duplicate(now, id, delivery);
+        }
+        if !(is_ordered || self.lanes[lane].admits_batch(now, &signed_header.header, peer))
+            || !self.intake.admit_delivery(now, id.lane, &delivery)
+        {
+            return;
+        }
+        let size_bytes = delivery.bytes.len();
+        if delivery.sender.serves_ordered_batch {
+            (self.fetcher.pacer).record_ordered_batch(now, id.lane, size_bytes);
+        } else {
+            self.fetcher.pacer.record_live_batch(now, size_bytes);
+        }
+        if is_pushed && peer == lane {
+            self.relay_batch(now, lane, &delivery.targets, &delivery.bytes);
+        }
+        self.start_verification(id, &delivery, need);
+        let state = BatchState::Verifying {
+            deliveries: vec![delivery],
+            need,
+        };
+        let lane = &mut self.lanes[lane];
         lane.insert_entry(
             &id,
             Entry {
                 signed_header,
-                state: BatchState::Verifying {
-                    sender: Some(sender),
-                    need,
-                },
+                state,
             },
         );
+        // A needed digest authenticates the header, and so its parent, before the body is verified.
+        if let Some(mut need) = need {
+            if !is_ordered {
+                need.first_height = need.first_height.max(lane.progress.finalized_height + 1);
+            }
+            let next_id = lane.find_absent_batch(signed_header.header.get_parent_id(), need);
+            let (fetcher, environment) = self.borrow_fetcher(now);
+            let next = next_id.map(|next_id| (next_id, need));
+            fetcher.continue_request(&environment, (id, size_bytes, peer), next);
+        }
+    }
+
+    /// Keeps a differing copy of a batch in verification, so that a forged one cannot displace it.
+    fn receive_duplicate(&mut self, now: Duration, id: BatchId, delivery: Delivery) {
+        let is_pushed = delivery.is_pushed;
+        match self.lanes[usize::from(id.lane)].get_state_mut(&id) {
+            Some(BatchState::Verifying { deliveries, .. }) if !deliveries.is_empty() => {
+                if let Some(equal) = deliveries
+                    .iter_mut()
+                    .find(|known| known.bytes == delivery.bytes)
+                {
+                    equal.is_pushed |= is_pushed;
+                } else if deliveries
+                    .iter()
+                    .all(|known| known.sender != delivery.sender)
+                    && self.intake.admit_delivery(now, id.lane, &delivery)
+                {
+                    deliveries.push(delivery);
+                }
+            }
+            _ if is_pushed => self.record_push(id, delivery.sender.peer),
+            _ => {}
+        }
+    }
+
+    fn record_push(&mut self, id: BatchId, peer: PeerIndex) {
+        if peer != usize::from(id.lane) {
+            self.relaying.record_delivery(id);
+        }
+        if self.lanes[usize::from(id.lane)].find_rival(&id).is_none() {
+            self.relaying.record_push(id.lane);
+        }
+    }
+
+    fn start_verification(&mut self, id: BatchId, delivery: &Delivery, need: Option<Need>) {
+        let finalized_height = self.lanes[usize::from(id.lane)].progress.finalized_height;
         self.actions.push_back(Action::Verify {
             id,
-            bytes: bytes.clone(),
-            checks_transactions: id.height > lane.progress.finalized_height,
+            sender: delivery.sender.peer,
+            bytes: delivery.bytes.clone(),
+            checks_transactions: id.height > finalized_height,
             is_catch_up: need.is_some_and(|need| need.is_catch_up()),
         });
-        // The digest authenticates the header, and so its parent, before the body is verified.
-        if let Some(mut request) = self.fetcher.take_request(&id) {
-            if !is_ordered {
-                request.need.first_height = request
-                    .need
-                    .first_height
-                    .max(lane.progress.finalized_height + 1);
-            }
-            if let Some(next_id) =
-                lane.find_absent_batch(signed_header.header.get_parent_id(), request.need)
-            {
-                self.fetcher
-                    .continue_request(now, next_id, request, &self.peers);
-            }
-        }
-        true
-    }
-
-    /// Forwards a batch before verifying it. The targets ban a relay only for this owner's
-    /// unordered batches, so an owner that has an invalid batch relayed delays only its own lane.
-    fn relay_batch(
-        &mut self,
-        now: Duration,
-        lane: usize,
-        relay_targets: &[ValidatorIndex],
-        bytes: &Bytes,
-    ) {
-        let relay_rate = &mut self.traffic[lane].relay_rate;
-        if relay_targets.is_empty()
-            || relay_rate.get_rate(now) > RELAY_LINK_SHARE * self.config.link_bytes_per_second
-        {
-            return;
-        }
-        let mut served = ValidatorSet::default();
-        for &target in relay_targets {
-            if usize::from(target) < self.lanes.len()
-                && self.peers.is_source(target.into())
-                && served.insert(target)
-            {
-                relay_rate.add_bytes(now, bytes.len());
-                let message = Message::Batch {
-                    relay_targets: Vec::new(),
-                    bytes: bytes.clone(),
-                };
-                self.actions
-                    .push_back(Action::Send(target.into(), Priority::Live, message));
-            }
-        }
-    }
-
-    pub(super) fn report_deliveries(&mut self, now: Duration) {
-        if now < self.next_delivery_report {
-            return;
-        }
-        self.next_delivery_report = now + DELIVERY_REPORT_INTERVAL;
-        for (owner, traffic) in self.traffic.iter_mut().enumerate() {
-            if !traffic.delivered_heights.is_empty() {
-                let message = Message::Delivered(std::mem::take(&mut traffic.delivered_heights));
-                self.actions
-                    .push_back(Action::Send(owner, Priority::Live, message));
-            }
-        }
     }
 
     pub(super) fn handle_stored(&mut self, now: Duration, id: BatchId, location: L) {
-        let lane = &mut self.lanes[usize::from(id.lane)];
-        let Some(signed_header) = lane.get_entry(&id).map(|entry| entry.signed_header) else {
+        let index = usize::from(id.lane);
+        let Some(BatchState::Verifying { deliveries, need }) = self.lanes[index].get_state_mut(&id)
+        else {
             return;
         };
+        let (deliveries, need) = (std::mem::take(deliveries), *need);
+        for delivery in &deliveries {
+            self.intake.release_delivery(delivery);
+        }
+        let is_catch_up = need.is_some_and(|need| need.is_catch_up());
+        let mut waiting_peers: &[_] = &[];
+        match deliveries.first() {
+            Some(delivery) if delivery.is_pushed => {
+                self.lane_rates[index].add_bytes(now, delivery.bytes.len());
+                self.record_push(id, delivery.sender.peer);
+            }
+            Some(delivery) => {
+                if need.is_some() {
+                    let (fetcher, mut environment) = self.borrow_fetcher(now);
+                    fetcher.record_answer(&mut environment, delivery.sender.peer, id);
+                }
+                if !is_catch_up {
+                    self.renew_subscription(now, delivery.sender.peer, id, need.is_some());
+                    if need.is_some() || self.relaying.is_undelivered(id.lane) {
+                        waiting_peers = &delivery.targets;
+                    }
+                }
+            }
+            None => {}
+        }
+
+        let lane = &mut self.lanes[index];
+        let signed_header = lane
+            .get_entry(&id)
+            .expect("the entry was found")
+            .signed_header;
         if id.height <= lane.progress.assembled_height {
-            // Only a repair admits a batch at an assembled height.
             lane.remove_entry(&id);
-            return self.actions.push_back(Action::Repaired(id, location));
+            if need.is_some_and(|need| need.purpose == Purpose::Repair) {
+                self.actions.push_back(Action::Repaired(id, location));
+            } else {
+                lane.record_abandoned(now, signed_header.header.size_bytes.into());
+            }
+            return;
         }
         if let Some(rival) = lane.find_rival(&id) {
             self.actions
                 .push_back(Action::Fork(Box::new([rival, signed_header])));
         }
-        self.actions.extend(
-            lane.mark_stored(&id, location)
-                .into_iter()
-                .map(Action::Held),
-        );
-
-        let parent = signed_header.header.get_parent_id();
-        if parent.height > lane.progress.finalized_height && lane.get_entry(&parent).is_none() {
+        if id.height <= lane.progress.finalized_height {
+            self.windows.record_batch(&signed_header.header);
+        }
+        if let Some(parent) = lane.mark_stored(&id, location) {
             self.request_ancestors(parent, now + self.get_arrival_time(id.lane));
+        }
+        self.hold_batches(now, index);
+        if !is_catch_up {
+            self.serve_subscribers(now, id, waiting_peers);
+        }
+    }
+
+    /// Holds the stored batches of a lane, parents first, as far as its window allows.
+    pub(super) fn hold_batches(&mut self, now: Duration, lane: usize) {
+        // Admission bounds the own lane, and a follower attests nothing.
+        let has_window = self.config.own_lane.is_some() && self.has_rule(RemovedRule::SpreadWindow);
+        let is_own_lane = self.config.own_lane == Some(lane as ValidatorIndex);
+        while let Some(id) = self.lanes[lane].hold_next_batch(|header| {
+            if is_own_lane {
+                self.windows.record_batch(header);
+            }
+            is_own_lane || !has_window || self.windows.admit_batch(now, header)
+        }) {
+            self.actions.push_back(Action::Held(id));
         }
     }
 
@@ -216,7 +226,7 @@ impl<L: Copy> Lanes<L> {
         }
         self.next_gap_scan = now + GAP_SCAN_INTERVAL;
         let parents: Vec<_> = (self.lanes.iter())
-            .flat_map(|lane| lane.iter_absent_parents().take(MAX_ANCESTOR_REQUESTS))
+            .flat_map(|lane| lane.iter_gaps().take(MAX_ANCESTOR_REQUESTS))
             .filter(|parent| self.fetcher.get_need(parent).is_none())
             .collect();
         for parent in parents {
@@ -224,20 +234,16 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
-    /// Fetches the unfinalized `tip` and its ancestors from time `due` on.
+    /// Fetches `tip`, which a verified header names, and its unfinalized ancestors from time `due` on.
     pub(super) fn request_ancestors(&mut self, tip: BatchId, due: Duration) {
-        if self.config.own_lane.is_some()
-            && self.fetcher.count_ancestors(tip.lane) < MAX_ANCESTOR_REQUESTS
-        {
-            let first_height = self.lanes[usize::from(tip.lane)].progress.finalized_height + 1;
-            self.request_batches(
-                tip,
-                Need {
-                    purpose: Purpose::Ancestor,
-                    first_height,
-                },
-                due,
-            );
+        let has_room = self.has_rule(RemovedRule::AuthenticatedAncestors)
+            || !self.fetcher.is_ancestor_budget_full(tip.lane);
+        if self.config.own_lane.is_some() && has_room {
+            let need = Need {
+                purpose: Purpose::Ancestor,
+                first_height: self.lanes[usize::from(tip.lane)].progress.finalized_height + 1,
+            };
+            self.request_batches(tip, need, due);
         }
     }
 
@@ -248,29 +254,34 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
+    /// Bans the sender, and continues with the next copy. Without one, the batch is requested only if
+    /// it was needed: nothing has authenticated the header of an invalid copy.
     pub(super) fn handle_invalid(&mut self, now: Duration, id: BatchId) {
         let lane = &mut self.lanes[usize::from(id.lane)];
-        let Some(&Entry {
-            state:
-                BatchState::Verifying {
-                    sender: Some(sender),
-                    need,
-                },
-            ..
-        }) = lane.get_entry(&id)
-        else {
+        let Some(BatchState::Verifying { deliveries, need }) = lane.get_state_mut(&id) else {
             return;
         };
+        if deliveries.is_empty() {
+            return;
+        }
+        let (invalid, next, need) = (deliveries.remove(0), deliveries.first().cloned(), *need);
+        self.intake.release_delivery(&invalid);
+        self.intake.ban_sender(now, invalid.sender, id.lane);
+        // An honest relay forwards a batch before it verifies it, but serves only verified ones.
+        if !invalid.is_pushed {
+            (self.peers).record_outcome(now, invalid.sender.peer, Outcome::Invalid);
+        }
+        if let Some(next) = next {
+            return self.start_verification(id, &next, need);
+        }
         lane.remove_entry(&id);
-        self.bans.insert((sender, id.lane), now + BAN_DURATION);
-        self.fetcher.penalize_source(sender.peer, 4);
-        // A valid copy that arrived meanwhile was dropped as a duplicate, so fetch it at once.
+        let is_unfinalized = id.height > lane.progress.finalized_height;
         match need {
-            Some(need) if need.purpose != Purpose::Ancestor => self.fetcher.add_need(id, need, now),
-            _ if sender.peer != usize::from(id.lane)
-                && id.height > lane.progress.finalized_height =>
-            {
-                self.request_ancestors(id, now)
+            Some(need) if need.is_ordered() || is_unfinalized => {
+                self.fetcher.add_need(id, need, now)
+            }
+            None if is_unfinalized && !self.has_rule(RemovedRule::AuthenticatedAncestors) => {
+                self.request_ancestors(id, now);
             }
             _ => {}
         }
@@ -281,8 +292,8 @@ impl<L: Copy> Lanes<L> {
         if self.config.own_lane.is_none_or(|own_lane| own_lane == lane) {
             return Duration::ZERO;
         }
-        let advance = if self.traffic[usize::from(lane)].is_late {
-            LATE_LANE_ADVANCE
+        let advance = if self.relaying.is_undelivered(lane) {
+            UNDELIVERED_LANE_ADVANCE
         } else {
             Duration::ZERO
         };

@@ -8,6 +8,7 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
 use super::Lanes;
 use crate::{
     Action, BatchRange, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
+    server::Demand,
 };
 
 /// Added to four median round trips to give the time after which an unfinalized tip is sent again.
@@ -30,7 +31,7 @@ impl<L: Copy> Lanes<L> {
         }
         self.last_sealed = Some(id);
         lane.insert_entry(&id, Entry::new_local(signed_header));
-        let get_lane_rate = |peer: PeerIndex| self.traffic[peer].live_rate.get_rate(now);
+        let get_lane_rate = |peer: PeerIndex| self.lane_rates[peer].get_rate(now);
         for (peer, relay_targets) in
             self.disseminator
                 .plan_routes(now, id.height, bytes.len(), &self.peers, get_lane_rate)
@@ -45,21 +46,25 @@ impl<L: Copy> Lanes<L> {
     }
 
     /// Tells a validator the tip of its lane, and sends it the own tip, whose ancestors it fetches.
-    pub(super) fn handle_connection(&mut self, peer: PeerIndex) {
+    pub(super) fn handle_connection(&mut self, now: Duration, peer: PeerIndex) {
         self.peers.set_connected(peer, true);
         if self.config.own_lane.is_some() && self.peers.is_source(peer) {
             self.disseminator.reset_receiver(peer);
             let tip = self.lanes[peer].get_held_tip().map(Box::new);
             self.actions
                 .push_back(Action::Send(peer, Priority::Live, Message::Tip(tip)));
+            let report = Message::Assembled(self.assembled_height);
+            self.actions
+                .push_back(Action::Send(peer, Priority::Live, report));
             if let Some(own_tip) = self.get_own_tip() {
                 self.server.add_range(
+                    now,
                     peer,
                     BatchRange {
                         tip: own_tip,
                         first_height: own_tip.height,
                     },
-                    Priority::Repair,
+                    Demand::Urgent,
                 );
             }
         }
@@ -97,12 +102,13 @@ impl<L: Copy> Lanes<L> {
                 .filter(|&peer| is_forked || !self.disseminator.has_acknowledged(peer, tip.height))
             {
                 self.server.add_range(
+                    now,
                     peer,
                     BatchRange {
                         tip,
                         first_height: tip.height,
                     },
-                    Priority::Repair,
+                    Demand::Urgent,
                 );
             }
         }
@@ -120,13 +126,16 @@ impl<L: Copy> Lanes<L> {
             return;
         };
         if let Some(resumption) = &mut self.resumption {
-            resumption.add_answer(&self.committee, own_lane, peer, tip);
+            if resumption.add_answer(&self.committee, own_lane, peer, tip) {
+                self.fetcher.record_holder(own_lane, peer.into());
+            }
         } else if let Some(tip) = tip
             && tip.header.lane == own_lane
             && tip.header.height > self.lanes[usize::from(own_lane)].progress.held_height
             && self.late_tip_senders.insert(peer)
             && tip.verify_signature(&self.committee)
         {
+            self.fetcher.record_holder(own_lane, peer.into());
             self.request_ancestors(tip.header.compute_id(), now);
         }
     }
@@ -155,7 +164,11 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub(super) fn start_reads(&mut self, now: Duration) {
-        while let Some((peer, range, priority)) = self.server.start_read(now) {
+        while let Some((peer, range, demand)) = self.server.start_read(now, &self.budget) {
+            let priority = match demand {
+                Demand::CatchUp => Priority::CatchUp,
+                Demand::Urgent | Demand::Subscription => Priority::Repair,
+            };
             let lane = &self.lanes[usize::from(range.tip.lane)];
             let request = ReadRequest {
                 peer,
@@ -192,6 +205,7 @@ impl<L: Copy> Lanes<L> {
             .filter(|header| header.compute_id() == range.tip)
             .zip(bytes)
         else {
+            self.budget.charge_answer(now, peer, 0);
             self.server.finish_read(now, peer, range, 0, None);
             return self.actions.push_back(Action::Send(
                 peer,
@@ -201,9 +215,28 @@ impl<L: Copy> Lanes<L> {
         };
         let next_tip = Some(header.get_parent_id())
             .filter(|parent| parent.height >= range.first_height.max(1));
+        self.budget.charge_answer(now, peer, bytes.len());
         self.server
             .finish_read(now, peer, range, bytes.len(), next_tip);
+        // Two holders cannot send a copy to everyone, but each receiver can pass its copy on.
+        let is_validator = |peer| self.config.own_lane.is_some() && self.peers.is_source(peer);
+        let waiting_peers = if priority == Priority::Repair
+            && is_validator(peer)
+            && self.budget.is_contended(now)
+        {
+            (self.server).delegate_batch(now, range.tip, header.get_parent_id(), is_validator)
+        } else {
+            Vec::new()
+        };
+        let message = if waiting_peers.is_empty() {
+            Message::Fetched { bytes }
+        } else {
+            Message::Delegated {
+                waiting_peers,
+                bytes,
+            }
+        };
         self.actions
-            .push_back(Action::Send(peer, priority, Message::Fetched { bytes }));
+            .push_back(Action::Send(peer, priority, message));
     }
 }

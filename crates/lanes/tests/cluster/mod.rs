@@ -1,16 +1,23 @@
 //! Drives one state machine per validator in virtual time, with an instant disk.
 
+#![allow(dead_code, reason = "each test crate uses a part")]
+
+pub mod links;
+pub mod load;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use bytes::Bytes;
-use vatrena_lanes::{Action, Config, Dissemination, Input, Lanes, Message, Recovered};
+use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Digest, Transaction,
     testing::{TestNetwork, extend_block},
 };
+
+use self::links::Links;
 
 pub const LINK_DELAY: Duration = Duration::from_millis(20);
 const TICK: Duration = Duration::from_millis(1);
@@ -22,7 +29,10 @@ pub struct Node {
     pub machine: Lanes<usize>,
     pub disk: Vec<Bytes>,
     pub ordered: BTreeMap<(u16, u64), usize>,
-    pub held: BTreeSet<BatchId>,
+    /// With the time at which each became held.
+    pub held: BTreeMap<BatchId, Duration>,
+    /// For each block from height 1, when it was assembled.
+    pub assembly_times: Vec<Duration>,
     pub assembled_height: u64,
     pub own_tip: Option<BatchId>,
     pub fork_count: usize,
@@ -34,23 +44,23 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub filter: Filter,
     pub chain: Vec<BlockHeader>,
-    dissemination: Dissemination,
+    pub links: Links,
+    /// The machines of this many validators, from the last, do not run.
+    pub muted_count: usize,
+    /// The addresses of the batches whose bodies are padding, which pass verification unread.
+    padded_batches: BTreeSet<usize>,
     link_bytes_per_second: f64,
     payment: Transaction,
-    now: Duration,
+    pub now: Duration,
     in_flight: BTreeMap<Duration, Vec<(usize, Input<usize>)>>,
 }
 
 impl Cluster {
     pub fn new(size: usize) -> Self {
-        Self::with_link(size, Dissemination::Relay, 250e6)
+        Self::with_link(size, 250e6)
     }
 
-    pub fn with_link(
-        size: usize,
-        dissemination: Dissemination,
-        link_bytes_per_second: f64,
-    ) -> Self {
+    pub fn with_link(size: usize, link_bytes_per_second: f64) -> Self {
         let network = TestNetwork::new(size);
         let mut cluster = Self {
             nodes: Vec::new(),
@@ -60,7 +70,9 @@ impl Cluster {
             now: Duration::ZERO,
             in_flight: BTreeMap::new(),
             network,
-            dissemination,
+            links: Links::new(size),
+            muted_count: 0,
+            padded_batches: BTreeSet::new(),
             link_bytes_per_second,
         };
         cluster.nodes = (0..size).map(|index| cluster.create_node(index)).collect();
@@ -74,7 +86,6 @@ impl Cluster {
             own_lane: Some(index as u16),
             sources: (0..size).map(|peer| peer != index).collect(),
             link_bytes_per_second: self.link_bytes_per_second,
-            dissemination: self.dissemination,
         };
         let recovered = Recovered {
             assembled_height: 0,
@@ -85,7 +96,8 @@ impl Cluster {
             machine: Lanes::new(config, self.network.committee.clone(), recovered),
             disk: Vec::new(),
             ordered: BTreeMap::new(),
-            held: BTreeSet::new(),
+            held: BTreeMap::new(),
+            assembly_times: Vec::new(),
             assembled_height: 0,
             own_tip: None,
             fork_count: 0,
@@ -93,10 +105,13 @@ impl Cluster {
         }
     }
 
-    fn connect_node(&mut self, index: usize, peers: impl Iterator<Item = usize>) {
+    pub fn connect_node(&mut self, index: usize, peers: impl Iterator<Item = usize>) {
         for (node, peer) in peers.flat_map(|peer| [(index, peer), (peer, index)]) {
             self.deliver_input(node, Input::Connected(peer));
-            self.deliver_input(node, Input::RoundTrip(peer, 2 * LINK_DELAY));
+            self.deliver_input(
+                node,
+                Input::RoundTrip(peer, 2 * self.links.get_delay(node, peer)),
+            );
         }
     }
 
@@ -110,7 +125,9 @@ impl Cluster {
     }
 
     pub fn deliver_input(&mut self, index: usize, input: Input<usize>) {
-        self.nodes[index].machine.handle_input(self.now, input);
+        if index < self.nodes.len() - self.muted_count {
+            self.nodes[index].machine.handle_input(self.now, input);
+        }
     }
 
     pub fn create_batch(
@@ -187,7 +204,7 @@ impl Cluster {
     pub fn count_holders(&self, id: BatchId) -> usize {
         self.nodes
             .iter()
-            .filter(|node| node.held.contains(&id))
+            .filter(|node| node.held.contains_key(&id))
             .count()
     }
 
@@ -196,7 +213,13 @@ impl Cluster {
             for (index, input) in self.in_flight.remove(&self.now).unwrap_or_default() {
                 self.deliver_input(index, input);
             }
-            (0..self.nodes.len()).for_each(|index| self.step_node(index));
+            (0..self.nodes.len() - self.muted_count).for_each(|index| self.step_node(index));
+            for (arrival, receiver, input) in self.links.transmit_frames(self.now) {
+                self.in_flight
+                    .entry(arrival)
+                    .or_default()
+                    .push((receiver, input));
+            }
             self.now += TICK;
         }
     }
@@ -218,26 +241,31 @@ impl Cluster {
     fn perform_action(&mut self, index: usize, action: Action<usize>) {
         let node = &mut self.nodes[index];
         match action {
-            Action::Send(peer, _, message) => {
-                let mut frame = Vec::new();
-                let body = message.encode_parts(&mut frame);
-                frame.extend_from_slice(&body);
-                node.sent_bytes += frame.len();
-                if let Some(message) =
-                    (self.filter)(index, peer, Message::decode(frame.into()).unwrap())
-                {
-                    self.in_flight
-                        .entry(self.now + LINK_DELAY)
-                        .or_default()
-                        .push((peer, Input::Message(index, message)));
+            Action::Send(peer, priority, message) => {
+                let mut head = Vec::new();
+                let size_bytes = message.clone().encode_parts(&mut head).len() + head.len();
+                node.sent_bytes += size_bytes;
+                if size_bytes == head.len() {
+                    assert_eq!(Message::decode(head.into()).unwrap(), message);
+                }
+                if let Some(message) = (self.filter)(index, peer, message) {
+                    self.links
+                        .send_frame(index, peer, priority, size_bytes, message);
                 }
             }
+            Action::Verify { id, bytes, .. }
+                if self.padded_batches.contains(&bytes.as_ptr().addr()) =>
+            {
+                self.store_batch(index, id, bytes)
+            }
             Action::Verify { id, bytes, .. } => match Batch::decode(bytes.clone()) {
-                Ok(_) => self.store_batch(index, id, bytes),
-                Err(_) => self.deliver_input(index, Input::Invalid(id)),
+                Ok(batch) if batch.get_signed_header().signature.0 != [0; 64] => {
+                    self.store_batch(index, id, bytes)
+                }
+                _ => self.deliver_input(index, Input::Invalid(id)),
             },
             Action::Held(id) => {
-                node.held.insert(id);
+                node.held.insert(id, self.now);
                 let acknowledgement =
                     (id.lane.into(), Input::Acknowledged(index as u16, id.height));
                 self.in_flight
@@ -249,6 +277,7 @@ impl Cluster {
                 assert_eq!(header.height, node.assembled_height + 1);
                 assert_eq!(batches.len(), header.iter_batches().count());
                 node.assembled_height = header.height;
+                node.assembly_times.push(self.now);
                 node.ordered
                     .extend(batches.iter().map(|(signed, location)| {
                         ((signed.header.lane, signed.header.height), *location)

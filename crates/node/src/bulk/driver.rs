@@ -77,7 +77,6 @@ pub(crate) fn start_threads(
         own_lane,
         sources: context.peers.iter().map(|peer| peer.is_source).collect(),
         link_bytes_per_second: context.config.get_link_bytes_per_second(),
-        dissemination: context.config.dissemination,
     };
     let vatrena_storage::Recovered {
         assembled_height,

@@ -10,8 +10,10 @@ use std::{
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use vatrena_replica::bulk_plane::{
-    Input, Verdict, VerificationJob, authenticate_batches, check_transactions,
+use vatrena_flow::FairScheduler;
+use vatrena_replica::{
+    PeerIndex,
+    bulk_plane::{Input, Verdict, VerificationJob, authenticate_batches, check_transactions},
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_storage::Location;
@@ -21,6 +23,8 @@ use super::{BulkContext, pipeline::Completion, writer::WriteJob};
 
 /// A pool this large is verified without waiting for more: about 800 payments, or 4 ms of work.
 const POOL_BYTES: usize = 400 << 10;
+/// The cost of a header's signature, in bytes of payments.
+const HEADER_COST_BYTES: usize = 2 << 10;
 
 /// With the time of its arrival.
 pub(super) type ReceivedBatch = (VerificationJob, Instant);
@@ -69,6 +73,8 @@ impl Pool {
 /// What the threads of one queue share. Whichever finds the pool due verifies it.
 pub(super) struct Verifier {
     jobs: QueueReceiver<ReceivedBatch>,
+    /// What `jobs` brought faster than it is verified. No sender's backlog delays another's batches.
+    backlog: Mutex<FairScheduler<PeerIndex, ReceivedBatch>>,
     pool: Mutex<Pool>,
     writes: QueueSender<WriteJob>,
     completions: QueueSender<Completion>,
@@ -82,6 +88,7 @@ impl Verifier {
     ) -> Self {
         Self {
             jobs,
+            backlog: Mutex::default(),
             pool: Mutex::default(),
             writes,
             completions,
@@ -112,22 +119,34 @@ impl Verifier {
         Ok(())
     }
 
+    /// Waits for batches for at most `timeout`, and returns a pool's worth in fair order.
+    fn take_jobs(&self, timeout: Duration) -> Vec<ReceivedBatch> {
+        let get_cost = |job: &VerificationJob| job.bytes.len() + HEADER_COST_BYTES;
+        let is_idle = self.backlog.lock().is_empty();
+        let first_job = is_idle
+            .then(|| self.jobs.pop_with_timeout(timeout))
+            .flatten();
+        let mut backlog = self.backlog.lock();
+        for received in first_job.into_iter().chain(self.jobs.drain_items()) {
+            backlog.push_item(received.0.sender, get_cost(&received.0) as u64, received);
+        }
+        let (mut jobs, mut cost) = (Vec::new(), 0);
+        while cost < POOL_BYTES
+            && let Some(received) = backlog.pop_item()
+        {
+            cost += get_cost(&received.0);
+            jobs.push(received);
+        }
+        jobs
+    }
+
     /// Waits for batches for at most `timeout`. Returns those whose transactions remain to be checked.
     fn authenticate_arrivals(
         &self,
         context: &BulkContext,
         timeout: Duration,
     ) -> Result<Vec<AuthenticBatch>> {
-        let (mut jobs, mut arrival_times, mut size_bytes) = (Vec::new(), Vec::new(), 0);
-        let mut next_job = self.jobs.pop_with_timeout(timeout);
-        while let Some((job, received_at)) = next_job {
-            size_bytes += job.bytes.len();
-            jobs.push(job);
-            arrival_times.push(received_at);
-            next_job = (size_bytes < POOL_BYTES)
-                .then(|| self.jobs.try_pop())
-                .flatten();
-        }
+        let (jobs, arrival_times): (Vec<_>, Vec<_>) = self.take_jobs(timeout).into_iter().unzip();
         let batches = authenticate_batches(&context.committee, &jobs);
         let mut unchecked = Vec::new();
         for ((job, received_at), batch) in jobs.into_iter().zip(arrival_times).zip(batches) {

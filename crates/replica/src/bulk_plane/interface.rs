@@ -27,6 +27,8 @@ pub struct BatchToken(pub(super) u64);
 pub struct VerificationJob {
     pub token: BatchToken,
     pub id: BatchId,
+    /// The driver shares its CPU time fairly among senders.
+    pub sender: PeerIndex,
     pub bytes: Bytes,
     /// False at a finalized lane height: an honest holder has checked the ordered batch.
     pub checks_transactions: bool,

@@ -31,8 +31,9 @@ use crate::{
     routing::{BulkInput, Channel, ControlInput, PeerEvent},
 };
 
-/// While this many received bytes await verification or a sync, TCP pushes back on the peers.
-const MAX_IN_FLIGHT_BYTES: usize = 96 << 20;
+/// While this many received bytes await verification or a sync, TCP pushes back on the peers. The
+/// lanes machine keeps a minority of the peers below it, so only a slow disk or CPU reaches it.
+const MAX_IN_FLIGHT_BYTES: usize = 192 << 20;
 /// The frames of one peer that are passed to other machines per [`FORWARDING_INTERVAL`]. Without this
 /// limit, half a million tiny frames would queue in front of finalized blocks and result signatures.
 const MAX_FORWARDED_FRAMES: u32 = 400;
@@ -182,6 +183,12 @@ impl<L: Copy> BulkPlane<L> {
         &self.lanes
     }
 
+    /// Makes the protocol lose liveness, to show that the simulator finds it.
+    #[cfg(feature = "simulation")]
+    pub fn remove_rule(&mut self, rule: lanes::RemovedRule) {
+        self.lanes.remove_rule(rule);
+    }
+
     fn route_peer_event(&mut self, event: PeerEvent) -> Option<lanes::Input<L>> {
         let input = match event {
             PeerEvent::Message(peer, frame) => return self.route_frame(peer, frame),
@@ -294,6 +301,7 @@ impl<L: Copy> BulkPlane<L> {
             }
             lanes::Action::Verify {
                 id,
+                sender,
                 bytes,
                 checks_transactions,
                 is_catch_up,
@@ -302,6 +310,7 @@ impl<L: Copy> BulkPlane<L> {
                 Action::Verify(VerificationJob {
                     token,
                     id,
+                    sender,
                     bytes,
                     checks_transactions,
                     stores_early,

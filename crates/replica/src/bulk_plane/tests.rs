@@ -1,4 +1,3 @@
-use vatrena_lanes::Dissemination;
 use vatrena_types::{
     Batch, BatchId, FinalizedBlock,
     testing::{TestNetwork, extend_block},
@@ -33,7 +32,6 @@ impl Fixture {
             own_lane: Some(0),
             sources: vec![false, true, true],
             link_bytes_per_second: 1e9,
-            dissemination: Dissemination::Relay,
         };
         let recovered = Recovered {
             assembled_height: 0,

@@ -97,6 +97,7 @@ mod tests {
             bytes: bytes.into(),
             checks_transactions: true,
             token: BatchToken(0),
+            sender: 1,
             stores_early: true,
             is_catch_up: false,
         }

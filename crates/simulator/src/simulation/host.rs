@@ -172,7 +172,6 @@ impl Host {
             own_lane: Some(self.get_validator()),
             sources: (0..validator_count).map(|peer| peer != own_index).collect(),
             link_bytes_per_second: scenario.link_bytes_per_second,
-            dissemination: scenario.dissemination,
         };
 
         let blocks: BTreeMap<_, _> = (self.disk.blocks.iter_entries())

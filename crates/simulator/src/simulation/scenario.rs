@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use vatrena_consensus::{RemovedRule, VoteRouting};
-use vatrena_lanes::Dissemination;
 use vatrena_types::{CommitRule, Parameters};
 
 use super::random::Random;
@@ -121,7 +120,6 @@ pub struct Scenario {
     pub parameters: Parameters,
     pub checkpoint_record_count: usize,
     pub vote_routing: VoteRouting,
-    pub dissemination: Dissemination,
     /// What the lanes assume. Links have no capacity in the simulation.
     pub link_bytes_per_second: f64,
     pub transactions_per_batch: usize,
@@ -290,7 +288,6 @@ impl Scenario {
                 VoteRouting::BroadcastCommitVotes,
                 VoteRouting::BroadcastAll,
             ]),
-            dissemination: random.choose_item(&[Dissemination::Direct, Dissemination::Relay]),
             link_bytes_per_second: if has_narrow_links { 2e5 } else { 1e8 },
             transactions_per_batch: if has_narrow_links { 16 } else { 1 },
             removed_rule: None,

@@ -1,0 +1,123 @@
+//! What each peer may put into this node's verification pipeline.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_types::ValidatorIndex;
+
+use crate::PeerIndex;
+
+/// While this many unordered bytes await a verdict, each peer may add only up to its reserve.
+const SHARED_PIPELINE_BYTES: usize = 64 << 20;
+const PEER_PIPELINE_BYTES: usize = 2 << 20;
+/// A delivery counts as at least this many bytes, which bounds their number.
+const MIN_DELIVERY_BYTES: usize = 16 << 10;
+/// A ban doubles with each repetition.
+const MIN_BAN: Duration = Duration::from_secs(10);
+const MAX_BAN: Duration = Duration::from_secs(3_600);
+/// The messages of one peer, plus the items of their lists. A batch that was asked for is free.
+const ITEM_LIMIT: RateLimit = RateLimit::per_second(20_000, 40_000);
+
+/// The peer that delivered a copy of a batch, and the subject of a ban if the copy is invalid.
+///
+/// The two roles are banned separately. An owner can make an honest relay forward an invalid batch,
+/// and that relay may be the only source of a batch that a block orders.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Sender {
+    pub peer: PeerIndex,
+    /// Whether the copy is a `Fetched` message with a batch that a finalized block orders.
+    pub serves_ordered_batch: bool,
+}
+
+/// An unverified copy of a batch. Copies with one id can differ in their signature and body.
+#[derive(Debug, Clone)]
+pub(crate) struct Delivery {
+    pub sender: Sender,
+    pub bytes: Bytes,
+    /// Whether it came unasked, as a `Batch` message.
+    pub is_pushed: bool,
+    /// The validators to forward it to: at once if it is pushed, and otherwise once it is stored.
+    pub targets: Vec<ValidatorIndex>,
+}
+
+impl Delivery {
+    fn get_charge(&self) -> usize {
+        self.bytes.len().max(MIN_DELIVERY_BYTES)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Intake {
+    item_limiters: Vec<RateLimiter>,
+    /// For each peer, the charge of its unordered deliveries.
+    peer_bytes: Vec<usize>,
+    unordered_bytes: usize,
+    ordered_bytes: usize,
+    /// The end and the length of the last ban of a sender's batches of a lane.
+    bans: BTreeMap<(Sender, ValidatorIndex), (Duration, Duration)>,
+}
+
+impl Intake {
+    pub fn new(peer_count: usize) -> Self {
+        Self {
+            item_limiters: vec![RateLimiter::new(ITEM_LIMIT); peer_count],
+            peer_bytes: vec![0; peer_count],
+            unordered_bytes: 0,
+            ordered_bytes: 0,
+            bans: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether a message with `item_count` list items is within the peer's rate.
+    pub fn admit_message(&mut self, now: Duration, peer: PeerIndex, item_count: usize) -> bool {
+        self.item_limiters[peer].try_consume_tokens(now, 1 + item_count as u64)
+    }
+
+    /// Charges `delivery` until [`Self::release_delivery`], unless its sender is banned or over its share.
+    pub fn admit_delivery(
+        &mut self,
+        now: Duration,
+        lane: ValidatorIndex,
+        delivery: &Delivery,
+    ) -> bool {
+        let sender = delivery.sender;
+        if (self.bans.get(&(sender, lane))).is_some_and(|&(until, _)| now < until) {
+            return false;
+        }
+        // The fetcher's window bounds ordered batches.
+        if sender.serves_ordered_batch {
+            self.ordered_bytes += delivery.get_charge();
+            return true;
+        }
+        let has_room = self.unordered_bytes < SHARED_PIPELINE_BYTES
+            || self.peer_bytes[sender.peer] < PEER_PIPELINE_BYTES;
+        if has_room {
+            self.unordered_bytes += delivery.get_charge();
+            self.peer_bytes[sender.peer] += delivery.get_charge();
+        }
+        has_room
+    }
+
+    pub fn release_delivery(&mut self, delivery: &Delivery) {
+        if delivery.sender.serves_ordered_batch {
+            self.ordered_bytes -= delivery.get_charge();
+        } else {
+            self.unordered_bytes -= delivery.get_charge();
+            self.peer_bytes[delivery.sender.peer] -= delivery.get_charge();
+        }
+    }
+
+    /// Returns the charge of the fetched, ordered batches that await a verdict.
+    pub fn get_ordered_bytes(&self) -> usize {
+        self.ordered_bytes
+    }
+
+    pub fn ban_sender(&mut self, now: Duration, sender: Sender, lane: ValidatorIndex) {
+        let (until, length) = self.bans.entry((sender, lane)).or_default();
+        if now >= *until {
+            *length = (*length * 2).clamp(MIN_BAN, MAX_BAN);
+            *until = now + *length;
+        }
+    }
+}

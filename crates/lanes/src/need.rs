@@ -1,0 +1,58 @@
+//! Why this node needs a batch. A finalized block or a verified child names every needed digest.
+
+/// Why a batch is needed, from least to most binding.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Purpose {
+    /// A stored batch cannot be held without it. It counts toward the lane's quota.
+    Ancestor,
+    /// The finalized block at this height orders it.
+    Ordered {
+        block_height: u64,
+        is_catch_up: bool,
+    },
+    /// It is ordered, and its stored copy is corrupt.
+    Repair,
+}
+
+/// A batch is needed together with its ancestors down to `first_height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Need {
+    pub purpose: Purpose,
+    pub first_height: u64,
+}
+
+impl Need {
+    /// Returns the more binding need.
+    pub fn merge_with(self, other: Option<Self>) -> Self {
+        match other {
+            Some(other) if other.purpose > self.purpose => other,
+            Some(other) if other.purpose == self.purpose => Self {
+                first_height: self.first_height.min(other.first_height),
+                ..self
+            },
+            _ => self,
+        }
+    }
+
+    pub fn is_catch_up(&self) -> bool {
+        matches!(
+            self.purpose,
+            Purpose::Ordered {
+                is_catch_up: true,
+                ..
+            }
+        )
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        self.purpose != Purpose::Ancestor
+    }
+
+    /// Repairs go first, then the blocks in order.
+    pub fn get_rank(&self) -> u64 {
+        match self.purpose {
+            Purpose::Ordered { block_height, .. } => block_height,
+            Purpose::Ancestor | Purpose::Repair => 0,
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Flow control of ordering: a lane's batches are held only as fast as its earlier ones spread.
+//!
+//! Byzantine attesters need only two honest holders to order a batch, so ordering proves nothing
+//! about how many can execute it. Validators therefore report the blocks whose bodies they have, and
+//! a lane may have a window of bytes that are held or ordered but have not spread. Every ordered
+//! batch has an honest holder, so the windows bound the data that execution can be waiting for.
+//!
+//! A window is the lane's share of the recent log, plus an equal part. Their sum is fixed, a hot lane
+//! gets a large one, and lanes that compete for all they can get converge to equal ones.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use vatrena_flow::{PeerScores, RateLimit, RateLimiter};
+use vatrena_types::{BatchHeader, BlockHeader, MAX_BATCH_BYTES};
+
+use crate::PeerIndex;
+
+/// The shares of all windows add up to this time at the link rate, and so do the equal parts.
+const WINDOW_TIME: Duration = Duration::from_secs(1);
+/// A quorum's round trip, twice, extends the shares by at most this much.
+const MAX_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
+/// A block has spread when all but this share of the validators have reported it.
+const LAGGING_SHARE: f64 = 0.125;
+/// Blocks that only a quorum has reported count as spread at this share of the link rate. Byzantine
+/// validators can feign either state, so it exceeds the ledger's rate and is below a spare downlink.
+const QUORUM_LINK_SHARE: f64 = 0.4;
+/// Blocks that no quorum has reported count as spread at this share, so ordering never stops.
+const UNREPORTED_LINK_SHARE: f64 = 1.0 / 64.0;
+/// Added to the size of a batch for its index entries and requests.
+const BATCH_OVERHEAD_BYTES: u64 = 1 << 10;
+/// An owner seals a batch below this size only on a timer, so their rate is limited too.
+const SMALL_BATCH_BYTES: u32 = 16 << 10;
+const SMALL_BATCH_LIMIT: RateLimit = RateLimit::per_second(1_000, 2_048);
+/// More ordered heights than this in one step mean that this node was away, and has no sizes for them.
+const MAX_STEP_HEIGHTS: u64 = 4_096;
+const MAX_UNSPREAD_BLOCKS: usize = 4_096;
+
+#[derive(Debug, Clone)]
+struct LaneWindow {
+    /// By height, the held or ordered bytes that have not spread. `None` for an ordered batch that
+    /// this node lacks, which counts as the largest possible.
+    sizes: BTreeMap<u64, Option<u64>>,
+    used_bytes: u64,
+    /// The lane's part of the recently spread bytes.
+    recent_bytes: f64,
+    spread_height: u64,
+    small_batches: RateLimiter,
+}
+
+fn get_charge(size: Option<u64>) -> u64 {
+    size.unwrap_or(MAX_BATCH_BYTES as u64)
+}
+
+fn get_size(header: &BatchHeader) -> u64 {
+    u64::from(header.size_bytes) + BATCH_OVERHEAD_BYTES
+}
+
+impl LaneWindow {
+    fn set_size(&mut self, height: u64, size: Option<u64>) {
+        self.used_bytes += get_charge(size);
+        self.used_bytes -= self.sizes.insert(height, size).map_or(0, get_charge);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Windows {
+    lanes: Vec<LaneWindow>,
+    /// For each peer, the assembled height that it reported last.
+    reported_heights: Vec<Option<u64>>,
+    /// The height and the lane heights of the finalized blocks that have not spread.
+    blocks: VecDeque<(u64, Vec<u64>)>,
+    quorum_limiter: RateLimiter,
+    unreported_limiter: RateLimiter,
+    /// The sum of the shares of all windows.
+    shared_bytes: f64,
+    /// The recently spread bytes. Beyond `shared_bytes`, new bytes displace old ones proportionally.
+    recent_bytes: f64,
+    link_bytes_per_second: f64,
+    quorum: usize,
+}
+
+impl Windows {
+    pub fn new(
+        lane_heights: &[u64],
+        peer_count: usize,
+        quorum: usize,
+        link_bytes_per_second: f64,
+    ) -> Self {
+        let create_window = |&spread_height| LaneWindow {
+            sizes: BTreeMap::new(),
+            used_bytes: 0,
+            recent_bytes: 0.0,
+            spread_height,
+            small_batches: RateLimiter::new(SMALL_BATCH_LIMIT),
+        };
+        let create_limiter = |link_share: f64| {
+            let rate = (link_share * link_bytes_per_second) as u64;
+            RateLimiter::new(RateLimit::with_burst_duration(rate, WINDOW_TIME))
+        };
+        Self {
+            lanes: lane_heights.iter().map(create_window).collect(),
+            reported_heights: vec![None; peer_count],
+            blocks: VecDeque::new(),
+            quorum_limiter: create_limiter(QUORUM_LINK_SHARE),
+            unreported_limiter: create_limiter(UNREPORTED_LINK_SHARE),
+            shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
+            recent_bytes: 0.0,
+            link_bytes_per_second,
+            quorum,
+        }
+    }
+
+    pub fn record_report(&mut self, peer: PeerIndex, assembled_height: u64) {
+        self.reported_heights[peer] = Some(assembled_height);
+    }
+
+    pub fn get_reported_heights(&self) -> &[Option<u64>] {
+        &self.reported_heights
+    }
+
+    /// Returns the highest block that most of the reporting sources have.
+    pub fn get_majority_height(&self, peers: &PeerScores) -> u64 {
+        let heights = self.list_reported_heights(peers, None);
+        let median = heights.get(heights.len().saturating_sub(1) / 2);
+        median.map_or(u64::MAX, |&height| height)
+    }
+
+    fn list_reported_heights(&self, peers: &PeerScores, own_height: Option<u64>) -> Vec<u64> {
+        let reports = peers
+            .iter_sources()
+            .filter_map(|peer| self.reported_heights[peer]);
+        let mut heights: Vec<_> = reports.chain(own_height).collect();
+        heights.sort_unstable();
+        heights
+    }
+
+    pub fn get_log_share(&self, lane: usize) -> f64 {
+        self.lanes[lane].recent_bytes / self.recent_bytes.max(1.0)
+    }
+
+    /// Charges an unfinalized batch to its lane's window, and returns true, unless that is full.
+    pub fn admit_batch(&mut self, now: Duration, header: &BatchHeader) -> bool {
+        let equal_part =
+            WINDOW_TIME.as_secs_f64() * self.link_bytes_per_second / self.lanes.len() as f64;
+        let share = self.get_log_share(header.lane.into()) * self.shared_bytes;
+        let lane = &mut self.lanes[usize::from(header.lane)];
+        let is_admitted = (lane.used_bytes as f64) < equal_part.max(MAX_BATCH_BYTES as f64) + share
+            && (header.size_bytes >= SMALL_BATCH_BYTES
+                || lane.small_batches.try_consume_tokens(now, 1));
+        if is_admitted {
+            self.record_batch(header);
+        }
+        is_admitted
+    }
+
+    /// Charges a held or ordered batch. Of several at one height, a block orders only one.
+    pub fn record_batch(&mut self, header: &BatchHeader) {
+        let lane = &mut self.lanes[usize::from(header.lane)];
+        if header.height > lane.spread_height {
+            let known_size = lane.sizes.get(&header.height).copied().flatten();
+            lane.set_size(header.height, known_size.max(Some(get_size(header))));
+        }
+    }
+
+    /// Charges the batches that a block orders above `previous_height`, as absent unless they are held.
+    pub fn record_ordered(&mut self, lane: usize, previous_height: u64, height: u64) {
+        let lane = &mut self.lanes[lane];
+        if height - previous_height <= MAX_STEP_HEIGHTS && lane.sizes.len() < 1 << 16 {
+            for height in previous_height + 1..=height {
+                if !lane.sizes.contains_key(&height) {
+                    lane.set_size(height, None);
+                }
+            }
+        }
+    }
+
+    pub fn add_block(&mut self, header: &BlockHeader) {
+        if self.blocks.len() == MAX_UNSPREAD_BLOCKS {
+            self.blocks.pop_back();
+        }
+        let lane_heights = header.lanes.iter().map(|entry| entry.height).collect();
+        self.blocks.push_back((header.height, lane_heights));
+    }
+
+    /// Releases the blocks that have spread from the windows. This node has `assembled_height`.
+    pub fn release_blocks(&mut self, now: Duration, peers: &PeerScores, assembled_height: u64) {
+        if self.blocks.is_empty() {
+            return;
+        }
+        let extension = 2 * peers.get_round_trip_of_nearest(self.quorum - 1);
+        self.shared_bytes = (WINDOW_TIME + extension.min(MAX_WINDOW_EXTENSION)).as_secs_f64()
+            * self.link_bytes_per_second;
+        let heights = self.list_reported_heights(peers, Some(assembled_height));
+        let quorum_height = heights
+            .len()
+            .checked_sub(self.quorum)
+            .map_or(0, |index| heights[index]);
+        let lagging_count = (LAGGING_SHARE * self.lanes.len() as f64) as usize;
+        let spread_height = quorum_height.min(heights[lagging_count.min(heights.len() - 1)]);
+
+        while let Some(&(height, _)) = self.blocks.front() {
+            let has_quorum = height <= quorum_height && self.quorum_limiter.has_tokens(now);
+            if height > spread_height && !has_quorum && !self.unreported_limiter.has_tokens(now) {
+                break;
+            }
+            let released_bytes = self.release_block();
+            if height > spread_height && has_quorum {
+                self.quorum_limiter.consume_tokens(now, released_bytes);
+            } else if height > spread_height {
+                self.unreported_limiter.consume_tokens(now, released_bytes);
+            }
+        }
+    }
+
+    /// Releases the oldest block, credits each lane with its bytes, and returns their charge.
+    fn release_block(&mut self) -> u64 {
+        let (_, lane_heights) = self.blocks.pop_front().expect("a block has not spread");
+        let mut charged_bytes = 0;
+        for (lane, height) in self.lanes.iter_mut().zip(lane_heights) {
+            lane.spread_height = height;
+            for (_, size) in lane.sizes.extract_if(..=height, |_, _| true) {
+                lane.used_bytes -= get_charge(size);
+                // An absent batch displaces the shares of others, but earns its lane nothing.
+                lane.recent_bytes += size.unwrap_or(0) as f64;
+                charged_bytes += get_charge(size);
+            }
+        }
+        let recent_bytes = self.recent_bytes + charged_bytes as f64;
+        self.recent_bytes = recent_bytes.min(self.shared_bytes);
+        if recent_bytes > self.recent_bytes {
+            for lane in &mut self.lanes {
+                lane.recent_bytes *= self.recent_bytes / recent_bytes;
+            }
+        }
+        charged_bytes
+    }
+}

@@ -1,0 +1,123 @@
+//! Links with a delay, and optionally a rate at each end. Like the mesh, a sender serves its peers
+//! round robin, by priority, in chunks.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use vatrena_lanes::{Input, Message, Priority};
+
+use super::{LINK_DELAY, TICK};
+
+const CHUNK_BYTES: usize = 32 << 10;
+const CONGESTED_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+struct Link {
+    delay: Duration,
+    /// By priority, the unsent bytes of each message.
+    queues: [VecDeque<(usize, Message)>; 3],
+    queued_bytes: usize,
+    is_congested: bool,
+}
+
+pub struct Links {
+    links: Vec<Vec<Link>>,
+    /// For each sender and priority, the receivers with queued messages, in the order of their turns.
+    turns: Vec<[VecDeque<usize>; 3]>,
+    /// What each node may send and receive in one tick.
+    pub bytes_per_tick: usize,
+    pub isolated_nodes: BTreeSet<usize>,
+    tick_count: usize,
+}
+
+impl Links {
+    pub fn new(size: usize) -> Self {
+        let create_link = |_| Link {
+            delay: LINK_DELAY,
+            ..Link::default()
+        };
+        Self {
+            links: (0..size)
+                .map(|_| (0..size).map(create_link).collect())
+                .collect(),
+            turns: vec![Default::default(); size],
+            bytes_per_tick: usize::MAX,
+            isolated_nodes: BTreeSet::new(),
+            tick_count: 0,
+        }
+    }
+
+    pub fn get_delay(&self, sender: usize, receiver: usize) -> Duration {
+        self.links[sender][receiver].delay
+    }
+
+    /// Sets the delay in both directions. It must not fall while messages are in flight.
+    pub fn set_delay(&mut self, node: usize, peer: usize, delay: Duration) {
+        self.links[node][peer].delay = delay;
+        self.links[peer][node].delay = delay;
+    }
+
+    pub fn send_frame(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        priority: Priority,
+        size_bytes: usize,
+        message: Message,
+    ) {
+        if self.isolated_nodes.contains(&sender) || self.isolated_nodes.contains(&receiver) {
+            return;
+        }
+        let link = &mut self.links[sender][receiver];
+        if link.queues[priority as usize].is_empty() {
+            self.turns[sender][priority as usize].push_back(receiver);
+        }
+        link.queues[priority as usize].push_back((size_bytes, message));
+        link.queued_bytes += size_bytes;
+    }
+
+    /// Transmits for one tick. Returns inputs with the time and the node at which they arrive.
+    pub fn transmit_frames(&mut self, now: Duration) -> Vec<(Duration, usize, Input<usize>)> {
+        let (size, mut inputs) = (self.links.len(), Vec::new());
+        let mut egress_bytes = vec![self.bytes_per_tick; size];
+        let mut ingress_bytes = egress_bytes.clone();
+        self.tick_count += 1;
+        for priority in 0..3 {
+            for sender in (0..size).map(|offset| (self.tick_count + offset) % size) {
+                let (turns, mut blocked) = (&mut self.turns[sender][priority], Vec::new());
+                while egress_bytes[sender] > 0
+                    && let Some(receiver) = turns.pop_front()
+                {
+                    if ingress_bytes[receiver] == 0 {
+                        blocked.push(receiver);
+                        continue;
+                    }
+                    let link = &mut self.links[sender][receiver];
+                    let queue = &mut link.queues[priority];
+                    let sent_bytes = (queue[0].0.min(CHUNK_BYTES))
+                        .min(egress_bytes[sender])
+                        .min(ingress_bytes[receiver]);
+                    egress_bytes[sender] -= sent_bytes;
+                    ingress_bytes[receiver] -= sent_bytes;
+                    link.queued_bytes -= sent_bytes;
+                    queue[0].0 -= sent_bytes;
+                    if let Some((_, message)) = queue.pop_front_if(|frame| frame.0 == 0) {
+                        inputs.push((now + link.delay, receiver, Input::Message(sender, message)));
+                    }
+                    if !queue.is_empty() {
+                        turns.push_back(receiver);
+                    }
+                    if link.is_congested != (link.queued_bytes >= CONGESTED_BYTES) {
+                        link.is_congested = !link.is_congested;
+                        let input = Input::Congested(receiver, link.is_congested);
+                        inputs.push((now + TICK, sender, input));
+                    }
+                }
+                turns.extend(blocked);
+            }
+        }
+        inputs
+    }
+}
