@@ -148,6 +148,20 @@ fn a_run_that_was_killed_is_completed_exactly_once() {
 }
 
 #[test]
+fn a_rerun_without_a_network_does_not_call_the_file_unpaid() {
+    let mut devnet = Devnet::start(1);
+    devnet.write_file("rows.csv", "payer,payee,amount\nalice,bob,1\n");
+    devnet
+        .run_command("pay-file rows.csv --batch-id first")
+        .assert_exit(0);
+    devnet.process.stop_with(Signal::TERM);
+    devnet
+        .run_command("pay-file rows.csv --batch-id first --timeout 1")
+        .assert_exit(4)
+        .assert_contains("an earlier one may have");
+}
+
+#[test]
 fn a_pacs008_message_gets_a_pacs002_report() {
     let devnet = Devnet::start(2);
     let second_creditor = "<CdtrAcct><Id><Othr><Id>alice";

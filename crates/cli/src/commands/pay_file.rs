@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use encoding_rs::Encoding;
+use vatrena_client::ReadError;
 use vatrena_payment_file::{DecimalSeparator, MAX_FILE_BYTES, PaymentFile, ReadOptions};
 use vatrena_storage::read_bounded;
 
@@ -78,8 +79,11 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     }
     let batch_id = arguments.batch_id.as_deref();
     let entries = match pay_rows(&session, &mut file, batch_id, arguments.dry_run).await {
-        Err(error) if error.is::<UnknownReservation>() => {
-            print_diagnostic(format_args!("unknown: {error}"));
+        Err(error) if is_network_failure(&error) => {
+            print_diagnostic(format_args!(
+                "unknown: {error:#}\nthis run paid nothing, but an earlier one may have; \
+                 rerun the same command"
+            ));
             return Ok(Exit::Unknown);
         }
         result => result.with_context(describe_file)?,
@@ -118,6 +122,11 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         print_diagnostic("rerun the same command to finish; no row is paid twice");
     }
     Ok(summary.get_exit())
+}
+
+fn is_network_failure(error: &anyhow::Error) -> bool {
+    let read_error = error.downcast_ref::<ReadError>();
+    error.is::<UnknownReservation>() || read_error.is_some_and(|error| !error.is_access_denied())
 }
 
 fn check_report_path(report_path: &Path, input_path: &Path) -> Result<()> {

@@ -297,7 +297,7 @@ async fn find_common_signer(
 
 /// The reservation has no outcome, so neither have the rows.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot reserve the batch id: {0}; this run paid nothing, so run the same command again")]
+#[error("cannot reserve the batch id: {0}")]
 pub struct UnknownReservation(String);
 
 fn describe_failure(cause: impl ToString) -> anyhow::Error {

@@ -178,9 +178,7 @@ async fn read_accounts(
                     .insert(name, ReasonCode::InvalidDebtorAccount.with_message(message));
                 continue;
             }
-            result => {
-                result.with_context(|| format!("cannot read account {name}; nothing was sent"))?
-            }
+            result => result.with_context(|| format!("cannot read account {name}"))?,
         };
         if payee_names.contains(&name) {
             (accounts.payee_roles).insert(name, proof.as_ref().map(|proof| proof.account.role));
