@@ -7,7 +7,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -34,7 +34,6 @@ pub(crate) struct Member {
     /// The credentials that have a transaction in flight.
     pub active_count: AtomicUsize,
     pub unread_bytes: AtomicUsize,
-    pub is_over_volume: AtomicBool,
     quota: SubmitterQuota,
 }
 
@@ -253,7 +252,6 @@ impl Principals {
             in_flight_bytes: 0.into(),
             active_count: 0.into(),
             unread_bytes: 0.into(),
-            is_over_volume: false.into(),
             quota: SubmitterQuota::create_for_member(member_count),
         };
         let authorities = genesis.validators.iter().map(|validator| Authority {
@@ -277,10 +275,6 @@ impl Principals {
     /// Returns the clock of the quotas.
     pub fn get_time(&self) -> Duration {
         self.origin.elapsed()
-    }
-
-    pub fn get_member(&self, index: ValidatorIndex) -> &Member {
-        &self.members[usize::from(index)]
     }
 
     pub fn create_anonymous(&self) -> Arc<Principal> {

@@ -38,8 +38,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The request bytes that a stream has not read. [`crate::buffers`] bounds the others.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The HTTP/2 library closes a connection once its unread small frames, at up to 256 bytes each,
-/// exceed half of this window. It admits two on every stream.
-const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION * 2 * 256 * 2;
+/// exceed half of this window. It admits one on every stream, and a quarter more.
+const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS_PER_CONNECTION / 4 * 5 * 256 * 2;
 /// A stream is not polled for further responses while this much of it is unsent.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;

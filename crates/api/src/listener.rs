@@ -14,8 +14,9 @@ use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{Builder, Runtime},
     sync::Semaphore,
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
+use vatrena_flow::{RateLimit, RateLimiter};
 
 use crate::{ApiState, connection::serve_connection, fair_pool::FairPool};
 
@@ -24,6 +25,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Connections that have not presented a valid credential. The address with the most loses one first.
 const MAX_HANDSHAKES: usize = 4_096;
 const HANDSHAKE_SHARE_DIVISOR: usize = 12;
+/// A handshake takes a shard about 0.2 ms, so this leaves most of its time to established connections.
+const HANDSHAKES_PER_SHARD_SECOND: u64 = 1_500;
 /// A failed `open` in storage stops the node, so clients never get the descriptors that its files,
 /// the operator port and the two planes of each peer may need.
 const RESERVED_DESCRIPTORS: usize = 1_024;
@@ -129,7 +132,16 @@ async fn accept_connections(api: Arc<ApiState>, listener: TcpListener) {
     ));
     let handshakes = FairPool::new(budget.handshake_count, Duration::ZERO);
     let hasher = RandomState::new();
+    let rate = HANDSHAKES_PER_SHARD_SECOND * api.shards.len() as u64;
+    let (mut limiter, origin) = (
+        RateLimiter::new(RateLimit::per_second(rate, rate)),
+        Instant::now(),
+    );
     for shard_index in (0..api.shards.len()).cycle() {
+        if !limiter.has_tokens(origin.elapsed()) {
+            sleep_until(origin + limiter.get_ready_time(1)).await;
+        }
+        limiter.consume_tokens(origin.elapsed(), 1);
         let permit = socket_permits.clone().acquire_owned().await;
         let accepted = listener.accept().await;
         let (stream, address) =

@@ -4,7 +4,7 @@ use std::{
     path::Path,
     sync::atomic::{
         AtomicU64,
-        Ordering::{Acquire, Relaxed, Release},
+        Ordering::{Acquire, Release},
     },
     time::{Duration, Instant},
 };
@@ -15,7 +15,7 @@ use tonic::Status;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
 use vatrena_types::Parameters;
 
-use crate::{ApiState, quota::VolumeQuota};
+use crate::ApiState;
 
 /// With `max_clock_skew_ms`, the age beyond which a state is not current. An idle network certifies
 /// a block each second.
@@ -30,16 +30,15 @@ const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
 /// Whether the node's state is recent enough to answer from. The age is computed at each check, so
 /// a process that resumes after a pause is not mistaken for current.
 pub(crate) struct Freshness {
-    started_at_ms: u64,
     max_age_ms: u64,
-    /// The timestamp of a certified block whose revocations are in force.
+    /// The timestamp of a certified block whose revocations are in force. It is 0 until the node
+    /// has a certified state from after its start.
     certified_at_ms: AtomicU64,
 }
 
 impl Freshness {
     pub fn new(parameters: &Parameters) -> Self {
         Self {
-            started_at_ms: get_unix_time_ms(),
             max_age_ms: MAX_STATE_AGE_MS + parameters.max_clock_skew_ms,
             certified_at_ms: 0.into(),
         }
@@ -48,7 +47,7 @@ impl Freshness {
     /// Fails with a retryable status unless the node is current.
     pub fn check_node(&self) -> Result<(), Status> {
         let certified_at_ms = self.certified_at_ms.load(Acquire);
-        if certified_at_ms < self.started_at_ms {
+        if certified_at_ms == 0 {
             return Err(Status::unavailable(
                 "the node has not caught up since it started",
             ));
@@ -101,11 +100,10 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .build()?;
-    let config = &api.context.config;
+    let (config, started_at_ms) = (&api.context.config, get_unix_time_ms());
     let mut certified_height = api.settlements.subscribe_height();
-    let mut volume_quotas: Vec<_> = (0..api.context.genesis.validators.len())
-        .map(|_| VolumeQuota::new(config.member_quota_mib_s << 20))
-        .collect();
+    let state_height = api.settlements.subscribe_state_height();
+    let mut has_caught_up = false;
     let mut review_at = Instant::now();
     while !api.context.supervisor.is_stopping() {
         // Read first, so that the ledger includes every revocation up to it.
@@ -117,23 +115,17 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         if has_changed || is_review_due {
             api.principals.review_credentials();
         }
-        if !config.anonymous_access {
-            let (now, is_live) = (
-                api.principals.get_time(),
-                api.freshness.check_node().is_ok(),
-            );
-            for (index, quota) in (0..).zip(&mut volume_quotas) {
-                let total_bytes = api.settlements.get_executed_bytes(index);
-                let is_over_volume = quota.record_total(now, total_bytes, is_live);
-                api.principals
-                    .get_member(index)
-                    .is_over_volume
-                    .store(is_over_volume, Relaxed);
-            }
-        }
-        // The age of the last readable block stands while a result record is being repaired.
-        if let Ok(Some(block)) = api.settlements.get_block(height) {
-            let timestamp_ms = block.get_certificate().statement.timestamp_ms;
+        let is_charged = !config.anonymous_access && api.freshness.check_node().is_ok();
+        let executed_bytes = api.settlements.list_executed_bytes();
+        api.volume_quotas
+            .record_totals(api.principals.get_time(), &executed_bytes, is_charged);
+        // Balances are proven from the certified state, which follows the certified results.
+        has_caught_up = has_caught_up || {
+            let state_height = *state_height.borrow();
+            find_timestamp(api, state_height.min(height))
+                .is_some_and(|timestamp_ms| timestamp_ms >= started_at_ms)
+        };
+        if has_caught_up && let Some(timestamp_ms) = find_timestamp(api, height) {
             api.freshness.certified_at_ms.store(timestamp_ms, Release);
         }
         if is_review_due {
@@ -147,6 +139,12 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
         });
     }
     Ok(())
+}
+
+/// Returns `None` unless the block's results are certified and readable.
+fn find_timestamp(api: &ApiState, height: u64) -> Option<u64> {
+    let block = api.settlements.get_block(height).ok()??;
+    Some(block.get_certificate().statement.timestamp_ms)
 }
 
 fn publish_report(api: &ApiState) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_types::Role;
 
 /// A transaction counts as at least this, for its entries in the indexes and the state.
 const MIN_TRANSACTION_BYTES: u64 = 512;
@@ -108,34 +109,59 @@ pub(crate) enum Charge {
     InvalidSignature,
 }
 
-/// Every validator executes the same log, so all of them apply this quota to the same total.
-pub(crate) struct VolumeQuota {
+/// Every validator executes the same log, so all of them apply these quotas to the same totals.
+/// There is one per member, and a last one that all issuers share.
+pub(crate) struct VolumeQuotas(Mutex<Vec<VolumeQuota>>);
+
+impl VolumeQuotas {
+    pub fn new(member_count: usize, bytes_per_second: u64) -> Self {
+        Self(Mutex::new(vec![
+            VolumeQuota::new(bytes_per_second);
+            member_count + 1
+        ]))
+    }
+
+    /// Takes the executed bytes since the process started. History that a node executes while it
+    /// catches up is not live, and is not charged.
+    pub fn record_totals(&self, now: Duration, totals: &[u64], is_live: bool) {
+        for (quota, &total_bytes) in self.0.lock().iter_mut().zip(totals) {
+            let new_bytes = total_bytes - std::mem::replace(&mut quota.recorded_bytes, total_bytes);
+            quota
+                .limiter
+                .consume_tokens(now, if is_live { new_bytes } else { 0 });
+        }
+    }
+
+    pub fn is_exhausted(&self, now: Duration, payer: Role) -> bool {
+        let quotas = self.0.lock();
+        let index = match payer {
+            Role::Customer { member, .. } | Role::Member { member } => member.into(),
+            Role::Issuer { .. } => quotas.len() - 1,
+        };
+        !quotas[index].limiter.has_tokens(now)
+    }
+}
+
+#[derive(Clone)]
+struct VolumeQuota {
     limiter: RateLimiter,
     recorded_bytes: u64,
 }
 
 impl VolumeQuota {
-    pub fn new(bytes_per_second: u64) -> Self {
+    fn new(bytes_per_second: u64) -> Self {
         let limit = RateLimit::with_burst_duration(bytes_per_second, VOLUME_BURST_DURATION);
         Self {
             limiter: RateLimiter::new(limit),
             recorded_bytes: 0,
         }
     }
-
-    /// Takes the member's executed bytes since the process started, and returns whether it is over
-    /// its quota. History that a node executes while it catches up is not charged.
-    pub fn record_total(&mut self, now: Duration, total_bytes: u64, is_live: bool) -> bool {
-        let new_bytes = total_bytes - std::mem::replace(&mut self.recorded_bytes, total_bytes);
-        if is_live {
-            self.limiter.consume_tokens(now, new_bytes);
-        }
-        !self.limiter.has_tokens(now)
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use vatrena_types::testing::get_euro;
+
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -159,11 +185,25 @@ mod tests {
 
     #[test]
     fn volume_is_limited_to_the_rate_and_ignores_history() {
-        let mut quota = VolumeQuota::new(1_000);
-        assert!(!quota.record_total(SECOND, 1_000_000, false));
-        assert!(!quota.record_total(SECOND, 1_009_000, true));
-        assert!(quota.record_total(SECOND, 1_012_000, true));
-        assert!(quota.record_total(3 * SECOND, 1_012_000, true));
-        assert!(!quota.record_total(4 * SECOND, 1_012_000, true));
+        let quotas = VolumeQuotas::new(1, 1_000);
+        let (member, issuer) = (
+            Role::Member { member: 0 },
+            Role::Issuer {
+                currency: get_euro(),
+            },
+        );
+        for (time_s, total_bytes, is_live, is_exhausted) in [
+            (1, 1_000_000, false, false),
+            (1, 1_009_000, true, false),
+            (1, 1_012_000, true, true),
+            (3, 1_012_000, true, true),
+            (4, 1_012_000, true, false),
+        ] {
+            quotas.record_totals(time_s * SECOND, &[total_bytes, 0], is_live);
+            assert_eq!(quotas.is_exhausted(time_s * SECOND, member), is_exhausted);
+            assert!(!quotas.is_exhausted(time_s * SECOND, issuer));
+        }
+        quotas.record_totals(4 * SECOND, &[1_012_000, 20_000], true);
+        assert!(quotas.is_exhausted(4 * SECOND, issuer));
     }
 }

@@ -3,13 +3,13 @@
 //! That state may be behind, so no transaction is refused for good on its word. One that is expected
 //! to fail is stored all the same, at a cost in quota, and gets its outcome from the ledger.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use vatrena_client::proto::Refusal;
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
 use vatrena_runtime::get_unix_time_ms;
-use vatrena_types::{Operation, Outcome, Role, Transaction, ValidatorIndex};
+use vatrena_types::{Operation, Outcome, Role, Transaction};
 
 use crate::{
     ApiState, access::Principal, admission::refuse_over_quota, quota::Charge, session::Ticket,
@@ -24,9 +24,23 @@ const REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
 enum Forecast {
     /// An executed transaction has consumed its sequence or one of its ids.
     Replay,
-    Failure,
-    /// With the member that holds the payer's account, unless that is an issuer's.
-    Success(Option<ValidatorIndex>),
+    Unauthorized,
+    Authorized {
+        payer: Role,
+        is_failure_expected: bool,
+    },
+}
+
+impl Forecast {
+    fn is_failure_expected(self) -> bool {
+        !matches!(
+            self,
+            Self::Authorized {
+                is_failure_expected: false,
+                ..
+            }
+        )
+    }
 }
 
 pub(crate) enum Verdict {
@@ -89,7 +103,7 @@ impl Screener {
                         Verdict::Refuse(refuse_over_quota(reason))
                     }
                     _ => {
-                        if forecast == Forecast::Failure {
+                        if forecast.is_failure_expected() {
                             principal
                                 .apply_charge(now, Charge::Failure(transaction.get_bytes().len()));
                             ticket.is_failure_charged = true;
@@ -110,8 +124,13 @@ impl Screener {
         now: Duration,
     ) -> bool {
         let body = transaction.get_body();
-        let (Operation::RevokeCredential { .. }, Forecast::Success(Some(member))) =
-            (body.operation, forecast)
+        let (
+            Operation::RevokeCredential { .. },
+            Forecast::Authorized {
+                payer: Role::Member { member },
+                is_failure_expected: false,
+            },
+        ) = (body.operation, forecast)
         else {
             return false;
         };
@@ -129,19 +148,15 @@ fn find_exhaustion(
     forecast: Forecast,
     now: Duration,
 ) -> Option<String> {
-    if let Forecast::Success(Some(member)) = forecast
-        && api
-            .principals
-            .get_member(member)
-            .is_over_volume
-            .load(Relaxed)
+    if let Forecast::Authorized { payer, .. } = forecast
+        && api.volume_quotas.is_exhausted(now, payer)
     {
         let quota_mib_s = api.context.config.member_quota_mib_s;
         return Some(format!(
             "the payer's member exceeds member_quota_mib_s, which is {quota_mib_s}"
         ));
     }
-    principal.find_exhaustion(now, forecast == Forecast::Failure)
+    principal.find_exhaustion(now, forecast.is_failure_expected())
 }
 
 fn forecast_outcome(
@@ -154,12 +169,9 @@ fn forecast_outcome(
     match ledger.authorize_transaction(transaction, now_ms, used_ids) {
         Ok(index) => {
             let payer = &ledger.get_accounts()[index as usize];
-            match (is_likely_to_settle(ledger, payer, transaction), payer.role) {
-                (false, _) => Forecast::Failure,
-                (true, Role::Customer { member, .. } | Role::Member { member }) => {
-                    Forecast::Success(Some(member))
-                }
-                (true, Role::Issuer { .. }) => Forecast::Success(None),
+            Forecast::Authorized {
+                payer: payer.role,
+                is_failure_expected: !is_likely_to_settle(ledger, payer, transaction),
             }
         }
         // A forgery takes the same path whether or not its claim is consumed.
@@ -168,7 +180,7 @@ fn forecast_outcome(
         {
             Forecast::Replay
         }
-        Err(_) => Forecast::Failure,
+        Err(_) => Forecast::Unauthorized,
     }
 }
 

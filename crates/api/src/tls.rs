@@ -151,3 +151,49 @@ impl ClientCertVerifier for KeyPossessionVerifier {
         self.algorithms.supported_schemes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use tokio_rustls::{
+        TlsConnector,
+        rustls::pki_types::{PrivateKeyDer, pem::PemObject},
+    };
+    use vatrena_client::{Credential, Grant};
+    use vatrena_network::tls::{build_client_config, get_server_name};
+    use vatrena_types::{
+        Digest,
+        testing::{derive_key, parse_account},
+    };
+
+    use super::*;
+
+    /// A validator sees the certificates of other members' clients, but not their keys.
+    #[tokio::test]
+    async fn a_certificate_is_of_no_use_without_its_key() {
+        let node_key = derive_key("validator-0");
+        let acceptor = TlsAcceptor::new(&node_key, true).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let grant = Grant::create_unrestricted(Digest::ZERO, parse_account("member-0"));
+        let [seen, own] =
+            [(); 2].map(|()| Credential::issue_pem(grant.clone(), &[derive_key("member-0")]));
+        for (key_file, is_accepted) in [(&seen, true), (&own, false)] {
+            let certificate = CertificateDer::from_pem_slice(seen.as_bytes()).unwrap();
+            let key = PrivateKeyDer::from_pem_slice(key_file.as_bytes()).unwrap();
+            let key = aws_lc_rs::sign::any_supported_type(&key).unwrap();
+            let mut config = build_client_config(&node_key.get_public_key());
+            config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(CertifiedKey::new(
+                vec![certificate],
+                key,
+            )));
+            let stream = TcpStream::connect(listener.local_addr().unwrap())
+                .await
+                .unwrap();
+            let (_client, result) = tokio::join!(
+                TlsConnector::from(Arc::new(config)).connect(get_server_name(), stream),
+                acceptor.accept_stream(listener.accept().await.unwrap().0),
+            );
+            assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+        }
+    }
+}

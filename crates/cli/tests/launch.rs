@@ -46,6 +46,7 @@ fn check_credentials(directory: &Path) {
         ("ledger", "read-own"),
         ("payroll", "submit"),
         ("auditor", "read-all"),
+        ("treasury", "submit,read-own"),
     ] {
         let system = directory.join(name);
         fs::create_dir_all(system.join("keys")).unwrap();
@@ -64,6 +65,12 @@ fn check_credentials(directory: &Path) {
         }
         fs::write(system.join("client.toml"), config).unwrap();
     }
+    // The payee is at another bank, and the amount is more than bob has.
+    fs::write(
+        directory.join("treasury/rent.csv"),
+        "payer,payee,amount\nbob,alice,500.00\n",
+    )
+    .unwrap();
     let pay = "pay --from bob --to bob --amount 1";
     for (name, arguments, exit_code, expected) in [
         ("stranger", "statement alice", 1, "presented no credential"),
@@ -71,6 +78,19 @@ fn check_credentials(directory: &Path) {
         ("ledger", "statement bob", 0, "payment,alice,12.50,12.50"),
         ("ledger", "statement alice", 1, "cannot read account alice"),
         ("ledger", pay, 4, "lacks the scope submit"),
+        (
+            "treasury",
+            "pay-file rent.csv --batch-id rent",
+            3,
+            "insufficient_funds",
+        ),
+        (
+            "treasury",
+            "pay --from bob --to bob --amount 1 --reference r1",
+            0,
+            "settled",
+        ),
+        ("treasury", "lookup --reference r1", 0, "settled"),
         ("payroll", pay, 0, "settled"),
         ("payroll", "balance bob", 1, "cannot read account bob"),
         ("auditor", "statement alice", 0, "issue,issuer-eur,100.00"),

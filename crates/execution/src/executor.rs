@@ -113,16 +113,19 @@ impl Executor {
 
     fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
         let transactions = batch.get_transactions();
-        let mut ledger = self.shared.ledger.lock();
+        let mut ledger = self.shared.ledger.write();
         let executions = ledger.execute_batch(transactions, block.timestamp_ms, &mut self.used_ids);
         let mut executed_bytes = self.shared.executed_bytes.lock();
         for (transaction, execution) in transactions.iter().zip(&executions) {
             let role = execution
                 .consumer
                 .map(|index| ledger.get_accounts()[index as usize].role);
-            if let Some(Role::Customer { member, .. } | Role::Member { member }) = role {
-                executed_bytes[usize::from(member)] += transaction.get_bytes().len() as u64;
-            }
+            let index = match role {
+                Some(Role::Customer { member, .. } | Role::Member { member }) => member.into(),
+                Some(Role::Issuer { .. }) => executed_bytes.len() - 1,
+                None => continue,
+            };
+            executed_bytes[index] += transaction.get_bytes().len() as u64;
         }
         drop((executed_bytes, ledger));
         for (transaction, execution) in transactions.iter().zip(&executions) {
@@ -182,7 +185,9 @@ impl Executor {
             0,
         )?;
         if is_checkpoint {
-            let changes = self.shared.ledger.lock().take_changes();
+            // The copy takes milliseconds, during which the API screens payments against the ledger.
+            let indexes = self.shared.ledger.write().take_changed_indexes();
+            let changes = self.shared.ledger.read().copy_accounts(&indexes);
             // The block cannot be complete before its state is hashed, so it is still the newest entry.
             if let Some(size_bytes) = self.shared.backlog.0.lock().back_mut() {
                 *size_bytes += changes.len() * BYTES_PER_CHANGE;

@@ -79,7 +79,7 @@ fn read_entries(
             Err(LogError::Unavailable { .. }) => return Ok(None),
             batch => batch?,
         };
-        let ledger = shared.ledger.lock();
+        let ledger = shared.ledger.read();
         for (transaction, outcome) in batch.get_transactions().iter().zip(&results.outcomes) {
             if outcome.consumes_sequence() {
                 let body = transaction.get_body();

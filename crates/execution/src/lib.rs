@@ -54,11 +54,11 @@ const BACKLOG_QUEUE_BYTES: usize = 16 << 20;
 /// What the execution threads and the [`Settlements`] handles share.
 struct Shared {
     /// The newest executed state. The executor locks it for one batch at a time.
-    ledger: Mutex<Ledger>,
+    ledger: RwLock<Ledger>,
     index: SequenceIndex,
     results: ResultStore,
     backlog: Backlog,
-    /// Per member, for the API's quotas.
+    /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
     certified_state: RwLock<CertifiedState>,
     certified_state_height: watch::Sender<u64>,
@@ -103,14 +103,14 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         index: SequenceIndex::open(context.directory.get_sequence_index_directory(), height + 1)?,
         results,
         backlog: Backlog::default(),
-        executed_bytes: Mutex::new(vec![0; context.genesis.validators.len()]),
+        executed_bytes: Mutex::new(vec![0; context.genesis.validators.len() + 1]),
         certified_state: RwLock::new(CertifiedState::new(
             ledger.get_accounts().to_vec(),
             tree.clone(),
             certificate,
         )),
         certified_state_height: watch::Sender::new(height),
-        ledger: Mutex::new(ledger),
+        ledger: RwLock::new(ledger),
     });
     let (certifier_sender, certifier_receiver) = context
         .supervisor

@@ -9,9 +9,7 @@ use vatrena_storage::{
     FinalizedLog, LanePosition, LogError,
     sequence_index::{Key, Lookup, Position},
 };
-use vatrena_types::{
-    AccountProof, Batch, Claim, IdDigest, SettlementReceipt, Transaction, ValidatorIndex,
-};
+use vatrena_types::{AccountProof, Batch, Claim, IdDigest, SettlementReceipt, Transaction};
 
 use super::Shared;
 
@@ -132,7 +130,7 @@ impl Settlements {
     /// Passes the newest executed state, which is not certified yet, to `read`. The executor waits
     /// meanwhile. Blocks.
     pub fn read_ledger<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
-        read(&self.shared.ledger.lock())
+        read(&self.shared.ledger.read())
     }
 
     /// Returns whether the index has the id. While it is being rebuilt, it may lack a used one. Blocks.
@@ -141,10 +139,10 @@ impl Settlements {
         matches!(lookup, Ok(Lookup::Found(_)))
     }
 
-    /// Returns the size of the transactions that `member` and its customers have had executed since
-    /// the process started.
-    pub fn get_executed_bytes(&self, member: ValidatorIndex) -> u64 {
-        self.shared.executed_bytes.lock()[usize::from(member)]
+    /// Returns the size of the authorized transactions executed since the process started: of each
+    /// member with its customers, and last of all issuers.
+    pub fn list_executed_bytes(&self) -> Vec<u64> {
+        self.shared.executed_bytes.lock().clone()
     }
 
     /// Returns `None` if the stored batch does not match the block's results.
@@ -182,7 +180,7 @@ impl Settlements {
             Claim::Payment { member, ref id } => Key::from_id(id.compute_digest(member)),
             // The ledger filters out unused sequences, so a miss does not have to read every run.
             Claim::Sequence { payer, sequence } => {
-                match self.shared.ledger.lock().find_account(&payer) {
+                match self.shared.ledger.read().find_account(&payer) {
                     Some((index, account)) if account.sequences.contains_sequence(sequence) => {
                         Key::from_sequence(index, sequence)
                     }

@@ -170,6 +170,12 @@ impl Ledger {
 
     /// Returns the accounts that changed since the last call, in ascending order of index.
     pub fn take_changes(&mut self) -> Vec<(AccountIndex, AccountState)> {
+        let indexes = self.take_changed_indexes();
+        self.copy_accounts(&indexes)
+    }
+
+    /// The first half of [`Self::take_changes`], and the only one that needs exclusive access.
+    pub fn take_changed_indexes(&mut self) -> Vec<AccountIndex> {
         let mut indexes = Vec::new();
         for (word, first_index) in self.changed_bitmap.iter_mut().zip((0..).step_by(64)) {
             while *word != 0 {
@@ -177,6 +183,10 @@ impl Ledger {
                 *word &= *word - 1;
             }
         }
+        indexes
+    }
+
+    pub fn copy_accounts(&self, indexes: &[AccountIndex]) -> Vec<(AccountIndex, AccountState)> {
         let mut changes = Vec::with_capacity(indexes.len());
         for group in indexes.chunks(2 * PREFETCH_TRANSACTIONS) {
             let accounts = group.iter().map(|&index| self.get_account(index));

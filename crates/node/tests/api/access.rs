@@ -1,15 +1,20 @@
 //! P10: only a client with a member's credential submits or reads, and only within its scope.
 
+use std::sync::Arc;
+
 use futures_util::stream;
 use tonic::{Code, Status};
+use vatrena_api::ApiFilter;
 use vatrena_client::{
     Client, ClientGroup, ClientOptions, Credential, Grant, LogContent, Scope, SubmitError,
     proto::{
         GetAccountRequest, GetCertificateRequest, GetHeadRequest, GetSettlementRequest,
-        GetStatusRequest, ReadLogRequest, submit_response::Event,
+        GetStatusRequest, ReadLogRequest, ReadLogResponse, read_log_response::Item,
+        submit_response::Event,
     },
     transport::RpcClient,
 };
+use vatrena_node::Hooks;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
     Digest, Operation, Outcome, Transaction, TransactionBody,
@@ -259,6 +264,57 @@ async fn a_scoped_reader_sees_its_own_member_and_learns_nothing_of_others() {
     );
 }
 
+/// Ends each block's settlements before the first.
+struct SettlementOmitter;
+
+impl ApiFilter for SettlementOmitter {
+    fn filter_log_response(&self, response: &mut ReadLogResponse) {
+        if let Some(item @ Item::Settlement(_)) = &mut response.item {
+            *item = Item::EndOfSettlements(Default::default());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_byzantine_validator_cannot_hide_a_payment_from_a_scoped_reader() {
+    let mut cluster = start_with_two_banks().await;
+    cluster.nodes.pop().unwrap().stop_threads().unwrap();
+    cluster.start_next_node_with(Hooks {
+        api_filter: Some(Arc::new(SettlementOmitter)),
+        ..Hooks::default()
+    });
+    let byzantine_index = VALIDATOR_COUNT as u16 - 1;
+    cluster.wait_for_validator(byzantine_index).await;
+    let settled = cluster
+        .client
+        .get_settlement(parse_account("alice"), 2)
+        .await
+        .unwrap()
+        .unwrap();
+    let credential = cluster.issue_credential("member-1", &[Scope::ReadOwn]);
+    let client = cluster
+        .create_client(&credential)
+        .get_group()
+        .create_client(ClientOptions {
+            preferred_validator: Some(byzantine_index),
+            ..ClientOptions::default()
+        });
+    let block = client
+        .read_log(settled.get_height(), LogContent::Settlements)
+        .read_block()
+        .await
+        .unwrap();
+    assert_eq!(
+        block.settlements.is_empty(),
+        block.validator_index == byzantine_index
+    );
+    let mut reader = client.read_scoped_log(settled.get_height(), LogContent::Outcomes);
+    assert_eq!(
+        reader.read_block().await.unwrap().settlements,
+        [settled.receipt]
+    );
+}
+
 #[tokio::test]
 async fn a_submitter_learns_only_the_outcomes_of_what_it_submits() {
     let cluster = start_with_two_banks().await;
@@ -329,7 +385,7 @@ async fn a_submitter_learns_only_the_outcomes_of_what_it_submits() {
     }
 }
 
-/// Waits until a log stream and a Submit stream, which were open before, end with `expected`.
+/// Opens a log stream and a Submit stream. The returned future waits until they end with `expected`.
 async fn open_streams(
     mut rpc_client: RpcClient,
     expected: &'static str,

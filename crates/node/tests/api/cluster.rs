@@ -236,12 +236,17 @@ impl Cluster {
 
     /// Starts the validator after the running ones, on an empty disk unless `keeps_data`.
     pub fn start_next_node(&mut self, keeps_data: bool) {
-        let directory = get_node_directory(self.directory.path(), self.nodes.len());
         if !keeps_data {
+            let directory = get_node_directory(self.directory.path(), self.nodes.len());
             std::fs::remove_dir_all(directory.get_data_directory()).unwrap();
         }
+        self.start_next_node_with(Hooks::default());
+    }
+
+    pub fn start_next_node_with(&mut self, hooks: Hooks) {
+        let directory = get_node_directory(self.directory.path(), self.nodes.len());
         self.nodes
-            .push(Node::start_threads(&directory.0, Hooks::default()).unwrap());
+            .push(Node::start_threads(&directory.0, hooks).unwrap());
     }
 
     /// Applies `edit` to the settings of the first validator, from its next start.
