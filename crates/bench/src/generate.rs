@@ -112,10 +112,7 @@ fn build_parameters(workload: &Workload) -> Result<Parameters> {
     parameters.block_interval_ms = workload
         .block_interval_ms
         .unwrap_or(parameters.block_interval_ms);
-    let mut overrides = workload.parameters.clone();
-    overrides
-        .extend((workload.commit_rule.clone()).map(|rule| ("commit_rule".into(), rule.into())));
-    override_fields(parameters, &overrides)
+    override_fields(parameters, &workload.parameters)
 }
 
 fn build_node_config(plan: &Plan, validator: usize) -> Result<NodeConfig> {

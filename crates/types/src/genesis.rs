@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    io,
     net::{Ipv4Addr, Ipv6Addr},
     num::NonZeroU16,
 };
@@ -14,7 +15,7 @@ use crate::{
     MemberProfile, PublicKey, ValidatorIndex, encode,
 };
 
-/// Version 1 has no directory of members.
+/// Version 1 has `commit_rule`, and no directory of members.
 pub const GENESIS_VERSION: u32 = 2;
 
 const MAX_DECIMALS: u8 = 9;
@@ -51,22 +52,28 @@ pub enum GenesisError {
         "a genesis file of version 1 has no [[member]] tables; its network adopts a directory with `vatrena member approve`"
     )]
     DirectoryInVersion1,
+    #[error("genesis version is {0}; version 1 requires commit_rule, and no later version has it")]
+    CommitRule(u32),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
 }
 
-/// When a validator votes and commit-votes; see `docs/protocol.md`.
+/// A parameter of genesis version 1 that is part of the chain id and has no other effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
 #[serde(rename_all = "snake_case")]
-pub enum CommitRule {
-    /// The leader selects `Wide` or `Narrow` for each round.
+pub enum LegacyCommitRule {
     Adaptive,
-    /// Vote after (n + f) / 2 + 1 echoes, or 2Δ.
     Wide,
-    /// Vote after n + f - q + 1 echoes, or Δ.
     Narrow,
-    /// Vote with the echo; commit-vote 2Δ after the quorum certificate, or at once on n votes.
     AlterBft,
+}
+
+/// Writes the rule without the tag of an option, as version 1 did.
+fn encode_legacy_rule(
+    rule: &Option<LegacyCommitRule>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    rule.map_or(Ok(()), |rule| BorshSerialize::serialize(&rule, writer))
 }
 
 /// Protocol parameters. The file states all of them, so no release can change a network's values.
@@ -85,7 +92,10 @@ pub struct Parameters {
     pub availability_ttl_ms: u64,
     /// The bound on the difference between two wall clocks. Agreement does not depend on it.
     pub max_clock_skew_ms: u64,
-    pub commit_rule: CommitRule,
+    /// Present exactly in a file of version 1.
+    #[serde(rename = "commit_rule")]
+    #[borsh(serialize_with = "encode_legacy_rule")]
+    pub legacy_commit_rule: Option<LegacyCommitRule>,
 }
 
 impl Parameters {
@@ -107,7 +117,7 @@ impl Parameters {
             startup_timeout_ms: delta_ms.saturating_mul(20).max(5_000),
             availability_ttl_ms: delta_ms.saturating_mul(60).max(10_000),
             max_clock_skew_ms: 1_000,
-            commit_rule: CommitRule::Adaptive,
+            legacy_commit_rule: None,
         }
     }
 }
@@ -185,6 +195,9 @@ impl Genesis {
             return Err(GenesisError::UnsupportedVersion(self.version));
         }
         let parameters = &self.parameters;
+        if parameters.legacy_commit_rule.is_some() != (self.version == 1) {
+            return Err(GenesisError::CommitRule(self.version));
+        }
         check_range(
             "validator count",
             self.validators.len() as u64,

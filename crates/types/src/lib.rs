@@ -50,7 +50,7 @@ pub use execution::{
     hash_result, hash_results,
 };
 pub use genesis::{
-    CommitRule, Currency, GENESIS_VERSION, Genesis, GenesisError, Parameters, Validator,
+    Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,
     is_valid_host,
 };
 pub use height_set::HeightSet;

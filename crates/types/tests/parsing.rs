@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use vatrena_types::{
-    AmountError, Batch, Digest, Genesis, MAX_TRANSACTION_BYTES, PaymentDetails, SignedBatchHeader,
-    Transaction, TransactionError, encode, format_amount, parse_amount,
+    AmountError, Batch, Digest, Genesis, GenesisError, LegacyCommitRule, MAX_TRANSACTION_BYTES,
+    PaymentDetails, SignedBatchHeader, Transaction, TransactionError, encode, format_amount,
+    parse_amount,
     testing::{TestNetwork, derive_key},
 };
 
@@ -201,7 +202,48 @@ fn the_chain_id_covers_the_directory_which_version_1_cannot_have() {
     genesis = add_profiles("BANKAAAA").unwrap();
     assert_ne!(genesis.compute_chain_id(), chain_id);
     genesis.version = 1;
-    assert!(genesis.validate_fields().is_err());
+    genesis.parameters.legacy_commit_rule = Some(LegacyCommitRule::Wide);
+    assert!(matches!(
+        genesis.validate_fields(),
+        Err(GenesisError::DirectoryInVersion1)
+    ));
+}
+
+/// The expected values are from `vatrena genesis show` of version 0.1.0.
+#[test]
+fn a_version_1_file_keeps_its_chain_id_with_every_commit_rule() {
+    let text = include_str!("../../cli/tests/fixtures/0.1.0/genesis.toml");
+    for (rule, expected) in [
+        (
+            "adaptive",
+            "c1ddf10d9e6faa5168cc5015219ea8f167b3775d8cb898d190891520a8e6264e",
+        ),
+        (
+            "wide",
+            "6248aeac8759569e9b0b35197c55b86d7afc2a62f14fdd5e0a565607c7fc23c2",
+        ),
+        (
+            "narrow",
+            "2d45dd2917129fb47495ce586f8e3dbd2f94c33979e8847ff3fc26e434cbf179",
+        ),
+        (
+            "alter_bft",
+            "c15d38f474d4b9b7354b19e35ccb91fc1f5a1474628e16adf6acf85404549bdb",
+        ),
+    ] {
+        let text = text.replace("\"adaptive\"", &format!("{rule:?}"));
+        let genesis = Genesis::parse_toml(&text).unwrap();
+        assert_eq!(genesis.compute_chain_id().to_string(), expected);
+        assert_eq!(genesis.format_toml(), text);
+        let error = Genesis::parse_toml(&text.replace("version = 1", "version = 2")).unwrap_err();
+        assert!(matches!(error, GenesisError::CommitRule(2)), "{error}");
+    }
+    assert!(
+        !TestNetwork::new(1)
+            .genesis
+            .format_toml()
+            .contains("commit_rule")
+    );
 }
 
 #[test]

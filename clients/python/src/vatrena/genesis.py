@@ -16,7 +16,7 @@ from .errors import FormatError
 
 _VERSIONS = (1, 2)
 _MAX_AMOUNT = 2**63 - 1
-# The values of `commit_rule`, in the order of their tags. Only the chain id depends on it.
+# The values of version 1's `commit_rule`, in tag order. Only the chain id depends on it.
 _COMMIT_RULES = ("adaptive", "wide", "narrow", "alter_bft")
 
 

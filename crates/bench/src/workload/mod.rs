@@ -25,8 +25,6 @@ pub struct Workload {
     #[serde(default = "get_default_delta_ms")]
     pub delta_ms: u64,
     pub block_interval_ms: Option<u64>,
-    /// Shorthand for `commit_rule` in `parameters`.
-    pub commit_rule: Option<String>,
     /// A correctly signed payment that waits longer for its settlement is a violation of P9.
     pub max_wait_ms: Option<f64>,
     /// Whether the clients of one load process share verified certificates, scores of the validators

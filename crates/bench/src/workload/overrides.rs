@@ -20,9 +20,6 @@ pub struct Overrides {
     /// Seed of keys, traffic, link delays and random faults
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Commit rule of the genesis file
-    #[arg(long)]
-    pub commit_rule: Option<String>,
     /// A key of every validator's configuration file; dots separate table names
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub node_settings: Vec<String>,
@@ -43,7 +40,6 @@ impl Overrides {
         }
         workload.validators = self.validators.unwrap_or(workload.validators);
         workload.seed = self.seed.unwrap_or(workload.seed);
-        workload.commit_rule = self.commit_rule.clone().or(workload.commit_rule);
         let original_duration_s: f64 = workload.phases.iter().map(|phase| phase.duration_s).sum();
         for phase in &mut workload.phases {
             if let Some(rate) = self.rate {

@@ -12,7 +12,7 @@ use vatrena_types::merkle::{self, MerkleTree};
 use vatrena_types::testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account};
 use vatrena_types::{
     Account, AccountProof, AccountStatus, Batch, BlockHeader, CommitProof, CommitReceipt,
-    CommitRule, CommitVote, Digest, Operation, Outcome, Parameters, PublicKey, Receipt,
+    CommitVote, Digest, LegacyCommitRule, Operation, Outcome, Parameters, PublicKey, Receipt,
     ResultCertificate, ResultHeader, Role, SequenceSet, SettlementProof, SettlementReceipt,
     Signature, Signer, StateHeader, Transaction, TransactionBody, Vote, encode, hash_batch_results,
     hash_result,
@@ -63,7 +63,7 @@ fn create_network(name: &str, version: u32) -> TestNetwork {
         startup_timeout_ms: 5_000,
         availability_ttl_ms: 10_000,
         max_clock_skew_ms: 1_000,
-        commit_rule: CommitRule::Narrow,
+        legacy_commit_rule: (version == 1).then_some(LegacyCommitRule::Narrow),
     };
     let committee = Arc::new(genesis.build_committee());
     let signers = (0..4)
