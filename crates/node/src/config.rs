@@ -100,7 +100,7 @@ impl NodeConfig {
 
     pub fn read_file(path: &Path) -> Result<Self> {
         parse_file(path, |text| {
-            let config: Self = toml::from_str(text)?;
+            let config: Self = toml::from_str(&blank_retired_keys(text))?;
             config.validate_fields()?;
             Ok(config)
         })
@@ -161,6 +161,16 @@ impl NodeConfig {
         }
         Ok(())
     }
+}
+
+/// Blanks the keys that version 0.1.0 wrote into every `node.toml`, and that no longer select anything.
+/// The lines remain, so that errors have the right line numbers.
+fn blank_retired_keys(text: &str) -> String {
+    let blank_line = |line| match str::split_once(line, '=').map(|(key, _)| key.trim()) {
+        Some("vote_routing" | "dissemination") => "\n",
+        _ => line,
+    };
+    text.split_inclusive('\n').map(blank_line).collect()
 }
 
 /// Reads and validates a genesis file.
