@@ -25,7 +25,7 @@ A general store pays for things that this index does not need.
   the index needs no cursor of its own.
 - **No ordered memory table.** Nothing scans, so a hash table is sorted once, on another thread.
 - **No updates or deletions**, so merges are plain concatenations in key order.
-- **No Bloom filters.** The ledger's sequence ranges already say exactly whether a sequence was used. Filters would also
+- **No Bloom filters for sequences** (payment ids have them; see `payment-ids.md`). The ledger's sequence ranges already say exactly whether a sequence was used. Filters would also
   grow without bound, as would a fence pointer per page; a run keeps at most 8,192 fences and bisects on disk between them.
 
 Differences from the previous entry, as variable-length integers, make an entry 7 bytes instead of 24.
