@@ -5,9 +5,7 @@ mod harness;
 use std::fs;
 
 use harness::cluster::Cluster;
-use harness::{Signal, wait_until};
-
-const EVIDENCE_PATH: &str = "validator-0/data/evidence/chain-fork.evidence";
+use harness::{Signal, reserve_ports, wait_until};
 
 fn wait_for_height(cluster: &Cluster, name: &str, height: u64) -> u64 {
     let read_height = || {
@@ -19,8 +17,8 @@ fn wait_for_height(cluster: &Cluster, name: &str, height: u64) -> u64 {
     read_height()
 }
 
-#[test]
-fn validator_halts_when_a_majority_with_lost_disks_finalizes_another_chain() {
+/// Leaves validator 0 stopped with one chain, while the other two run with another.
+fn create_forked_cluster() -> Cluster {
     let mut cluster = Cluster::create_stopped(3);
     cluster.start_validators();
     cluster.send_payments(1);
@@ -34,28 +32,58 @@ fn validator_halts_when_a_majority_with_lost_disks_finalizes_another_chain() {
         cluster.start_node(name);
     }
     wait_for_height(&cluster, "validator-1", height);
+    cluster
+}
 
+/// Starts validator 0. Either side may be the first to meet the other's certificate.
+fn assert_first_node_halts(mut cluster: Cluster) {
+    cluster.start_node("validator-0");
+    let mut halted_name = None;
+    wait_until("a validator exits", || {
+        let mut processes = cluster.processes.iter_mut();
+        halted_name =
+            processes.find_map(|(name, process)| (!process.is_running()).then(|| name.clone()));
+        halted_name.is_some()
+    });
+    let name = halted_name.unwrap();
+    assert_halts(&mut cluster, &name, "two blocks are finalized at height");
     cluster
-        .run_command("node --dir validator-0")
-        .assert_exit(5)
-        .assert_contains("two blocks are finalized at height");
-    cluster
-        .run_command(&format!("evidence --genesis genesis.toml {EVIDENCE_PATH}"))
+        .run_command(&format!(
+            "evidence --genesis genesis.toml {name}/data/evidence/chain-fork.evidence"
+        ))
         .assert_exit(0)
         .assert_contains("valid: two blocks are finalized");
 
-    for name in ["validator-1", "validator-2"] {
-        cluster.stop_node(name, Signal::TERM);
-    }
-    cluster
-        .run_command("node --dir validator-0")
-        .assert_exit(5)
-        .assert_contains("chain-fork.evidence");
+    // With its peers gone, only the file can stop it again.
+    cluster.processes.clear();
+    cluster.start_node(&name);
+    assert_halts(&mut cluster, &name, "chain-fork.evidence");
+}
 
+#[track_caller]
+fn assert_halts(cluster: &mut Cluster, name: &str, expected_message: &str) {
+    let mut process = cluster.processes.remove(name).unwrap();
+    let exit_code = process.wait_for_exit().code().unwrap();
+    let output = process.read_output();
     let service = include_str!("../../../deploy/vatrena.service");
     assert!(
-        service
-            .lines()
-            .any(|line| line == "RestartPreventExitStatus=5")
+        service.contains(&format!("\nRestartPreventExitStatus={exit_code}\n")),
+        "exit code {exit_code}: {output}"
     );
+    assert!(output.contains(expected_message), "{output}");
+}
+
+#[test]
+fn validator_halts_when_a_majority_with_lost_disks_finalizes_another_chain() {
+    assert_first_node_halts(create_forked_cluster());
+}
+
+#[test]
+fn validator_without_control_connections_halts_during_catch_up() {
+    let cluster = create_forked_cluster();
+    // The validators with higher indexes dial, and no longer find this one.
+    cluster.edit_config("validator-0", |config| {
+        config.control_listen.set_port(reserve_ports(1))
+    });
+    assert_first_node_halts(cluster);
 }
