@@ -27,7 +27,7 @@ contradicted the store for an invalid response, and never compared a fetched blo
 `HeaderSync` is the one place that compares, and every source leads there: consensus, a catch-up response, a header from a peer's
 write-ahead log, a bare certificate for an old height, and a result certificate.
 
-Two things went wrong on the way.
+Three things went wrong on the way.
 
 - The first version left out result certificates. A node that restarts with an uncertified block asks for its certificate at once, long
   before header catch-up notices a stall, and would have exited with status 1 and no evidence.
@@ -35,6 +35,9 @@ Two things went wrong on the way.
   certificate of that height; the certificate verified, and nothing checked that it named a *different* hash. The unit tests had forged
   certificates and real forks, but not this mixture. The simulator found it within minutes of first running the real machine. A check
   that stops the node for good is itself a way to halt the ledger, and needs hostile tests as much as a voting rule does.
+- The test with real processes failed in 5 of 8 runs with evidence that proved nothing. After a restart, consensus finalized the other
+  side's certificate for a height that the block store already had, emitted nothing, and then reported its own chain as the contradiction.
+  It now has every such certificate compared with the store.
 
 ## Delays on a payment's path
 

@@ -151,6 +151,17 @@ impl Consensus {
         headers: Vec<BlockHeader>,
     ) {
         self.has_forked = true;
+        // The node's log may lack the block, and then needs its certificate for the evidence.
+        let pending = self
+            .finality
+            .pending
+            .values()
+            .map(|pending| &pending.certificate);
+        let own_certificate = pending
+            .chain(&self.finality.certificate)
+            .find(|own| own.statement.0 == finalized);
+        self.actions
+            .extend(own_certificate.cloned().map(Action::CheckCertificate));
         self.actions.push_back(Action::SafetyViolation {
             finalized,
             certificate,
@@ -204,6 +215,11 @@ impl Consensus {
         if lowest.height == previous.height + 1 && lowest.parent != previous.hash {
             self.report_fork(previous, certificate, chain.into_iter().rev().collect());
             return;
+        }
+        if tip.height <= self.headers.stored.contiguous {
+            // No block is emitted, so nothing else compares this one with the node's log.
+            self.actions
+                .push_back(Action::CheckCertificate(certificate.clone()));
         }
         for header in chain.into_iter().rev() {
             if self.finality.recent_blocks.len() == MAX_REMEMBERED_BLOCKS {

@@ -420,7 +420,16 @@ impl HeaderSync {
         ));
     }
 
-    fn halt_with(&mut self, evidence: Box<ForkEvidence>) {
+    fn halt_with(&mut self, mut evidence: Box<ForkEvidence>) {
+        // Two certificates can contradict each other before the block of either is stored.
+        let mut unchecked = self.unchecked_certificates.iter();
+        evidence.own = evidence.own.take().or_else(|| {
+            let (_, certificate) = unchecked.find(|((height, _), _)| *height == evidence.height)?;
+            Some(FinalityProof {
+                headers: Vec::new(),
+                certificate: certificate.clone(),
+            })
+        });
         if !std::mem::replace(&mut self.is_halted, true) {
             self.actions.clear();
             self.actions.push_back(Action::Halt(evidence));

@@ -13,7 +13,7 @@ use super::{
     create_chain, forge_block,
 };
 use crate::{
-    fork_evidence::{ConflictingProof, ForkEvidenceError},
+    fork_evidence::{ConflictingProof, FinalityProof, ForkEvidenceError},
     routing::ChainInput,
 };
 
@@ -138,5 +138,20 @@ fn certified_results_of_another_block_halt_the_node() {
     let certificate =
         NETWORK.certify_statement(create_result_header(&other[12].header, Digest::ZERO));
     simulation.handle_input(ChainInput::ForeignResults(Arc::new(certificate)));
+    assert_halts(simulation, chains);
+}
+
+#[test]
+fn violation_above_the_stored_chain_has_both_certificates_in_its_evidence() {
+    let chains @ [own, other] = &create_chains();
+    let mut simulation = Simulation::new(MemoryStore::new(&own[..10]), own, &[], false);
+    simulation.handle_input(ChainInput::CheckCertificate(
+        own[19].certificate.clone().unwrap(),
+    ));
+    let proof = FinalityProof {
+        headers: Vec::new(),
+        certificate: other[19].certificate.clone().unwrap(),
+    };
+    simulation.handle_input(ChainInput::SafetyViolation { height: 20, proof });
     assert_halts(simulation, chains);
 }
