@@ -141,6 +141,7 @@ impl StatusCollector {
             disk_available_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
             disk_total_bytes: disk.f_blocks.saturating_mul(disk.f_frsize),
             stages: status.stages.copy_statistics(),
+            queues: self.context.supervisor.list_queue_statistics(),
             control: control.as_deref().cloned(),
             members: self.list_members(),
             recent_blocks: self.list_recent_blocks()?,

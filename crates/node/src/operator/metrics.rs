@@ -8,6 +8,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
+use vatrena_runtime::QueueStatistics;
 
 use super::{
     diagnosis::{measure_lag, summarize_recent},
@@ -159,6 +160,19 @@ fn encode_families(
     Ok(())
 }
 
+type QueueMetric = (
+    &'static str,
+    &'static str,
+    fn(&QueueStatistics) -> Value<'static>,
+);
+
+#[rustfmt::skip]
+const QUEUE_METRICS: [QueueMetric; 3] = [
+    ("queue_bytes", "Memory of the items in a queue between threads", |queue| Value::from_integer(queue.queued_bytes)),
+    ("queue_capacity_bytes", "Bound of a queue between threads", |queue| Value::from_integer(queue.capacity_bytes)),
+    ("queue_dropped", "Items that a full queue dropped", |queue| Value::Counter(queue.dropped_count)),
+];
+
 impl Collector for StatusReport {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let control_metrics = self.control.iter().flat_map(list_control_metrics);
@@ -171,6 +185,17 @@ impl Collector for StatusReport {
         for (stage, statistics) in &self.stages {
             Value::Histogram(statistics)
                 .encode_value(family.encode_family(&[("stage", stage.to_string())])?)?;
+        }
+        for (name, help, get_value) in QUEUE_METRICS {
+            let Some(first) = self.queues.first() else {
+                break;
+            };
+            let mut family =
+                encoder.encode_descriptor(name, help, None, get_value(first).get_type())?;
+            for queue in &self.queues {
+                get_value(queue)
+                    .encode_value(family.encode_family(&[("queue", queue.name.as_str())])?)?;
+            }
         }
         let member_rows = self.members.iter().enumerate().map(|(index, member)| {
             let has_equivocated = self
@@ -215,6 +240,20 @@ mod tests {
                 "no {expected_line} in {text}"
             );
         }
+    }
+
+    #[test]
+    fn dropped_items_appear_under_the_queue_name() {
+        let supervisor = vatrena_runtime::Supervisor::default();
+        supervisor.create_queue("chain", 0).0.push_or_drop(0_u8, 0);
+        let text = encode_metrics(StatusReport {
+            queues: supervisor.list_queue_statistics(),
+            ..create_report()
+        });
+        assert!(
+            text.contains("\nvatrena_queue_dropped_total{queue=\"chain\"} 1\n"),
+            "{text}"
+        );
     }
 
     #[test]

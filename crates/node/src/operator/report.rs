@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use vatrena_runtime::QueueStatistics;
 use vatrena_types::{Digest, ValidatorIndex};
 
 use crate::{
@@ -52,6 +53,9 @@ pub struct StatusReport {
     pub disk_total_bytes: u64,
     /// Counted since the process started. A stage without samples has no entry.
     pub stages: BTreeMap<Stage, LatencyStatistics>,
+    /// The queues between the threads.
+    #[serde(default)]
+    pub queues: Vec<QueueStatistics>,
     /// `None` on a follower.
     pub control: Option<ControlReport>,
     /// By validator index.
