@@ -25,9 +25,9 @@ pub struct Config {
     /// The shortest time without an input after which a peer may have closed its connection (S4).
     /// Must exceed Δ. Default: 15Δ.
     pub long_stall: Duration,
-    /// Reintroduces a fault. Default: none.
+    /// Reintroduces faults. Default: none.
     #[cfg(feature = "simulation")]
-    pub removed_rule: Option<RemovedRule>,
+    pub removed_rules: &'static [RemovedRule],
 }
 
 /// A rule that the simulator removes, to show that it can find the resulting fault.
@@ -43,7 +43,8 @@ pub enum RemovedRule {
     LockFirst,
     /// The bound on the certificates that one input verifies (S3).
     VerificationLimit,
-    /// Timing each proposal until its own finalization, and the window above the finalized height.
+    /// Timing each proposal until its own finalization, the window above the finalized height, and
+    /// complaining about a batch that is proposed but not accepted.
     FinalityBound,
     /// The leader's limit on the complaints that it verifies per lane (A5).
     ComplaintLimit,
@@ -59,7 +60,7 @@ impl Config {
             lazy_delay: Duration::ZERO,
             long_stall: 15 * Duration::from_millis(parameters.delta_ms),
             #[cfg(feature = "simulation")]
-            removed_rule: None,
+            removed_rules: &[],
         }
     }
 }
@@ -80,7 +81,7 @@ pub(crate) struct Settings {
     pub availability_ttl_ms: u64,
     pub max_clock_skew_ms: u64,
     #[cfg(feature = "simulation")]
-    removed_rule: Option<RemovedRule>,
+    removed_rules: &'static [RemovedRule],
 }
 
 impl Settings {
@@ -100,13 +101,13 @@ impl Settings {
             availability_ttl_ms: parameters.availability_ttl_ms,
             max_clock_skew_ms: parameters.max_clock_skew_ms,
             #[cfg(feature = "simulation")]
-            removed_rule: config.removed_rule,
+            removed_rules: config.removed_rules,
         }
     }
 
     #[cfg(feature = "simulation")]
     pub fn is_removed(&self, rule: RemovedRule) -> bool {
-        self.removed_rule == Some(rule)
+        self.removed_rules.contains(&rule)
     }
 
     #[cfg(not(feature = "simulation"))]

@@ -98,6 +98,10 @@ pub struct MeshConfig {
 
 /// Expedited Forwarding (RFC 3246).
 const CONTROL_DSCP: u8 = 46;
+/// [`MeshConfig::turn_budget_bytes`] of the control plane.
+pub const CONTROL_TURN_BUDGET_BYTES: usize = 4 << 10;
+/// [`MeshConfig::poll_budget_bytes`] of the control plane.
+pub const CONTROL_POLL_BUDGET_BYTES: usize = 256 << 10;
 
 impl MeshConfig {
     /// Returns the longest own stall that cannot make a peer close its connection for silence. The
@@ -149,8 +153,8 @@ impl MeshConfig {
             plane: Plane::Control,
             max_frame_bytes,
             queue_capacity_bytes: [256 * max_frame_bytes; PRIORITY_COUNT],
-            turn_budget_bytes: 4 << 10,
-            poll_budget_bytes: 256 << 10,
+            turn_budget_bytes: CONTROL_TURN_BUDGET_BYTES,
+            poll_budget_bytes: CONTROL_POLL_BUDGET_BYTES,
             stall_threshold: Some(delta / 2),
             handshake_timeout: (20 * delta).max(Duration::from_secs(5)),
             // Slightly below the heartbeat period of Δ, so that probes need no packet of their own.

@@ -43,7 +43,9 @@ pub mod tls;
 
 pub use backoff::{BulkBackoff, BulkShares, BulkUsage};
 pub use budget::ReceiveLimit;
-pub use config::{MeshConfig, PeerConfig, Plane};
+pub use config::{
+    CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, MeshConfig, PeerConfig, Plane,
+};
 pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};

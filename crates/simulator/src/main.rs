@@ -1,5 +1,6 @@
 //! Command line of the simulator and the model checker.
 
+mod attacks;
 mod seeds;
 
 use std::process::ExitCode;
@@ -13,13 +14,20 @@ use vatrena_simulator::model::{ModelConfig, check_model};
 enum Command {
     /// Runs the real state machines against a seeded adversary.
     Run(seeds::SeedArguments),
-    /// Visits every state of an abstract model of consensus rules C0-C5.
+    /// Searches for the attack that delays an honest payment the longest.
+    Search(attacks::SearchArguments),
+    /// Reports the longest iteration of a control thread among 64 validators under all attacks, by
+    /// the cost model and by this thread's CPU time.
+    Cpu(attacks::CpuArguments),
+    /// Visits every state of an abstract model of the consensus rules.
     Model(ModelConfig),
 }
 
 fn main() -> ExitCode {
     match Command::parse() {
         Command::Run(arguments) => ExitCode::from(u8::from(!arguments.run_seeds())),
+        Command::Search(arguments) => ExitCode::from(u8::from(!arguments.search_delays())),
+        Command::Cpu(arguments) => ExitCode::from(u8::from(!arguments.measure_iterations())),
         Command::Model(config) => run_model(&config),
     }
 }

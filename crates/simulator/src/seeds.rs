@@ -23,6 +23,11 @@ enum RuleName {
     CommitWait,
     ViewChangeWait,
     Lock,
+    LockFirst,
+    VerificationLimit,
+    FinalityBound,
+    ComplaintLimit,
+    ComplaintRenewal,
 }
 
 #[derive(clap::Args)]
@@ -35,7 +40,7 @@ pub struct SeedArguments {
     /// Default: the number of cores.
     #[arg(long = "threads")]
     thread_count: Option<NonZeroUsize>,
-    /// Safety rule to remove, which must cause forks.
+    /// Rule to remove, which must cause failures.
     #[arg(long = "remove-rule", value_enum)]
     removed_rule: Option<RuleName>,
     /// Prints every event of the first seed, and runs no other.
@@ -51,6 +56,10 @@ struct Summary {
     simulated_time: Duration,
     /// Of the runs that passed, with their seeds.
     recovery_times: Vec<(Duration, u64)>,
+    /// Each with its seed.
+    max_commit_delay: (Duration, u64),
+    max_settlement_delay: (Duration, u64),
+    max_iteration_time: (Duration, u64),
     coverage: Coverage,
 }
 
@@ -63,6 +72,12 @@ impl Summary {
                 println!("seed {seed} at {:.3?}: {failure}", report.simulated_time);
             }
         }
+        let delays = report.max_payment_delays;
+        self.max_commit_delay = self.max_commit_delay.max((delays.commit, seed));
+        self.max_settlement_delay = self.max_settlement_delay.max((delays.settlement, seed));
+        self.max_iteration_time = self
+            .max_iteration_time
+            .max((report.max_iteration_time, seed));
         self.event_count += report.event_count;
         self.block_count += report.committed_height;
         self.simulated_time += report.simulated_time;
@@ -72,6 +87,13 @@ impl Summary {
     fn print_totals(&mut self, elapsed: Duration) {
         for (mark, count) in &self.coverage.0 {
             println!("{count:>12} {mark:?}");
+        }
+        for (name, (time, seed)) in [
+            ("commit without faults", self.max_commit_delay),
+            ("settlement without faults", self.max_settlement_delay),
+            ("iteration of a control thread", self.max_iteration_time),
+        ] {
+            println!("longest {name}: {time:.2?} (seed {seed})");
         }
         self.recovery_times.sort_unstable();
         if let Some((worst, worst_seed)) = self.recovery_times.last() {
@@ -97,11 +119,17 @@ impl Summary {
 impl SeedArguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
         Scenario {
-            removed_rule: self.removed_rule.map(|name| match name {
-                RuleName::CommitWait => RemovedRule::CommitWait,
-                RuleName::ViewChangeWait => RemovedRule::ViewChangeWait,
-                RuleName::Lock => RemovedRule::Lock,
-            }),
+            removed_rules: match self.removed_rule {
+                None => &[],
+                Some(RuleName::CommitWait) => &[RemovedRule::CommitWait],
+                Some(RuleName::ViewChangeWait) => &[RemovedRule::ViewChangeWait],
+                Some(RuleName::Lock) => &[RemovedRule::Lock],
+                Some(RuleName::LockFirst) => &[RemovedRule::LockFirst],
+                Some(RuleName::VerificationLimit) => &[RemovedRule::VerificationLimit],
+                Some(RuleName::FinalityBound) => &[RemovedRule::FinalityBound],
+                Some(RuleName::ComplaintLimit) => &[RemovedRule::ComplaintLimit],
+                Some(RuleName::ComplaintRenewal) => &[RemovedRule::ComplaintRenewal],
+            },
             ..Scenario::generate(seed)
         }
     }

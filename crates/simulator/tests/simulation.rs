@@ -1,16 +1,15 @@
 //! A fixed set of seeds, and scenarios that each aim at one promise or one known failure.
 
-use std::{ops::Range, time::Duration};
+mod common;
 
+use std::time::Duration;
+
+use common::{assert_seeds_pass, find_failure, run_passing_scenario};
 use vatrena_consensus::RemovedRule;
 use vatrena_simulator::simulation::{
-    Behavior, Coverage, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Mark, Report,
-    Scenario, run_scenario,
+    Behavior, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Mark, Report, Scenario,
+    run_scenario,
 };
-use vatrena_types::{CommitRule, Parameters};
-
-/// Seed 499 would have 64 validators.
-const SMALL_COMMITTEE_SEEDS: Range<u64> = 0..499;
 
 /// Returns a scenario without faults or behaviors. The seed still selects delays and parameters.
 fn build_scenario(seed: u64, validator_count: usize, byzantine_count: usize) -> Scenario {
@@ -25,6 +24,8 @@ fn build_scenario(seed: u64, validator_count: usize, byzantine_count: usize) -> 
         fault_interval: 4 * scenario.get_delta(),
         fault_period: 100 * scenario.get_delta(),
         reactive_fault_percent: 3,
+        reactive_stall_percent: 0,
+        max_control_delay: scenario.get_delta() * 4 / 5,
         slow_link_delay: Duration::ZERO,
         quorum_outage: None,
         behaviors: Vec::new(),
@@ -39,40 +40,21 @@ fn build_forking_scenario(seed: u64, validator_count: usize) -> Scenario {
     Scenario {
         fault_kinds: vec![FaultKind::ForcedViewChange],
         fault_interval: 8 * scenario.get_delta(),
+        max_control_delay: scenario.get_delta(),
         behaviors: vec![Behavior::TimeCertificates],
         leader_strategies: vec![LeaderStrategy::Equivocate],
         ..scenario
     }
 }
 
-fn run_passing_scenario(scenario: &Scenario) -> Report {
-    let report = run_scenario(scenario);
-    if let Err(failure) = &report.outcome {
-        panic!("at {:?}: {failure}\n{scenario:?}", report.simulated_time);
-    }
-    report
-}
-
-/// Runs the scenario of each seed, and asserts that all pass and that each of `marks` occurs.
-fn assert_seeds_pass(seeds: Range<u64>, marks: &[Mark], build: impl Fn(u64) -> Scenario) {
-    let mut coverage = Coverage::default();
-    for seed in seeds {
-        coverage.add_coverage(&run_passing_scenario(&build(seed)).coverage);
-    }
-    for &mark in marks {
-        assert_ne!(coverage.get_count(mark), 0, "{mark:?} never occurred");
-    }
-}
-
-fn finds_fork(build: impl Fn(u64) -> Scenario) -> bool {
-    SMALL_COMMITTEE_SEEDS
-        .map(|seed| run_scenario(&build(seed)).outcome)
-        .any(|outcome| {
-            matches!(
-                outcome,
-                Err(Failure::Fork(..) | Failure::RivalQuorumCertificates(..))
-            )
-        })
+fn finds_fork(build: impl Fn(u64) -> Scenario + Sync) -> bool {
+    let build_filtered = |seed| Scenario {
+        failure_filter: |failure| matches!(failure, Failure::Fork(..) | Failure::NoProgress { .. }),
+        ..build(seed)
+    };
+    find_failure(0..900, build_filtered, |failure| {
+        matches!(failure, Failure::Fork(..))
+    })
 }
 
 #[test]
@@ -89,18 +71,26 @@ fn generated_scenarios_pass_and_take_the_rare_paths() {
         Mark::LaneForked,
         Mark::BatchFetched,
         Mark::BatchRejected,
+        Mark::HeaderFetched,
+        Mark::StalledBetweenWrites,
+        Mark::StallClosedConnections,
+        Mark::RecoveryStarted,
+        Mark::QueueItemDropped,
+        Mark::ByzantineThrottled,
     ]);
-    assert_seeds_pass(0..300, &marks, Scenario::generate);
+    assert_seeds_pass(0..600, &marks, Scenario::generate);
 }
 
-/// In these seeds a validator fetches over 200 kB/s links, which a window of one request would starve.
+/// A fetch window of one request would starve a validator on these links.
 #[test]
 fn catch_up_completes_on_narrow_links() {
-    for seed in [1_669, 18_976, 74_233] {
-        let scenario = Scenario::generate(seed);
-        assert_eq!(scenario.link_bytes_per_second, 200_000.0);
-        run_passing_scenario(&scenario);
-    }
+    assert_seeds_pass(0..20, &[Mark::BatchFetched], |seed| Scenario {
+        link_bytes_per_second: 2e5,
+        transactions_per_batch: 16,
+        has_final_load: false,
+        fault_kinds: vec![FaultKind::EmptyDisk, FaultKind::Partition],
+        ..build_scenario(seed, 5, 0)
+    });
 }
 
 #[test]
@@ -112,28 +102,54 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-fn removing_a_safety_rule_forks_under_every_commit_rule() {
-    use {CommitRule::*, RemovedRule::*};
-    for removed_rule in [CommitWait, ViewChangeWait, Lock] {
-        for commit_rule in [Adaptive, Wide, Narrow, AlterBft] {
-            let has_fork = finds_fork(|seed| {
-                let scenario = build_forking_scenario(seed, 5);
-                Scenario {
-                    removed_rule: Some(removed_rule),
-                    delay_profile: DelayProfile::Maximal,
-                    parameters: Parameters {
-                        commit_rule,
-                        ..scenario.parameters
-                    },
-                    ..scenario
-                }
-            });
-            assert!(
-                has_fork,
-                "no fork without {removed_rule:?} under {commit_rule:?}"
-            );
-        }
+fn removing_a_safety_rule_forks() {
+    use RemovedRule::*;
+    for removed_rules in [&[CommitWait], &[ViewChangeWait], &[Lock], &[LockFirst]] {
+        let has_fork = finds_fork(|seed| Scenario {
+            removed_rules,
+            delay_profile: DelayProfile::Maximal,
+            reactive_stall_percent: 20,
+            ..build_forking_scenario(seed, 5)
+        });
+        assert!(has_fork, "no fork without {removed_rules:?}");
     }
+}
+
+/// P8.
+#[test]
+fn stalls_of_every_honest_validator_cause_no_fork() {
+    let marks = [
+        Mark::StalledBetweenWrites,
+        Mark::StallClosedConnections,
+        Mark::ForgedBlockCommitted,
+    ];
+    assert_seeds_pass(0..150, &marks, |seed| Scenario {
+        fault_kinds: vec![
+            FaultKind::ForcedViewChange,
+            FaultKind::Stall,
+            FaultKind::Pause,
+        ],
+        reactive_stall_percent: 60,
+        ..build_forking_scenario(seed, 3 + seed as usize % 4 * 2)
+    });
+}
+
+#[test]
+fn every_machine_recovers_from_the_overflow_of_its_queue() {
+    assert_seeds_pass(0..100, &[Mark::QueueItemDropped], |seed| Scenario {
+        fault_kinds: vec![FaultKind::QueueOverflow],
+        behaviors: vec![Behavior::Silent, Behavior::BadSync],
+        ..build_scenario(seed, 5, 2)
+    });
+}
+
+#[test]
+fn altered_answers_during_catch_up_halt_no_validator() {
+    assert_seeds_pass(0..60, &[Mark::HeaderFetched], |seed| Scenario {
+        fault_kinds: vec![FaultKind::EmptyDisk, FaultKind::Crash],
+        behaviors: vec![Behavior::BadSync],
+        ..build_scenario(seed, 7, 2)
+    });
 }
 
 #[test]
@@ -145,7 +161,7 @@ fn certificates_at_timer_edges_cause_no_fork() {
 }
 
 #[test]
-fn thirty_one_byzantine_of_64_cause_no_fork() {
+fn thirty_one_byzantine_validators_of_64_cause_no_fork() {
     assert_seeds_pass(
         0..1,
         &[Mark::ByzantineLed(LeaderStrategy::Equivocate)],
@@ -285,28 +301,22 @@ fn censoring_and_slow_leaders_are_blamed_and_every_lane_advances() {
 }
 
 #[test]
-fn timestamps_stay_monotonic_and_bounded_when_clocks_jump() {
-    let marks = [FaultKind::ClockJump, FaultKind::Pause].map(Mark::FaultInjected);
-    assert_seeds_pass(0..40, &marks, |seed| Scenario {
-        fault_kinds: vec![
-            FaultKind::ClockJump,
-            FaultKind::Pause,
-            FaultKind::ForcedViewChange,
-        ],
+fn timestamps_stay_bounded_and_payments_resume_when_clocks_are_stepped() {
+    let kinds = [FaultKind::ClockStep, FaultKind::QuorumClockStep];
+    assert_seeds_pass(0..60, &kinds.map(Mark::FaultInjected), |seed| Scenario {
+        fault_kinds: [&kinds[..], &[FaultKind::Pause, FaultKind::ForcedViewChange]].concat(),
         leader_strategies: vec![LeaderStrategy::Equivocate],
         ..build_scenario(seed, 5, 1)
     });
 }
 
-/// The timestamp bound does not hold here, but P1 and P2 must.
 #[test]
-fn clocks_that_jump_one_after_another_cause_no_fork_or_loss() {
-    let marks = [Mark::FaultInjected(FaultKind::ClockJump)];
-    assert_seeds_pass(0..200, &marks, |seed| Scenario {
-        has_rolling_clock_jumps: true,
+fn restarts_while_clocks_are_stepped_cause_no_fork_or_loss() {
+    let marks = [Mark::FaultInjected(FaultKind::QuorumClockStep)];
+    assert_seeds_pass(0..100, &marks, |seed| Scenario {
         fault_kinds: vec![
-            FaultKind::ClockJump,
-            FaultKind::ClockJump,
+            FaultKind::ClockStep,
+            FaultKind::QuorumClockStep,
             FaultKind::PowerLoss,
             FaultKind::ForcedViewChange,
         ],

@@ -8,6 +8,7 @@ use super::{Consensus, Verdict};
 use crate::{
     Action, Attestation, LeaderStage, Message, Poll, Urgency, Violation,
     availability::{Acknowledgements, QuorumForecast},
+    config::RemovedRule,
     peers::Work,
 };
 
@@ -159,6 +160,9 @@ impl Consensus {
         let now = self.clock.now;
         if self.view.last_proposed >= Some(header.get_ref()) {
             return;
+        }
+        if self.settings.is_removed(RemovedRule::FinalityBound) {
+            self.observe_ordered_height(header);
         }
         self.view.last_proposed = Some(header.get_ref());
         self.view.first_proposed_at.get_or_insert(now);

@@ -7,13 +7,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatrena_consensus::{Equivocation, Event, Message};
 use vatrena_types::{
-    BlockHeader, BlockRef, CommitCertificate, CommitRule, FinalizedBlock, Signature, ValidatorIndex,
+    BlockHeader, BlockRef, CommitCertificate, FinalizedBlock, ResultCertificate, Signature,
+    ValidatorIndex,
 };
 
 use super::{
-    Failure, Mark, World,
-    disk::Location,
-    host::{HostIndex, get_true_wall_ms},
+    CpuModel, Failure, Mark, World, clock::get_true_wall_ms, disk::Location, host::HostIndex,
 };
 
 /// What an honest validator signs at most once per round, across restarts too.
@@ -21,6 +20,7 @@ use super::{
 pub enum RoundStatement {
     Proposal,
     Echo,
+    FastVote,
     Vote,
     CommitVote,
 }
@@ -35,6 +35,10 @@ pub(super) struct Checker {
     statements: BTreeMap<(u64, u64, RoundStatement, ValidatorIndex), BlockRef>,
     /// Per validator, the highest view of a status that it has sent.
     status_views: Vec<u64>,
+    /// How far ahead stepped clocks may have drawn the timestamps.
+    pub timestamp_allowance_ms: u64,
+    /// The longest CPU time of an iteration of an honest control thread.
+    pub max_iteration_time: Duration,
 }
 
 impl Checker {
@@ -45,11 +49,17 @@ impl Checker {
             highest_view: 0,
             highest_view_entered_at: Duration::ZERO,
             statements: BTreeMap::new(),
+            timestamp_allowance_ms: 0,
+            max_iteration_time: Duration::ZERO,
         }
     }
 
     pub fn get_committed_height(&self) -> u64 {
         self.chain.len() as u64 - 1
+    }
+
+    fn find_committed_block(&self, height: u64) -> Option<BlockRef> {
+        self.chain.get(height as usize).map(BlockHeader::get_ref)
     }
 }
 
@@ -57,15 +67,22 @@ impl World {
     /// Checks a message that an honest validator sends, and records its signatures.
     pub fn check_message(&mut self, host: HostIndex, message: &Message) {
         let sender = self.hosts[host].get_validator();
-        if let Err(error) = message.encode_bounded(self.scenario.validator_count) {
-            self.report_failure(Failure::OversizedMessage(sender, error));
-        }
         match *message {
             Message::Proposal { ref header, .. } => {
                 self.check_statement(sender, RoundStatement::Proposal, header.get_ref());
             }
-            Message::Echo { proposal, .. } => {
-                self.check_statement(sender, RoundStatement::Echo, proposal.block);
+            Message::Echo {
+                proposal,
+                fast_vote,
+                ..
+            } => {
+                let block = proposal.block;
+                self.check_statement(sender, RoundStatement::Echo, block);
+                if let Some(signature) = fast_vote {
+                    self.check_statement(sender, RoundStatement::FastVote, block);
+                    self.check_synced(host, RoundStatement::FastVote, block);
+                    self.record_fast_vote(sender, block, signature);
+                }
             }
             Message::Vote { block, signature } => {
                 self.check_statement(sender, RoundStatement::Vote, block);
@@ -74,14 +91,11 @@ impl World {
             }
             Message::CommitVote { block, signature } => {
                 self.check_statement(sender, RoundStatement::CommitVote, block);
-                self.check_synced(host, RoundStatement::CommitVote, block);
-                self.record_commit_vote(sender, block, signature);
-            }
-            // A leader's own signatures appear only in its certificates.
-            Message::QuorumCertificate(ref certificate) => {
-                for &(signer, signature) in &certificate.signatures {
-                    self.record_vote(signer, certificate.statement.0, signature);
+                // A vote that repeats a commit certificate promises nothing new (C4).
+                if self.checker.find_committed_block(block.height) != Some(block) {
+                    self.check_synced(host, RoundStatement::CommitVote, block);
                 }
+                self.record_commit_vote(sender, block, signature);
             }
             Message::CommitCertificate(ref certificate) => {
                 self.record_commit_certificate(certificate)
@@ -123,7 +137,7 @@ impl World {
     pub fn excuse_unheard_status(&mut self, host: HostIndex) {
         let timely_views = (self.hosts.iter())
             .filter(|peer| peer.health.timely_since.is_some())
-            .filter_map(|peer| Some(peer.process.as_ref()?.consensus.get_status().view));
+            .filter_map(|peer| Some(peer.process.as_ref()?.status.view));
         let status_view = &mut self.checker.status_views[host];
         *status_view = timely_views.min().unwrap_or(0).min(*status_view);
     }
@@ -150,13 +164,21 @@ impl World {
         }
     }
 
-    /// Lemmas 1 and 4 of `docs/protocol.md`, whose violations are far more frequent than the forks
-    /// that they can lead to.
+    /// A fast certificate may be for a rival of a block of its round, but not so for its parent.
+    fn record_fast_vote(&mut self, signer: ValidatorIndex, block: BlockRef, signature: Signature) {
+        if (self.transcript.fast_votes).add_signature(block, signer, signature) {
+            let parent = self.transcript.headers[&block.hash].parent;
+            self.check_certified_block(self.transcript.headers[&parent].get_ref());
+            self.react_to_vote_quorum(block);
+        }
+    }
+
+    /// The lemmas of `docs/protocol.md`, whose violations are far more frequent than the forks that
+    /// they can lead to.
     fn check_certified_block(&mut self, block: BlockRef) {
         let certified = self.transcript.votes.iter_certified_keys().rev();
         let sibling = (certified.take_while(|other| other.view >= block.view))
-            .find(|other| other.view == block.view && *other != block)
-            .filter(|_| self.scenario.parameters.commit_rule != CommitRule::AlterBft);
+            .find(|other| other.view == block.view && *other != block);
         let committed = (self.checker.chain.last().map(BlockHeader::get_ref))
             .filter(|tip| (tip.view, tip.round) <= (block.view, block.round));
         for other in sibling.into_iter().chain(committed) {
@@ -217,13 +239,10 @@ impl World {
         }
         // An honest voter's clock is at most half of the skew ahead of the true time.
         let max_skew_ms = self.scenario.parameters.max_clock_skew_ms;
-        let max_timestamp_ms = get_true_wall_ms(self.now) + max_skew_ms + max_skew_ms / 2;
+        let max_timestamp_ms = (get_true_wall_ms(self.now) + max_skew_ms + max_skew_ms / 2)
+            .saturating_add(self.checker.timestamp_allowance_ms);
         let timestamps_ms = parent.timestamp_ms + 1..=max_timestamp_ms.max(parent.timestamp_ms + 1);
-        if header.timestamp_ms > *timestamps_ms.end() && self.scenario.has_rolling_clock_jumps {
-            // A limit that `docs/protocol.md` states. The other safety checks continue.
-            self.coverage.add_mark(Mark::FutureTimestampCommitted);
-            self.progress.waive_liveness();
-        } else if !timestamps_ms.contains(&header.timestamp_ms) {
+        if !timestamps_ms.contains(&header.timestamp_ms) {
             self.report_failure(Failure::Timestamp {
                 block,
                 timestamp_ms: header.timestamp_ms,
@@ -239,28 +258,61 @@ impl World {
         }
     }
 
-    /// P2: an honest validator finalizes only committed blocks. `blocks` are all that one input
-    /// finalized, because only the last of a run has the certificate.
-    pub fn check_finalized_blocks(&mut self, host: HostIndex, blocks: &[FinalizedBlock]) {
+    /// P2 and P5: an honest validator finalizes and stores only committed blocks, whoever has supplied
+    /// them. A block without a certificate must be checked after its descendant that has one.
+    pub fn check_finalized_block(&mut self, host: HostIndex, block: &FinalizedBlock) {
+        if self.hosts[host].is_byzantine {
+            return;
+        }
+        let (validator, reference) = (self.hosts[host].get_validator(), block.header.get_ref());
+        if let Some(certificate) = &block.certificate {
+            if certificate.statement.0 != reference
+                || certificate.verify_quorum(&self.committee).is_err()
+            {
+                return self.report_failure(Failure::UnprovenFinality(validator, reference));
+            }
+            // A validator can complete a certificate with a vote that it has yet to write.
+            self.record_commit_certificate(certificate);
+        }
+        match self.checker.find_committed_block(reference.height) {
+            None => self.report_failure(Failure::UnprovenFinality(validator, reference)),
+            Some(committed) if committed != reference => {
+                self.report_failure(Failure::Fork(committed, reference));
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// A settlement rests on a valid certificate for a committed block.
+    pub fn check_result_certificate(&mut self, host: HostIndex, certificate: &ResultCertificate) {
+        let header = &certificate.statement;
+        let committed = self.checker.find_committed_block(header.height);
+        if committed.is_none_or(|block| block.hash != header.block_hash)
+            || certificate.verify_quorum(&self.committee).is_err()
+        {
+            let validator = self.hosts[host].get_validator();
+            self.report_failure(Failure::UnprovenSettlement(validator, header.height));
+        }
+    }
+
+    /// S3: no input makes an iteration of an honest control thread take more than Δ/5.
+    pub fn check_iteration_time(&mut self, host: HostIndex, cpu_time: Duration) {
+        self.checker.max_iteration_time = self.checker.max_iteration_time.max(cpu_time);
+        if let CpuModel::Counted { slowdown } = self.scenario.cpu_model
+            && cpu_time > slowdown * self.delta / 5
+        {
+            let validator = self.hosts[host].get_validator();
+            self.report_failure(Failure::LongIteration(validator, cpu_time));
+        }
+    }
+
+    /// Barriers skip a peer that exhausts its receive budget, so an honest one must never do that.
+    pub fn check_throttled_peer(&mut self, host: HostIndex, peer: ValidatorIndex) {
         let validator = self.hosts[host].get_validator();
-        for block in blocks.iter().rev() {
-            let reference = block.header.get_ref();
-            if let Some(certificate) = &block.certificate {
-                if certificate.statement.0 != reference
-                    || certificate.verify_quorum(&self.committee).is_err()
-                {
-                    return self.report_failure(Failure::UnprovenFinality(validator, reference));
-                }
-                // A leader that is cut off assembles certificates that it cannot send.
-                self.record_commit_certificate(certificate);
-            }
-            match self.checker.chain.get(reference.height as usize) {
-                None => self.report_failure(Failure::UnprovenFinality(validator, reference)),
-                Some(committed) if *committed != block.header => {
-                    self.report_failure(Failure::Fork(committed.get_ref(), reference));
-                }
-                Some(_) => {}
-            }
+        if !self.honest.contains(peer) {
+            self.coverage.add_mark(Mark::ByzantineThrottled);
+        } else if self.honest.contains(validator) {
+            self.report_failure(Failure::HonestPeerThrottled { validator, peer });
         }
     }
 
@@ -272,7 +324,7 @@ impl World {
         locations: &[Location],
     ) {
         let disk = &self.hosts[host].disk;
-        let ids = (locations.iter()).map(|&location| disk.batches.get_entry(location).id);
+        let ids = (locations.iter()).map(|&location| disk.batches.get_entry(location).get_id());
         if self.checker.chain.get(disk.assembled.get_length() + 1) != Some(header)
             || self.transcript.list_ordered_batches(header) != Ok(ids.collect())
         {
@@ -292,22 +344,22 @@ impl World {
     }
 
     pub fn check_report(&mut self, host: HostIndex, event: Event) {
-        let validator = self.hosts[host].get_validator();
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
                 self.checker.highest_view = view;
                 self.checker.highest_view_entered_at = self.now;
+                self.payments.record_view_change(self.now);
                 if self.checker.get_committed_height() > 0 {
                     self.coverage.add_mark(Mark::ViewChanged);
                 }
             }
             Event::Blamed { view, reason } => self.check_blame(host, view, reason),
-            Event::PeerMuted { peer, violation } if self.honest.contains(peer) => {
-                self.report_failure(Failure::HonestPeerMuted {
-                    validator,
-                    peer,
-                    violation,
-                });
+            Event::RecoveryStarted => {
+                self.coverage.add_mark(Mark::RecoveryStarted);
+                self.get_process(host).is_recovering = true;
+            }
+            Event::RecoveryFinished | Event::StartupFinished { .. } => {
+                self.get_process(host).is_recovering = false;
             }
             Event::PeerMuted { .. } => self.coverage.add_mark(Mark::ByzantineMuted),
             _ => {}

@@ -1,10 +1,10 @@
 //! A validator's files. Each is append-only, so every storage fault is a truncation.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use vatrena_consensus::WalRecord;
-use vatrena_types::{BatchId, BlockHeader, BlockRef, SignedBatchHeader};
+use vatrena_ledger::{BatchResults, Certificates};
+use vatrena_types::{Batch, BlockHeader, BlockRef, FinalizedBlock, HeightSet};
 
 use super::random::Random;
 
@@ -91,20 +91,16 @@ pub(super) fn iter_wal_records<'a>(
     live_writes.flat_map(|records| records.iter().rev())
 }
 
-pub(super) struct StoredBatch {
-    pub id: BatchId,
-    pub signed_header: SignedBatchHeader,
-    pub bytes: Bytes,
-}
-
 #[derive(Default)]
 pub(super) struct Disk {
     pub wal: File<WalWrite>,
     /// Finalized headers, in any order.
-    pub blocks: File<BlockHeader>,
-    pub batches: File<StoredBatch>,
+    pub blocks: File<FinalizedBlock>,
+    pub batches: File<Arc<Batch>>,
     /// The blocks whose bodies are complete, in order.
     pub assembled: File<(BlockHeader, Vec<Location>)>,
+    /// The records of the complete blocks, in order.
+    pub results: File<(Certificates, Vec<BatchResults>)>,
 }
 
 impl Disk {
@@ -115,26 +111,23 @@ impl Disk {
                 WalRecord::Header(header) => Some(header),
                 _ => None,
             });
-        logged.chain(self.blocks.iter_synced_entries())
+        logged.chain(self.blocks.iter_synced_entries().map(|block| &block.header))
     }
 
     pub fn find_synced_lock(&self) -> Option<BlockRef> {
         iter_wal_records(self.wal.iter_synced_entries()).find_map(|record| match record {
             WalRecord::Lock(certificate) => Some(certificate.statement.0),
+            WalRecord::FastLock(certificate) => Some(certificate.statement.0),
             _ => None,
         })
     }
 
     /// Returns a height up to which every header and every body survives a power loss.
     pub fn get_complete_height(&self) -> usize {
-        let heights = self
-            .blocks
-            .iter_synced_entries()
-            .map(|header| header.height);
-        let in_order = (1..)
-            .zip(heights)
-            .take_while(|(expected, actual)| expected == actual);
-        in_order.count().min(self.assembled.synced_length)
+        let mut heights = HeightSet::default();
+        (self.blocks.iter_synced_entries())
+            .for_each(|block| heights.insert_height(block.header.height));
+        (heights.get_contiguous_height() as usize).min(self.assembled.synced_length)
     }
 
     pub fn lose_power(&mut self, random: &mut Random) {
@@ -142,6 +135,7 @@ impl Disk {
         self.blocks.lose_power(random);
         self.batches.lose_power(random);
         self.assembled.lose_power(random);
+        self.results.lose_power(random);
     }
 
     /// Discards everything written at or after `time`.
@@ -150,5 +144,6 @@ impl Disk {
         self.blocks.restore_backup(time);
         self.batches.restore_backup(time);
         self.assembled.restore_backup(time);
+        self.results.restore_backup(time);
     }
 }

@@ -7,7 +7,7 @@ use vatrena_types::BlockRef;
 use super::{Failure, RoundStatement, World, disk::Disk, host::HostIndex};
 
 impl World {
-    /// A vote needs the synced header, and a commit vote the synced lock as well.
+    /// A vote of either kind needs the synced header, and a commit vote the synced lock as well.
     pub fn check_synced(&mut self, host: HostIndex, kind: RoundStatement, block: BlockRef) {
         let (signer, disk) = (self.hosts[host].get_validator(), &self.hosts[host].disk);
         let has_header = disk
@@ -44,7 +44,7 @@ impl World {
             .map(|header| header.get_hash())
             .collect();
         let batches: BTreeSet<_> = (disks().flat_map(|disk| disk.batches.iter_synced_entries()))
-            .map(|batch| batch.id)
+            .map(|batch| batch.get_id())
             .filter(|id| id.height > complete.lanes[usize::from(id.lane)].height)
             .collect();
         remainder.iter().find_map(|header| {

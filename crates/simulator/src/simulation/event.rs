@@ -2,8 +2,15 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
+use bytes::Bytes;
 use vatrena_consensus::SyncToken;
-use vatrena_types::{BatchId, ValidatorIndex};
+use vatrena_replica::{
+    bulk_plane::{self, BatchToken},
+    certification,
+    control_plane::ControlEvent,
+    routing::{ChainInput, ControlInput},
+};
+use vatrena_types::ValidatorIndex;
 
 use super::{
     adversary::AdversaryEvent,
@@ -32,7 +39,9 @@ pub(super) enum Event {
     InjectReactiveFault(HostIndex),
     EndPause(HostIndex),
     EndPartition(HostIndex),
-    EndClockJump(HostIndex),
+    EndClockStep(HostIndex),
+    /// A stall has outlasted the peers' idle timeout, or has ended.
+    SetUnreachable(HostIndex, bool),
     /// Updates the set of faulty validators, and checks progress.
     Review,
     Adversary(AdversaryEvent),
@@ -45,30 +54,61 @@ pub(super) enum ProcessEvent {
         connection: Connection,
         event: LinkEvent,
     },
-    /// The adversary sends this outside the order and the delay of the sender's link.
+    /// The adversary sends these outside the order and the delay of the sender's link.
     Injection {
         sender: ValidatorIndex,
-        message: vatrena_consensus::Message,
+        frames: Vec<Bytes>,
     },
-    ConsensusInput(vatrena_consensus::Input),
-    ConsensusTimer,
+    ControlWakeUp,
+    /// The next effect of the control thread's last iteration is due.
+    ControlEffects,
+    Control(ControlEvent),
     WalSynced {
         token: SyncToken,
         length: usize,
     },
-    LanesInput(vatrena_lanes::Input<Location>),
-    LanesTimer,
-    BatchSynced(BatchId, Location),
+    Bulk(bulk_plane::Input<Location>),
+    BatchSynced(BatchToken, Location),
+    Chain(ChainInput),
+    BlocksSynced {
+        length: usize,
+        report: Option<ControlInput>,
+    },
+    Execution(certification::Input),
+    /// With the deadline for which it was scheduled.
+    Timer(Machine, Duration),
     SealBatch,
-    Maintenance,
+}
+
+impl ProcessEvent {
+    /// Returns whether the event happens even while the process is paused.
+    pub fn is_in_kernel(&self) -> bool {
+        matches!(
+            self,
+            Self::Injection { .. }
+                | Self::Link {
+                    plane: Plane::Control,
+                    ..
+                }
+        )
+    }
+}
+
+/// A state machine outside the control thread.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Machine {
+    Bulk,
+    Chain,
+    Execution,
 }
 
 #[derive(Debug)]
 pub(super) enum LinkEvent {
     Opened,
     Closed,
-    Control(vatrena_consensus::Message),
-    Bulk(vatrena_lanes::Message),
+    /// The frames of one write.
+    Control(Vec<Bytes>),
+    Bulk(Bytes),
 }
 
 /// Events of one instant are returned in the order of their insertion.

@@ -7,16 +7,18 @@ use vatrena_types::{Certificate, ValidatorIndex, ValidatorSet};
 
 use super::{
     FaultKind, FaultModel, Mark, World,
-    event::{Event, ProcessEvent},
+    event::Event,
     host::HostIndex,
-    network::Plane,
+    network::{MAX_SLOW_BULK_DELAY, Plane},
+    queues::Overflow,
+    stalls::STATE_EXCHANGE_DELTAS,
 };
 
 /// A validator is faulty until this many Δ after its last reconnection: one for the state exchange,
 /// two by the fault model, and one because the next victim loses what it sent in its last Δ.
 const RECOVERY_DELTAS: u32 = 4;
-/// Dialing, the notice of the connection, a state request and its answer take this many Δ.
-const STARTUP_EXCHANGE_DELTAS: u32 = 5;
+/// Consensus follows a forward step of the wall clock at this fraction of the elapsed time.
+const CLOCK_SLEW_DIVISOR: u64 = 64;
 /// Restarts after a quorum outage are spread over this time.
 const MAX_RESTART_STAGGER: Duration = Duration::from_secs(20);
 
@@ -46,13 +48,13 @@ pub(super) struct Health {
     disk_recovery: Option<DiskRecovery>,
     /// From a start until the validator first votes again (C7).
     is_rejoining: bool,
-    has_clock_jumped: bool,
     /// 0 is the majority's side.
     pub partition_side: u8,
     pub reaches_byzantine: bool,
     pub slow_control: Option<SlowControl>,
     pub slow_bulk_until: Duration,
     pub slow_disk_until: Duration,
+    pub overflow: Option<Overflow>,
 }
 
 impl World {
@@ -66,16 +68,16 @@ impl World {
 
     /// Returns a delay short enough for the host to answer every peer before `startup_timeout`.
     fn draw_common_restart_delay(&mut self) -> Duration {
-        let timeout = Duration::from_millis(self.scenario.parameters.startup_timeout_ms);
-        let maximum = timeout - STARTUP_EXCHANGE_DELTAS * self.delta;
+        let maximum = self.scenario.get_startup_timeout() - STATE_EXCHANGE_DELTAS * self.delta;
         self.random.draw_scaled_duration(maximum, 3)
     }
 
     fn restart_host(&mut self, host: HostIndex, delay: Duration) {
         self.stop_host(host);
         self.hosts[host].health.is_rejoining = true;
-        self.schedule_start(host, self.now + delay);
-        self.mark_faulty(host, self.now + delay);
+        let time = self.now.max(self.get_earliest_exchange_time()) + delay;
+        self.schedule_start(host, time);
+        self.mark_faulty(host, time);
     }
 
     fn mark_faulty(&mut self, host: HostIndex, until: Duration) {
@@ -114,12 +116,14 @@ impl World {
 
     fn has_recovered(&mut self, host: HostIndex) -> bool {
         let (now, committed_height) = (self.now, self.checker.get_committed_height());
+        // A state exchange with a stalled peer ends only when that peer runs again.
+        let last_stall_end = self.get_last_stall_end();
         let state = &mut self.hosts[host];
         let Some(process) = &state.process else {
             return false;
         };
         let health = &mut state.health;
-        if health.is_rejoining && process.consensus.get_status().phase != Phase::Voting {
+        if health.is_rejoining && process.status.phase != Phase::Voting {
             // Peers learn of the end of the abstention within Δ.
             health.disturbed_until = health.disturbed_until.max(now.saturating_sub(self.delta));
             return false;
@@ -134,7 +138,7 @@ impl World {
             unchanged => unchanged,
         };
         health.disk_recovery.is_none()
-            && health.disturbed_until + RECOVERY_DELTAS * self.delta <= now
+            && health.disturbed_until.max(last_stall_end) + RECOVERY_DELTAS * self.delta <= now
             && self.honest.iter().map(usize::from).all(|peer| {
                 self.hosts[peer].health.timely_since.is_none()
                     || (self.is_connected(host, Plane::Control, peer)
@@ -153,27 +157,17 @@ impl World {
         match (kind, self.scenario.fault_model) {
             (
                 FaultKind::TotalPowerLoss
+                | FaultKind::Stall
+                | FaultKind::Pause
+                | FaultKind::QueueOverflow
                 | FaultKind::BulkReset
                 | FaultKind::SlowBulk
                 | FaultKind::SlowDisk
                 | FaultKind::ForcedViewChange,
                 _,
             ) => true,
-            // Wall clocks never affect agreement. But q validators whose clocks are wrong one after
-            // another can certify a wrong timestamp, so by default at most f are ever wrong in a run.
-            (FaultKind::ClockJump, _) => {
-                let has_jumped =
-                    |index: HostIndex| index == host || self.hosts[index].health.has_clock_jumped;
-                let wrong_count = self
-                    .honest
-                    .iter()
-                    .filter(|&index| has_jumped(index.into()))
-                    .count();
-                (self.scenario.has_rolling_clock_jumps
-                    || wrong_count + self.byzantine.len() <= self.committee.get_fault_limit())
-                    && self.hosts[host].clock.wall_jump_ms == 0
-                    && self.is_within_fault_limit(host)
-            }
+            // Wall clocks never affect agreement.
+            (FaultKind::ClockStep | FaultKind::QuorumClockStep, _) => true,
             (_, FaultModel::Hybrid) => self.is_within_fault_limit(host),
             (FaultKind::OldDisk | FaultKind::EmptyDisk, FaultModel::Asynchronous) => {
                 self.is_amnesic(host)
@@ -247,7 +241,7 @@ impl World {
         let kind = self.random.choose_item(&self.scenario.fault_kinds);
         // These kinds, if frequent, would leave no time to commit anything.
         let is_skipped = match kind {
-            FaultKind::TotalPowerLoss => self.random.draw_percent(75),
+            FaultKind::TotalPowerLoss | FaultKind::QuorumClockStep => self.random.draw_percent(75),
             FaultKind::ForcedViewChange => self.random.draw_percent(40),
             _ => false,
         };
@@ -274,12 +268,12 @@ impl World {
                 self.restore_backup(host, self.now - age, duration);
             }
             FaultKind::EmptyDisk => self.restore_backup(host, Duration::ZERO, duration),
-            FaultKind::Pause => {
-                if let Some(process) = &mut self.hosts[host].process {
-                    process.deferred_events.get_or_insert_default();
-                    self.queue.push_event(until, Event::EndPause(host));
-                    self.mark_faulty(host, until);
-                }
+            FaultKind::Stall => self.plan_stall(host, duration),
+            FaultKind::Pause => self.pause_host(host, duration),
+            FaultKind::QueueOverflow => {
+                self.start_overflow(host, until);
+                self.progress.excuse_blames(until);
+                self.progress.postpone_fault_end(until);
             }
             FaultKind::Partition => {
                 let health = &mut self.hosts[host].health;
@@ -306,20 +300,27 @@ impl World {
                 self.reset_link(Plane::Control, host);
                 self.mark_faulty(host, self.now + 2 * self.delta);
             }
-            FaultKind::ClockJump => {
-                let size = self
-                    .random
-                    .draw_scaled_duration(Duration::from_secs(3_600), 14);
+            FaultKind::ClockStep => {
                 let sign = self.random.choose_item(&[-1, 1]);
-                self.hosts[host].clock.wall_jump_ms = sign * size.as_millis() as i64;
-                self.hosts[host].health.has_clock_jumped = true;
-                self.queue.push_event(until, Event::EndClockJump(host));
-                self.mark_faulty(host, until);
+                self.step_clocks(
+                    ValidatorSet::from_iter([host as ValidatorIndex]),
+                    sign,
+                    duration,
+                );
             }
-            FaultKind::ForcedViewChange => self.force_view_change(host),
-            FaultKind::BulkReset => self.reset_link(Plane::Bulk, host),
+            FaultKind::QuorumClockStep => self.step_clocks(self.honest, 1, duration),
+            FaultKind::ForcedViewChange => {
+                self.force_view_change(host);
+                self.progress.postpone_fault_end(self.now);
+            }
+            FaultKind::BulkReset => {
+                self.reset_link(Plane::Bulk, host);
+                self.progress.postpone_fault_end(self.now + 8 * self.delta);
+            }
             FaultKind::SlowBulk => {
                 self.hosts[host].health.slow_bulk_until = until;
+                self.progress
+                    .extend_disturbance(until + MAX_SLOW_BULK_DELAY);
                 self.progress.postpone_fault_end(until);
             }
             FaultKind::SlowDisk => {
@@ -328,6 +329,51 @@ impl World {
                 self.progress.postpone_fault_end(until);
             }
         }
+    }
+
+    fn pause_host(&mut self, host: HostIndex, duration: Duration) {
+        if self.hosts[host].process.is_some() && self.hosts[host].stall.span.end <= self.now {
+            let until = self.now + self.begin_stall(host, self.now, duration);
+            self.get_process(host)
+                .deferred_events
+                .get_or_insert_default();
+            self.queue.push_event(until, Event::EndPause(host));
+        }
+    }
+
+    /// Steps the wall clocks of `validators` by up to an hour, and corrects them after `duration`.
+    fn step_clocks(&mut self, validators: ValidatorSet, sign: i64, duration: Duration) {
+        let size = (self.random).draw_scaled_duration(Duration::from_secs(3_600), 14);
+        let until = self.now + duration;
+        for host in validators.iter().map(usize::from) {
+            self.hosts[host].clock.wall_step_ms = sign * size.as_millis() as i64;
+            self.queue.push_event(until, Event::EndClockStep(host));
+        }
+        self.review_clock_steps();
+        let allowance_ms = &mut self.checker.timestamp_allowance_ms;
+        *allowance_ms =
+            allowance_ms.saturating_add(duration.as_millis() as u64 / CLOCK_SLEW_DIVISOR + 1);
+        self.progress.excuse_blames(until);
+        self.progress.postpone_fault_end(until);
+    }
+
+    /// Consensus takes its wall clock as it is after `startup_timeout` without finality, since the
+    /// cause may be a clock that was wrong at the start. `docs/protocol.md` states this limit.
+    pub fn review_clock_steps(&mut self) {
+        let timeout = self.scenario.get_startup_timeout() - 3 * self.delta;
+        for host in self.honest.iter().map(usize::from) {
+            if (self.hosts[host].process.as_ref())
+                .is_some_and(|process| process.finalized_at + timeout <= self.now)
+            {
+                self.allow_clock_step(host);
+            }
+        }
+    }
+
+    /// Lets timestamps follow the wall clock of `host`. A process that starts has no other.
+    pub fn allow_clock_step(&mut self, host: HostIndex) {
+        let step_ms = self.hosts[host].clock.wall_step_ms.max(0) as u64;
+        self.checker.timestamp_allowance_ms = self.checker.timestamp_allowance_ms.max(step_ms);
     }
 
     /// Ends the highest view, often together with all later ones up to a Byzantine validator's.
@@ -351,10 +397,9 @@ impl World {
             statement,
             signatures,
         }));
-        if self.hosts[host].process.is_some() {
-            let sender = ((host + 1) % self.scenario.validator_count) as ValidatorIndex;
-            self.post_process_event(host, ProcessEvent::Injection { sender, message });
-        }
+        let sender = ((host + 1) % self.scenario.validator_count) as ValidatorIndex;
+        let target = ValidatorSet::from_iter([host as ValidatorIndex]);
+        self.inject_message(sender, target, Duration::ZERO, &message);
     }
 
     fn reset_link(&mut self, plane: Plane, host: HostIndex) {

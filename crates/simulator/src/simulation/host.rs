@@ -1,57 +1,36 @@
 //! A simulated machine, and the validator process on it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use vatrena_consensus::{Config, Consensus, Input, Now};
-use vatrena_lanes::{Lanes, Recovered};
-use vatrena_types::{BatchId, BlockHeader, Signer, ValidatorIndex};
+use vatrena_consensus::{Config, ConsensusStatus};
+use vatrena_replica::{
+    Peer, Role, bulk_plane,
+    control_plane::{ControlEvent, ControlPlane},
+    header_sync::HeaderStore,
+};
+use vatrena_types::{Signer, ValidatorIndex};
 
 use super::{
     World,
-    disk::{Disk, Location, iter_wal_records},
-    event::{Event, ProcessEvent},
+    bulk::BulkThread,
+    chain::ChainThread,
+    clock::HostClock,
+    control::ControlThread,
+    disk::{Disk, iter_wal_records},
+    event::{Event, Machine, ProcessEvent},
+    execution::ExecutionThread,
     faults::Health,
-    network::{Connection, Plane},
+    network::Connection,
     random::Random,
     scenario::Scenario,
+    stalls::StallState,
 };
 
-/// An index into [`World::hosts`]. It equals the validator index, except for a Byzantine validator's second twin.
+/// An index into [`World::hosts`]. It equals the validator index, except for a second twin.
 pub(super) type HostIndex = usize;
 
-/// Unix time at the start of a run.
-const START_WALL_MS: u64 = 1_800_000_000_000;
-/// Monotonic clocks run up to 1.5% fast or slow, which the safety waits must tolerate.
-const MAX_DRIFT_PPM: u64 = 15_000;
-const MILLION: u64 = 1_000_000;
-
-/// Returns the true Unix time.
-pub(super) fn get_true_wall_ms(now: Duration) -> u64 {
-    START_WALL_MS + now.as_millis() as u64
-}
-
-pub(super) struct HostClock {
-    rate_ppm: u64,
-    /// At most half of `max_clock_skew` either way.
-    wall_offset_ms: i64,
-    /// Nonzero during a [`super::FaultKind::ClockJump`].
-    pub wall_jump_ms: i64,
-}
-
-impl HostClock {
-    pub fn read_time(&self, now: Duration) -> Now {
-        Now {
-            monotonic: Duration::from_nanos(now.as_nanos() as u64 * self.rate_ppm / MILLION),
-            wall_ms: get_true_wall_ms(now)
-                .saturating_add_signed(self.wall_offset_ms + self.wall_jump_ms),
-        }
-    }
-
-    /// Returns the simulated time at which the monotonic clock reaches `deadline`.
-    pub fn convert_deadline(&self, deadline: Duration) -> Duration {
-        Duration::from_nanos((deadline.as_nanos() as u64 * MILLION).div_ceil(self.rate_ppm))
-    }
-}
+/// The default of the node's `acknowledgement_delay_ms`.
+const LAZY_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct Host {
     pub signer: Signer,
@@ -60,11 +39,12 @@ pub(super) struct Host {
     /// One of two. A twin is connected only to the hosts of its own group.
     pub group: bool,
     pub clock: HostClock,
-    /// The delay of timers, of flushes, and of the queues between threads.
+    /// The delay of wake-ups, and of the queues between threads.
     pub scheduling_delay: Duration,
     pub max_sync_latency: Duration,
     pub disk: Disk,
     pub health: Health,
+    pub stall: StallState,
     /// Counts the crashes.
     pub incarnation: u32,
     pub process: Option<Box<Process>>,
@@ -72,26 +52,21 @@ pub(super) struct Host {
 
 /// Everything that a crash erases.
 pub(super) struct Process {
-    pub consensus: Consensus,
-    /// The monotonic time of the scheduled [`ProcessEvent::ConsensusTimer`].
-    pub consensus_deadline: Duration,
-    pub wal_busy_until: Duration,
-    /// Per peer, the last value in [`Input::LinkMeasured`].
-    pub round_trips: Vec<Option<Duration>>,
+    /// `None` during its own iteration.
+    pub control: Option<Box<ControlThread>>,
+    /// As of the last iteration.
+    pub status: ConsensusStatus,
+    /// Whether the validator waits for its peers' states after a long stall (S4).
+    pub is_recovering: bool,
+    /// The true time of the last finalization, or else of the start.
+    pub finalized_at: Duration,
+    pub bulk: BulkThread,
+    pub chain: ChainThread,
+    pub execution: ExecutionThread,
+    /// By [`Machine`], the monotonic time of its scheduled [`ProcessEvent::Timer`].
+    deadlines: [Duration; 3],
     /// Per plane and peer, the connection as this process knows it.
     pub connections: [Vec<Option<Connection>>; 2],
-
-    pub lanes: Lanes<Location>,
-    pub lanes_deadline: Duration,
-    pub ordered_batches: BTreeMap<(ValidatorIndex, u64), Location>,
-    /// `None` until start-up has found the tip of the own lane.
-    pub own_tip: Option<BatchId>,
-
-    pub blocks: BTreeMap<u64, BlockHeader>,
-    pub contiguous_height: u64,
-    pub emitted_height: u64,
-    pub maintenance_count: u64,
-
     /// `Some` while the process is paused.
     pub deferred_events: Option<Vec<ProcessEvent>>,
 }
@@ -103,23 +78,18 @@ impl Host {
         is_byzantine: bool,
         random: &mut Random,
     ) -> Self {
-        let max_skew_ms = scenario.parameters.max_clock_skew_ms;
-        let drifts_ppm = [0, 2 * MAX_DRIFT_PPM, random.draw_below(2 * MAX_DRIFT_PPM)];
         Self {
             signer,
             is_byzantine,
             is_twin: false,
             group: !is_byzantine && random.draw_percent(50),
-            clock: HostClock {
-                rate_ppm: MILLION - MAX_DRIFT_PPM + random.choose_item(&drifts_ppm),
-                wall_offset_ms: random.draw_below(max_skew_ms) as i64 - max_skew_ms as i64 / 2,
-                wall_jump_ms: 0,
-            },
+            clock: HostClock::new(scenario, random),
             scheduling_delay: Duration::from_micros(1)
                 + random.draw_scaled_duration(scenario.get_delta() / 50, 8),
-            max_sync_latency: random.draw_scaled_duration(scenario.get_delta() / 2, 6),
+            max_sync_latency: random.draw_scaled_duration(scenario.max_sync_latency, 6),
             disk: Disk::default(),
             health: Health::default(),
+            stall: StallState::default(),
             incarnation: 0,
             process: None,
         }
@@ -129,70 +99,58 @@ impl Host {
         self.signer.get_index()
     }
 
-    fn recover_process(&mut self, scenario: &Scenario, nonce: u64, now: Duration) -> Process {
-        let validator_count = scenario.validator_count;
+    pub fn get_settled_height(&self) -> u64 {
+        (self.process.as_ref()).map_or(0, |process| process.execution.certified_height)
+    }
+
+    pub fn get_role(&self) -> Role {
+        Role::Validator(Arc::new(self.signer.clone()))
+    }
+
+    pub fn list_peers(&self) -> Arc<[Peer]> {
+        let committee = self.signer.get_committee();
+        let create_peer = |validator| Peer {
+            key: *committee
+                .get_key(validator)
+                .expect("the validator is a member"),
+            bulk_address: None,
+            is_source: validator != self.get_validator(),
+        };
+        committee.iter_validators().map(create_peer).collect()
+    }
+
+    fn recover_process(&mut self, scenario: &Scenario, seed: u64, true_time: Duration) -> Process {
+        let (validator_count, now) = (scenario.validator_count, self.clock.read_time(true_time));
+        let chain = ChainThread::recover(self, now.monotonic, seed);
         let config = Config {
             checkpoint_record_count: scenario.checkpoint_record_count,
-            removed_rule: scenario.removed_rule,
-            vote_routing: scenario.vote_routing,
+            lazy_delay: LAZY_DELAY.min(scenario.get_delta() / 2),
+            removed_rules: scenario.removed_rules,
             ..Config::new(scenario.parameters)
         };
-        let records: Vec<_> = iter_wal_records(self.disk.wal.iter_entries()).collect();
-        let consensus = Consensus::new(
+        let mut records: Vec<_> = iter_wal_records(self.disk.wal.iter_entries())
+            .cloned()
+            .collect();
+        records.reverse();
+        let contiguous_height = chain.blocks.get_contiguous_height();
+        let plane = ControlPlane::new(
             config,
             self.signer.clone(),
-            records.into_iter().rev().cloned(),
-            nonce,
-            self.clock.read_time(now),
+            records,
+            seed,
+            contiguous_height,
+            now,
         );
-
-        // Opening the batch store syncs it.
-        self.disk.batches.sync_all();
-        let mut recovered = Recovered {
-            assembled_height: 0,
-            lane_heights: vec![0; validator_count],
-            pending: Vec::new(),
-        };
-        let mut ordered_batches = BTreeMap::new();
-        for (header, locations) in self.disk.assembled.iter_entries() {
-            recovered.assembled_height = header.height;
-            recovered.lane_heights = header.lanes.iter().map(|entry| entry.height).collect();
-            for &location in locations {
-                let id = self.disk.batches.get_entry(location).id;
-                ordered_batches.insert((id.lane, id.height), location);
-            }
-        }
-        for (location, batch) in self.disk.batches.iter_entries().enumerate() {
-            if batch.id.height > recovered.lane_heights[usize::from(batch.id.lane)] {
-                recovered.pending.push((batch.signed_header, location));
-            }
-        }
-        let own_index = usize::from(self.get_validator());
-        let config = vatrena_lanes::Config {
-            own_lane: Some(self.get_validator()),
-            sources: (0..validator_count).map(|peer| peer != own_index).collect(),
-            link_bytes_per_second: scenario.link_bytes_per_second,
-        };
-
-        let blocks: BTreeMap<_, _> = (self.disk.blocks.iter_entries())
-            .map(|header| (header.height, header.clone()))
-            .collect();
         Process {
-            consensus,
-            consensus_deadline: Duration::MAX,
-            wal_busy_until: now,
-            round_trips: vec![None; validator_count],
+            status: plane.get_status(),
+            control: Some(ControlThread::new(plane, validator_count)),
+            is_recovering: false,
+            finalized_at: true_time,
+            bulk: BulkThread::recover(self, scenario, &chain.blocks),
+            chain,
+            execution: ExecutionThread::recover(self, scenario, seed),
+            deadlines: [Duration::MAX; 3],
             connections: [(); 2].map(|()| vec![None; validator_count]),
-            lanes: Lanes::new(config, self.signer.get_committee().clone(), recovered),
-            lanes_deadline: Duration::MAX,
-            ordered_batches,
-            own_tip: None,
-            contiguous_height: (1..)
-                .take_while(|height| blocks.contains_key(height))
-                .count() as u64,
-            blocks,
-            emitted_height: 0,
-            maintenance_count: 0,
             deferred_events: None,
         }
     }
@@ -203,6 +161,15 @@ impl World {
     pub fn get_process(&mut self, host: HostIndex) -> &mut Process {
         let process = self.hosts[host].process.as_deref_mut();
         process.expect("events of a stopped process are dropped")
+    }
+
+    /// Returns the consensus status of a validator, if it is running.
+    pub fn find_status(&self, validator: ValidatorIndex) -> Option<&ConsensusStatus> {
+        Some(&self.hosts[usize::from(validator)].process.as_ref()?.status)
+    }
+
+    pub fn read_monotonic_time(&self, host: HostIndex) -> Duration {
+        self.hosts[host].clock.read_monotonic_time(self.now)
     }
 
     pub fn schedule_process_event(&mut self, host: HostIndex, time: Duration, event: ProcessEvent) {
@@ -219,19 +186,45 @@ impl World {
         self.schedule_process_event(host, self.now + self.hosts[host].scheduling_delay, event);
     }
 
+    /// Runs `machine` just after the monotonic clock of `host` reaches `deadline`, at the latest.
+    pub fn schedule_timer(&mut self, host: HostIndex, machine: Machine, deadline: Duration) {
+        let scheduled = &mut self.get_process(host).deadlines[machine as usize];
+        if deadline < *scheduled {
+            *scheduled = deadline;
+            let time = self.hosts[host].clock.convert_deadline(deadline);
+            let time = time.max(self.now) + self.hosts[host].scheduling_delay;
+            self.schedule_process_event(host, time, ProcessEvent::Timer(machine, deadline));
+        }
+    }
+
+    fn handle_timer(&mut self, host: HostIndex, machine: Machine, deadline: Duration) {
+        let scheduled = &mut self.get_process(host).deadlines[machine as usize];
+        if *scheduled == deadline {
+            *scheduled = Duration::MAX;
+            match machine {
+                Machine::Bulk => self.run_bulk_plane(host),
+                Machine::Chain => self.run_header_sync(host),
+                Machine::Execution => self.run_execution(host),
+            }
+        }
+    }
+
     pub fn schedule_start(&mut self, host: HostIndex, time: Duration) {
         let incarnation = self.hosts[host].incarnation;
+        self.hosts[host].stall.exchange_started_at = time;
         self.queue
             .push_event(time, Event::StartHost { host, incarnation });
     }
 
     pub fn start_host(&mut self, host: HostIndex) {
-        let nonce = self.random.draw_below(u64::MAX);
-        let process = self.hosts[host].recover_process(&self.scenario, nonce, self.now);
+        let seed = self.random.draw_below(u64::MAX);
+        let process = self.hosts[host].recover_process(&self.scenario, seed, self.now);
         self.hosts[host].process = Some(Box::new(process));
-        self.sync_block_store(host);
-        self.run_lanes(host);
-        self.post_process_event(host, ProcessEvent::Maintenance);
+        self.allow_clock_step(host);
+        self.wake_control_thread(host, self.now);
+        self.run_bulk_plane(host);
+        self.run_header_sync(host);
+        self.run_execution(host);
         self.schedule_next_batch(host);
         self.reconcile_links(host);
     }
@@ -240,21 +233,26 @@ impl World {
     pub fn stop_host(&mut self, host: HostIndex) {
         self.hosts[host].process = None;
         self.hosts[host].incarnation += 1;
+        if !self.hosts[host].is_byzantine {
+            self.payments.forget_lane(host);
+        }
         self.reconcile_links(host);
     }
 
     pub fn resume_host(&mut self, host: HostIndex) {
         let process = self.hosts[host].process.as_mut();
         if let Some(events) = process.and_then(|process| process.deferred_events.take()) {
-            self.apply_consensus_input(host, Input::Stalled);
             for event in events {
                 self.handle_process_event(host, event);
             }
+            self.resume_control_thread(host);
         }
     }
 
     pub fn handle_process_event(&mut self, host: HostIndex, event: ProcessEvent) {
-        if let Some(deferred_events) = &mut self.get_process(host).deferred_events {
+        if let Some(deferred_events) = &mut self.get_process(host).deferred_events
+            && !event.is_in_kernel()
+        {
             return deferred_events.push(event);
         }
         match event {
@@ -263,25 +261,29 @@ impl World {
                 connection,
                 event,
             } => self.handle_link_event(host, plane, connection, event),
-            ProcessEvent::Injection { sender, message } => {
-                if self.get_connection(host, Plane::Control, sender).is_some() {
-                    self.receive_control_message(host, sender, message);
-                }
-            }
-            ProcessEvent::ConsensusInput(input) => self.apply_consensus_input(host, input),
-            ProcessEvent::ConsensusTimer => self.handle_consensus_timer(host),
+            ProcessEvent::Injection { sender, frames } => self.inject_packet(host, sender, frames),
+            ProcessEvent::ControlWakeUp => self.handle_control_wake_up(host),
+            ProcessEvent::ControlEffects => self.apply_control_effects(host),
+            ProcessEvent::Control(event) => self.push_control_event(host, event),
             ProcessEvent::WalSynced { token, length } => {
                 self.hosts[host].disk.wal.sync_prefix(length);
-                self.apply_consensus_input(host, Input::Synced(token));
+                self.push_control_event(host, ControlEvent::Synced(token));
             }
-            ProcessEvent::LanesInput(input) => self.apply_lanes_input(host, input),
-            ProcessEvent::LanesTimer => self.handle_lanes_timer(host),
-            ProcessEvent::BatchSynced(id, location) => {
+            ProcessEvent::Bulk(input) => self.apply_bulk_input(host, input),
+            ProcessEvent::BatchSynced(token, location) => {
                 self.hosts[host].disk.batches.sync_prefix(location + 1);
-                self.apply_lanes_input(host, vatrena_lanes::Input::Stored(id, location));
+                self.apply_bulk_input(host, bulk_plane::Input::Synced(token, location));
             }
+            ProcessEvent::Chain(input) => self.apply_chain_input(host, input),
+            ProcessEvent::BlocksSynced { length, report } => {
+                self.finish_block_sync(host, length, report)
+            }
+            ProcessEvent::Execution(input) => {
+                self.apply_certifier_input(host, input);
+                self.run_execution(host);
+            }
+            ProcessEvent::Timer(machine, deadline) => self.handle_timer(host, machine, deadline),
             ProcessEvent::SealBatch => self.handle_batch_timer(host),
-            ProcessEvent::Maintenance => self.run_maintenance(host),
         }
     }
 

@@ -1,45 +1,64 @@
-//! Deterministic simulation of the real consensus and lanes state machines.
+//! Deterministic simulation of the state machines of `vatrena-replica`, as the node runs them.
 //!
-//! [`run_scenario`] runs a committee in one thread, on simulated clocks, links and disks. It
-//! injects faults within the fault model while Byzantine validators collude, checks safety after every step, and
-//! ends when the committee has shown progress after the last fault. A run is a pure function of
-//! its [`Scenario`], which is a pure function of a seed.
+//! [`run_scenario`] runs a committee in one thread, on simulated clocks, CPUs, links and disks. It
+//! injects faults within the fault model while Byzantine validators collude, checks safety after
+//! every step, and ends when the committee has shown progress after the last fault. A run is a pure
+//! function of its [`Scenario`], which is a pure function of a seed.
 
 mod adversary;
 mod bulk;
 mod chain;
 mod checker;
+mod clock;
 mod control;
 mod disk;
 mod durability;
 mod event;
+mod execution;
 mod faults;
+mod generation;
 mod host;
+mod load;
 mod network;
+mod payments;
 mod progress;
+mod queues;
 mod random;
 mod report;
 mod scenario;
+mod search;
+mod stalls;
 mod transcript;
 
 use std::{fmt::Debug, sync::Arc, time::Duration};
 
-use vatrena_types::{Committee, Digest, Signer, ValidatorSet, testing::derive_key};
+use vatrena_types::{
+    Committee, Digest, Signer, ValidatorSet,
+    simulation::simulate_signatures,
+    testing::{TestNetwork, derive_key},
+};
 
 use self::{
     adversary::Adversary,
     checker::Checker,
-    event::{Event, EventQueue},
+    event::{Event, EventQueue, LinkEvent, ProcessEvent},
     host::{Host, HostIndex},
+    load::Load,
     network::Network,
+    payments::Payments,
     progress::Progress,
     random::Random,
     transcript::Transcript,
 };
 pub use self::{
     checker::RoundStatement,
+    control::CpuModel,
+    payments::{PaymentDelays, PaymentStage},
     report::{Coverage, Failure, Mark, Report},
-    scenario::{Behavior, DelayProfile, FaultKind, FaultModel, LeaderStrategy, Scenario},
+    scenario::{
+        AttackSettings, Behavior, DelayProfile, FaultKind, FaultModel, LeaderStrategy, Scenario,
+    },
+    search::{DelaySearch, WorstDelay},
 };
 
 /// Ends a run in which messages multiply without bound or time stands still.
@@ -74,28 +93,31 @@ struct World {
     transcript: Transcript,
     adversary: Adversary,
     checker: Checker,
+    load: Load,
+    payments: Payments,
     progress: Progress,
     coverage: Coverage,
     failure: Option<Failure>,
 }
 
-/// Chooses Byzantine validators at random, or so that they lead the first views in succession.
 fn choose_byzantine_validators(
+    scenario: &Scenario,
     committee: &Committee,
-    count: usize,
     random: &mut Random,
 ) -> ValidatorSet {
-    if random.draw_percent(60) {
-        // View 0 always ends at once, because its leader has just started (C7).
-        let views = 1..=count as u64;
-        views.map(|view| committee.get_leader(view)).collect()
-    } else {
-        random.choose_members(committee.iter_validators().collect(), count)
+    let count = scenario.byzantine_count;
+    match scenario.first_byzantine_view {
+        Some(first_view) => (first_view..)
+            .take(count)
+            .map(|view| committee.get_leader(view))
+            .collect(),
+        None => random.choose_members(committee.iter_validators().collect(), count),
     }
 }
 
 impl World {
     fn new(scenario: Scenario, is_traced: bool) -> Self {
+        simulate_signatures(scenario.cpu_model != CpuModel::Measured);
         let mut random = Random::new(scenario.seed, 1);
         let keys: Vec<_> = (0..scenario.validator_count)
             .map(|index| derive_key(&format!("validator-{index}")))
@@ -104,9 +126,12 @@ impl World {
             Digest::hash_value("vatrena/1/simulation", &scenario.seed),
             keys.iter().map(|key| key.get_public_key()).collect(),
         );
-        let committee = Arc::new(committee.with_simulated_signatures());
-        let byzantine =
-            choose_byzantine_validators(&committee, scenario.byzantine_count, &mut random);
+        let committee = Arc::new(committee);
+        let load = Load::new(&TestNetwork {
+            committee: committee.clone(),
+            ..TestNetwork::new(1)
+        });
+        let byzantine = choose_byzantine_validators(&scenario, &committee, &mut random);
         let mut hosts: Vec<_> = (keys.into_iter())
             .filter_map(|key| Signer::new(committee.clone(), key))
             .map(|signer| {
@@ -141,9 +166,11 @@ impl World {
             queue: EventQueue::default(),
             network: Network::new(&scenario, hosts.len(), &mut random),
             hosts,
-            adversary: Adversary::new(&committee, honest, &mut random),
+            adversary: Adversary::new(&scenario, &committee, honest, &mut random),
             checker: Checker::new(transcript.genesis.clone()),
             transcript,
+            load,
+            payments: Payments::new(scenario.validator_count),
             progress: Progress::new(scenario.validator_count, scenario.fault_period),
             coverage: Coverage::default(),
             failure: None,
@@ -155,7 +182,7 @@ impl World {
 
     fn run_to_end(mut self) -> Report {
         if self.is_traced {
-            println!("{:?}\nliars: {:?}", self.scenario, self.byzantine);
+            println!("{:?}\nByzantine: {:?}", self.scenario, self.byzantine);
         }
         self.start_all_hosts();
         self.start_adversary();
@@ -167,6 +194,12 @@ impl World {
                 break Err(failure);
             } else if let Some(recovery_time) = self.progress.recovery_time {
                 break Ok(recovery_time);
+            } else if self
+                .scenario
+                .time_limit
+                .is_some_and(|limit| self.now >= limit)
+            {
+                break Ok(Duration::ZERO);
             } else if event_count == MAX_EVENT_COUNT {
                 break Err(Failure::EventLimit(MAX_EVENT_COUNT));
             }
@@ -178,6 +211,8 @@ impl World {
         let committed_height = self.checker.get_committed_height();
         Report {
             outcome,
+            max_payment_delays: self.payments.max_delays,
+            max_iteration_time: self.checker.max_iteration_time,
             simulated_time: self.now,
             event_count,
             committed_height,
@@ -193,7 +228,7 @@ impl World {
                 incarnation,
                 event,
             } if incarnation == self.hosts[host].incarnation => {
-                self.trace_item(host, &event);
+                self.trace_process_event(host, &event);
                 self.handle_process_event(host, event);
             }
             Event::StartHost { host, incarnation }
@@ -208,17 +243,38 @@ impl World {
             Event::InjectReactiveFault(host) => self.inject_reactive_fault(host),
             Event::EndPause(host) => self.resume_host(host),
             Event::EndPartition(host) => self.end_partition(host),
-            Event::EndClockJump(host) => self.hosts[host].clock.wall_jump_ms = 0,
+            Event::EndClockStep(host) => self.hosts[host].clock.wall_step_ms = 0,
+            Event::SetUnreachable(host, is_unreachable) => {
+                self.set_unreachable(host, is_unreachable)
+            }
             Event::Review => self.review_progress(),
             Event::Adversary(event) => self.handle_adversary_event(event),
         }
     }
 
-    /// Keeps the first failure. With a rule removed, only a fork counts.
+    /// Keeps the first failure that the scenario looks for.
     fn report_failure(&mut self, failure: Failure) {
-        let is_decisive = matches!(failure, Failure::Fork(..) | Failure::NoProgress { .. });
-        if self.scenario.removed_rule.is_none() || is_decisive {
+        if (self.scenario.failure_filter)(&failure) {
             self.failure.get_or_insert(failure);
+        }
+    }
+
+    /// Prints control frames as messages, and omits the wake-ups.
+    fn trace_process_event(&self, host: HostIndex, event: &ProcessEvent) {
+        let (sender, frames) = match event {
+            _ if !self.is_traced => return,
+            ProcessEvent::ControlWakeUp | ProcessEvent::Timer(..) => return,
+            ProcessEvent::Injection { sender, frames } => (usize::from(*sender), frames),
+            ProcessEvent::Link {
+                connection,
+                event: LinkEvent::Control(frames),
+                ..
+            } => (connection.peer_host, frames),
+            _ => return self.trace_item(host, event),
+        };
+        for frame in frames {
+            let message = control::decode_frame(frame, self.scenario.validator_count);
+            self.trace_item(host, &("receives", sender, message));
         }
     }
 

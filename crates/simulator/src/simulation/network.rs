@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::Input;
+use vatrena_replica::{bulk_plane::Input, control_plane::ControlEvent, routing::PeerEvent};
 use vatrena_types::ValidatorIndex;
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     scenario::{DelayProfile, Scenario},
 };
 
-const MAX_SLOW_BULK_DELAY: Duration = Duration::from_secs(3);
+pub(super) const MAX_SLOW_BULK_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Plane {
@@ -48,14 +48,14 @@ pub(super) struct Network {
 
 impl Network {
     pub fn new(scenario: &Scenario, host_count: usize, random: &mut Random) -> Self {
-        let delta = scenario.get_delta();
+        let limit = scenario.max_control_delay;
         let mut channels = vec![Channel::default(); 2 * host_count * host_count];
         let (control, bulk) = channels.split_at_mut(host_count * host_count);
         for (index, (control, bulk)) in control.iter_mut().zip(bulk).enumerate() {
             control.max_delay = match scenario.delay_profile {
-                DelayProfile::Fast => delta / 10,
-                DelayProfile::Uniform => random.draw_duration(delta),
-                DelayProfile::Extreme | DelayProfile::Maximal | DelayProfile::Grouped => delta,
+                DelayProfile::Fast => limit / 10,
+                DelayProfile::Uniform => random.draw_duration(limit),
+                DelayProfile::Extreme | DelayProfile::Maximal | DelayProfile::Grouped => limit,
             };
             bulk.max_delay = random.draw_duration(scenario.max_bulk_delay);
             if index < host_count || index.is_multiple_of(host_count) {
@@ -113,6 +113,7 @@ impl World {
             || (second.is_byzantine && first.health.reaches_byzantine);
         first.process.is_some()
             && second.process.is_some()
+            && !(first.stall.is_unreachable || second.stall.is_unreachable)
             && first.get_validator() != second.get_validator()
             && (is_same_side || is_bridged)
             && (!(first.is_twin || second.is_twin) || first.group == second.group)
@@ -149,7 +150,7 @@ impl World {
             channel.generation += 1;
             channel.is_open = true;
             channel.last_arrivals = Default::default();
-            let arrival = self.transmit_event(plane, from, to, 0, LinkEvent::Opened);
+            let arrival = self.transmit_event(self.now, plane, from, to, 0, LinkEvent::Opened);
             self.network.get_channel(plane, from, to).last_arrivals = [arrival; 3];
         }
     }
@@ -178,10 +179,11 @@ impl World {
         }
     }
 
-    /// Sends `event` if `host` has an open connection to `peer`.
+    /// Sends `event`, which is written at `time`, if `host` has an open connection to `peer`.
     pub fn send_link_event(
         &mut self,
         host: HostIndex,
+        time: Duration,
         plane: Plane,
         peer: ValidatorIndex,
         priority: usize,
@@ -190,13 +192,14 @@ impl World {
         if let Some(connection) = self.get_connection(host, plane, peer)
             && self.is_connected(host, plane, connection.peer_host)
         {
-            self.transmit_event(plane, host, connection.peer_host, priority, event);
+            self.transmit_event(time, plane, host, connection.peer_host, priority, event);
         }
     }
 
     /// Returns the time of arrival.
     fn transmit_event(
         &mut self,
+        time: Duration,
         plane: Plane,
         from: HostIndex,
         to: HostIndex,
@@ -208,7 +211,7 @@ impl World {
             Plane::Bulk => self.draw_bulk_delay(from, to),
         };
         let channel = self.network.get_channel(plane, from, to);
-        let arrival = channel.last_arrivals[priority].max(self.now + delay);
+        let arrival = channel.last_arrivals[priority].max(time + delay);
         channel.last_arrivals[priority] = arrival;
         let event = ProcessEvent::Link {
             plane,
@@ -290,11 +293,11 @@ impl World {
             }
             _ if known_connection != Some(connection) => {}
             LinkEvent::Closed => self.set_connection(host, plane, peer, None),
-            LinkEvent::Control(message) if is_delivered => {
-                self.receive_control_message(host, peer, message);
+            LinkEvent::Control(frames) if is_delivered => {
+                self.receive_control_packet(host, peer, frames);
             }
-            LinkEvent::Bulk(message) if is_delivered => {
-                self.apply_lanes_input(host, vatrena_lanes::Input::Message(peer.into(), message));
+            LinkEvent::Bulk(frame) if is_delivered => {
+                self.apply_bulk_input(host, Input::Peer(PeerEvent::Message(peer.into(), frame)));
             }
             LinkEvent::Opened | LinkEvent::Control(_) | LinkEvent::Bulk(_) => {}
         }
@@ -311,22 +314,34 @@ impl World {
         match (plane, connection) {
             (Plane::Control, Some(connection)) => {
                 self.record_reconnection(host, connection.peer_host);
-                self.apply_consensus_input(host, Input::Connected(peer));
-                self.measure_link(host, peer);
+                self.push_control_event(host, ControlEvent::Connected(peer));
             }
             (Plane::Control, None) => {
-                self.get_process(host).round_trips[usize::from(peer)] = None;
-                self.apply_consensus_input(host, Input::Disconnected(peer));
+                self.push_control_event(host, ControlEvent::Disconnected(peer))
             }
             (Plane::Bulk, Some(Connection { peer_host, .. })) => {
                 let round_trip = self.network.get_round_trip(plane, host, peer_host);
-                let peer = peer.into();
-                self.apply_lanes_input(host, vatrena_lanes::Input::Connected(peer));
-                self.apply_lanes_input(host, vatrena_lanes::Input::RoundTrip(peer, round_trip));
+                self.apply_bulk_input(host, Input::Peer(PeerEvent::Connected(peer.into())));
+                self.apply_bulk_input(host, Input::RoundTrip(peer.into(), round_trip));
             }
             (Plane::Bulk, None) => {
-                self.apply_lanes_input(host, vatrena_lanes::Input::Disconnected(peer.into()));
+                self.apply_bulk_input(host, Input::Peer(PeerEvent::Disconnected(peer.into())));
             }
         }
+    }
+
+    /// Returns what the control mesh's probes would report: the round trip, unless one is overdue.
+    pub fn measure_round_trip(
+        &mut self,
+        host: HostIndex,
+        peer: ValidatorIndex,
+    ) -> Option<Duration> {
+        let peer_host = self.get_connection(host, Plane::Control, peer)?.peer_host;
+        let stall = &self.hosts[peer_host].stall.span;
+        let is_overdue = (stall.start + 2 * self.delta..stall.end).contains(&self.now)
+            || !self.is_connected(host, Plane::Control, peer_host)
+            || self.find_slow_control(host, peer_host).is_some()
+            || self.find_slow_control(peer_host, host).is_some();
+        (!is_overdue).then(|| self.network.get_round_trip(Plane::Control, host, peer_host))
     }
 }

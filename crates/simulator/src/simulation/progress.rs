@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use vatrena_consensus::BlameReason;
+use vatrena_consensus::{BlameReason, IDLE_BLOCK_INTERVAL};
 
 use super::{
     Failure, Mark, World,
@@ -13,8 +13,6 @@ use super::{
 
 /// Covers bulk messages that were already slow, and the fixed timeouts of the lanes.
 const BASE_RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest timeout of C6 is this plus 14Δ.
-const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// With [`IDLE_BLOCK_INTERVAL`], bounds the term of a leader that fails some lane.
 const TERM_DELTAS: u32 = 30;
 
@@ -22,17 +20,19 @@ const TERM_DELTAS: u32 = 30;
 const SERVED_BYTES_PER_BATCH: usize = 2 * 4_096;
 
 pub(super) struct Progress {
-    /// When the last fault that has been injected ends.
+    /// The end of the period in which faults are injected, or of the last fault if that is later.
     fault_end: Duration,
     /// The last time at which more than f validators were faulty, or a disk was slow.
     excused_until: Duration,
-    /// Whether a future timestamp was committed, which suspends ordering.
-    is_waived: bool,
+    /// The end of the last fault so far.
+    disturbed_until: Duration,
+    /// The committed height when the last disturbance was over, which everyone must have settled.
+    catch_up_height: Option<u64>,
     /// The batches that validators lacked at `fault_end`, summed over the validators.
     missing_copy_count: Option<usize>,
     /// Per validator, the lane height of a batch that it sealed after `fault_end`.
-    probe_heights: Vec<Option<u64>>,
-    /// Set when the run ends: from `fault_end` until all honest validators had every probe.
+    final_batch_heights: Vec<Option<u64>>,
+    /// Set when the run ends: from `fault_end` until all honest validators had settled those batches.
     pub recovery_time: Option<Duration>,
 }
 
@@ -41,23 +41,31 @@ impl Progress {
         Self {
             fault_end: fault_period,
             excused_until: Duration::ZERO,
-            is_waived: false,
+            disturbed_until: Duration::ZERO,
+            catch_up_height: None,
             missing_copy_count: None,
-            probe_heights: vec![None; validator_count],
+            final_batch_heights: vec![None; validator_count],
             recovery_time: None,
         }
     }
 
     pub fn postpone_fault_end(&mut self, time: Duration) {
         self.fault_end = self.fault_end.max(time);
+        self.extend_disturbance(time);
+    }
+
+    /// Suspends the payments' time bound until `time`.
+    pub fn extend_disturbance(&mut self, time: Duration) {
+        self.disturbed_until = self.disturbed_until.max(time);
+        self.catch_up_height = None;
+    }
+
+    pub fn get_disturbance_end(&self) -> Duration {
+        self.disturbed_until
     }
 
     pub fn excuse_blames(&mut self, until: Duration) {
         self.excused_until = self.excused_until.max(until);
-    }
-
-    pub fn waive_liveness(&mut self) {
-        self.is_waived = true;
     }
 }
 
@@ -72,7 +80,7 @@ impl World {
                 .disk
                 .batches
                 .iter_entries()
-                .map(|batch| batch.id)
+                .map(|batch| batch.get_id())
                 .collect();
             self.transcript
                 .batches
@@ -96,9 +104,36 @@ impl World {
         }
     }
 
+    /// Starts the payments' time bound once every honest validator is correct and has caught up.
+    fn review_disturbance(&mut self) {
+        let progress = &mut self.progress;
+        // A Byzantine validator can make the wait after a long stall last until its timeout.
+        let mut processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+        if processes.any(|process| process.is_recovering) {
+            progress.excuse_blames(self.now);
+            progress.extend_disturbance(self.now);
+        }
+        let mut honest_hosts = self.hosts.iter().filter(|host| !host.is_byzantine);
+        if progress.catch_up_height.is_none() {
+            self.payments.undisturbed_since = None;
+            if self.now > progress.disturbed_until
+                && honest_hosts.all(|host| host.health.timely_since.is_some())
+            {
+                progress.catch_up_height = Some(self.checker.get_committed_height());
+            }
+        } else if honest_hosts
+            .all(|host| Some(host.get_settled_height()) >= progress.catch_up_height)
+        {
+            self.payments.undisturbed_since.get_or_insert(self.now);
+        }
+    }
+
     pub fn review_progress(&mut self) {
         self.queue.push_event(self.now + self.delta, Event::Review);
         self.review_fault_count();
+        self.review_clock_steps();
+        self.review_disturbance();
+        self.check_payment_deadlines();
         if self.now <= self.progress.fault_end {
             return;
         }
@@ -106,18 +141,16 @@ impl World {
             self.progress.missing_copy_count = Some(self.count_missing_copies());
         }
         for host in self.honest.iter().map(usize::from) {
-            if self.progress.probe_heights[host].is_none() {
-                self.progress.probe_heights[host] = self.seal_batch(host).map(|id| id.height);
+            if self.progress.final_batch_heights[host].is_none() {
+                self.progress.final_batch_heights[host] =
+                    self.submit_batch(host).map(|id| id.height);
             }
         }
         let elapsed = self.now - self.progress.fault_end;
         let timeout = BASE_RECOVERY_TIMEOUT
             + self.get_max_term() * self.byzantine.len() as u32
             + self.get_transfer_time();
-        match self
-            .find_missing_probe()
-            .filter(|_| !self.progress.is_waived)
-        {
+        match self.find_unsettled_lane() {
             None => {
                 self.check_durability();
                 self.progress.recovery_time = Some(elapsed);
@@ -133,14 +166,16 @@ impl World {
         }
     }
 
-    /// Returns an honest validator and an honest lane whose probe it has not assembled.
-    fn find_missing_probe(&self) -> Option<(u16, u16)> {
+    /// Returns an honest validator and an honest lane whose final batch it has not settled.
+    fn find_unsettled_lane(&self) -> Option<(u16, u16)> {
         self.honest.iter().find_map(|validator| {
-            let assembled = &self.hosts[usize::from(validator)].disk.assembled;
-            let tip = assembled.iter_entries().next_back();
+            let host = &self.hosts[usize::from(validator)];
+            let tip_index = (host.get_settled_height() as usize).checked_sub(1);
+            let tip = tip_index.map(|index| host.disk.assembled.get_entry(index));
             let lane = self.honest.iter().map(usize::from).find(|&lane| {
                 let height = tip.map_or(0, |(header, _)| header.lanes[lane].height);
-                self.progress.probe_heights[lane].is_none_or(|probe_height| height < probe_height)
+                self.progress.final_batch_heights[lane]
+                    .is_none_or(|final_height| height < final_height)
             })?;
             Some((validator, lane as u16))
         })
@@ -155,10 +190,7 @@ impl World {
             timely_since.is_some_and(|time| time <= entered_at)
         });
         voters.count() >= self.committee.get_quorum()
-            || self
-                .transcript
-                .votes
-                .iter_certified_keys()
+            || (self.transcript.list_certified_blocks(view + 1, 1).iter())
                 .any(|block| block.view == view)
     }
 
@@ -174,7 +206,7 @@ impl World {
             BlameReason::NoProgress | BlameReason::Censorship(_) | BlameReason::SlowLeader(_)
         );
         if self.honest.contains(leader)
-            && !self.progress.is_waived
+            && self.scenario.leaves_time_to_handle_messages()
             && is_timely(leader.into())
             && is_timely(host)
             && is_settled(self.progress.excused_until)

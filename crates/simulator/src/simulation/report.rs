@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use vatrena_consensus::{BlameReason, MessageError, Violation};
+use vatrena_consensus::BlameReason;
 use vatrena_types::{BatchId, BlockRef, Digest, ValidatorIndex};
 
-use super::{FaultKind, LeaderStrategy, RoundStatement};
+use super::{FaultKind, LeaderStrategy, PaymentDelays, PaymentStage, RoundStatement};
 
 /// A broken promise or invariant. Every validator that is named is honest.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -52,13 +52,31 @@ pub enum Failure {
     },
     #[error("the equivocation evidence for {0:?} is invalid or names an honest leader")]
     FalseEvidence(BlockRef),
-    #[error("validator {0} cannot encode its own message: {1}")]
-    OversizedMessage(ValidatorIndex, MessageError),
-    #[error("validator {validator} muted validator {peer}: {violation}")]
-    HonestPeerMuted {
+    #[error("validator {0} halted with evidence of a fork at height {1}")]
+    Halted(ValidatorIndex, u64),
+    #[error("validator {0} stopped executing: {1}")]
+    Divergence(ValidatorIndex, String),
+    #[error("validator {0} settled block {1} without a valid certificate of its results")]
+    UnprovenSettlement(ValidatorIndex, u64),
+    #[error("validator {validator} rejected a message of validator {peer}: {error}")]
+    HonestPeerRejected {
         validator: ValidatorIndex,
         peer: ValidatorIndex,
-        violation: Violation,
+        error: String,
+    },
+    #[error("validator {peer} exhausted its receive budget at validator {validator}")]
+    HonestPeerThrottled {
+        validator: ValidatorIndex,
+        peer: ValidatorIndex,
+    },
+    #[error("an iteration of the control thread of validator {0} took {1:?} of CPU time")]
+    LongIteration(ValidatorIndex, Duration),
+    #[error("batch {height} of lane {lane} did not reach {stage:?} within {bound:?}")]
+    LatePayment {
+        stage: PaymentStage,
+        lane: ValidatorIndex,
+        height: u64,
+        bound: Duration,
     },
     #[error("timely validator {validator} blamed the timely leader of view {view}: {reason}")]
     HonestLeaderBlamed {
@@ -67,7 +85,7 @@ pub enum Failure {
         reason: BlameReason,
     },
     #[error(
-        "validator {validator} has no new batch of lane {lane} {timeout:?} after the last fault"
+        "validator {validator} has not settled a new batch of lane {lane} {timeout:?} after the last fault"
     )]
     NoProgress {
         validator: ValidatorIndex,
@@ -86,7 +104,17 @@ pub enum Mark {
     ByzantineLed(LeaderStrategy),
     RivalBlocksSigned,
     ForgedBlockCommitted,
-    FutureTimestampCommitted,
+    StallAttackLaunched,
+    ComplaintsFlooded,
+    JunkHeadersSent,
+    ComplaintReleased,
+    StalledBetweenWrites,
+    StallClosedConnections,
+    /// After a long stall (S4).
+    RecoveryStarted,
+    QueueItemDropped,
+    ByzantineThrottled,
+    HeaderFetched,
     /// After the first commit. Start-up itself takes at least one view change.
     ViewChanged,
     EquivocationDetected,
@@ -136,8 +164,11 @@ impl Coverage {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
     /// The first failure, or else the time from the end of the last fault until every honest
-    /// validator held a later batch of every honest lane, in a finalized block.
+    /// validator had settled a later batch of every honest lane.
     pub outcome: Result<Duration, Failure>,
+    pub max_payment_delays: PaymentDelays,
+    /// The longest CPU time of an iteration of an honest control thread.
+    pub max_iteration_time: Duration,
     pub simulated_time: Duration,
     pub event_count: u64,
     pub committed_height: u64,

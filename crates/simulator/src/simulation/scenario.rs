@@ -1,18 +1,14 @@
-//! What one run consists of. A seed enables a random subset of the faults and Byzantine behaviors, because a run
-//! with few kinds reaches deeper states than one with all of them.
+//! What one run consists of.
 
 use std::time::Duration;
 
-use vatrena_consensus::{RemovedRule, VoteRouting};
-use vatrena_types::{CommitRule, Parameters};
+use vatrena_consensus::RemovedRule;
+use vatrena_types::Parameters;
 
-use super::random::Random;
+use super::{CpuModel, Failure};
 
-/// One seed in this many has 64 validators.
-const LARGE_COMMITTEE_PERIOD: u64 = 500;
-/// One seed without Byzantine validators in this many loses its quorum for [`QUORUM_OUTAGE`].
-const QUORUM_OUTAGE_PERIOD: u64 = 100;
-const QUORUM_OUTAGE: Duration = Duration::from_secs(600);
+/// A bulk link below this rate carries less than the load.
+const NARROW_LINK_BYTES_PER_SECOND: f64 = 1e6;
 
 /// The assumption under which the promises must hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,7 +20,8 @@ pub enum FaultModel {
     Asynchronous,
 }
 
-/// How a timely control link chooses the delay of each message.
+/// How a timely control link chooses the delay of each message. Δ stands for
+/// [`Scenario::max_control_delay`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DelayProfile {
     /// Uniform up to Δ/10.
@@ -51,16 +48,24 @@ pub enum FaultKind {
     /// The validator restarts from a backup.
     OldDisk,
     EmptyDisk,
-    Pause,
     /// Connections to the other side close.
     Partition,
     /// Control messages to and from some peers take longer than Δ.
     SlowControl,
     /// One control connection closes, and loses messages.
     ControlReset,
-    /// The wall clock jumps beyond `max_clock_skew`, and later back.
-    ClockJump,
-    /// One bulk connection closes, and loses messages. This and the following kinds are unlimited.
+    /// The control thread stalls between any two of its calls, for up to 60Δ. This and the following
+    /// kinds do not count as faults, and so are unlimited.
+    Stall,
+    /// Every thread stops, as on SIGSTOP.
+    Pause,
+    /// One of the queues between the threads drops items.
+    QueueOverflow,
+    /// The wall clock is stepped by up to an hour either way, and later corrected.
+    ClockStep,
+    /// Every honest wall clock is stepped forward by the same amount, and later corrected.
+    QuorumClockStep,
+    /// One bulk connection closes, and loses messages.
     BulkReset,
     /// The validator's bulk messages take up to 3 s.
     SlowBulk,
@@ -71,7 +76,8 @@ pub enum FaultKind {
     ForcedViewChange,
 }
 
-/// A behavior of all Byzantine validators, which collude.
+/// A behavior of all Byzantine validators, which collude. Those that `vatrena-bench` also has
+/// bear its names, here and in [`LeaderStrategy`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Behavior {
     /// Two machines run with one key. Each honest validator is connected to one of them at a time.
@@ -94,6 +100,14 @@ pub enum Behavior {
     UnderstateHistory,
     /// Earlier messages of any validator are sent again, some with altered bytes.
     ReplayMessages,
+    /// Requests, old certificates and invalid ones are sent beyond the receive budget.
+    Flood,
+    /// Answers to requests for headers and result certificates are withheld or altered.
+    BadSync,
+    /// Batch headers far above their lanes are sent: unsigned, or signed with absent parents.
+    JunkHeaders,
+    /// Valid complaints are saved up, and sent to an honest leader all at once.
+    ComplaintFlood,
 }
 
 /// What the Byzantine validators do in a view that one of them leads.
@@ -105,10 +119,37 @@ pub enum LeaderStrategy {
     Equivocate,
     /// Ignores the announcements and complaints of some lanes.
     Censor,
-    /// Delays every message but heartbeats by up to 5Δ.
+    /// Delays every message but heartbeats by [`AttackSettings::leader_delay`].
     SlowLeader,
     /// Sends only heartbeats.
     Silent,
+    /// Has a block committed by as few validators as possible, gives them many certificates to
+    /// verify, and resigns to the others. The next such leader extends the lowest lock.
+    StallVoters,
+    /// Proposes on time, but lets only the oldest proposal become acceptable, once per
+    /// [`AttackSettings::release_interval`].
+    DelayFinality,
+    /// Like [`Self::Censor`], but orders a complaint once enough validators monitor it to end the
+    /// view, and lets its owner finalize the block before the others.
+    CensorUntilComplaint,
+}
+
+/// The numbers that the attacks leave open.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AttackSettings {
+    /// The honest validators that are censored, flooded, and sent the fewest messages.
+    pub victim_count: usize,
+    /// The delay of a slow leader's messages, and of a censor's proposals to all but its victims.
+    pub leader_delay: Duration,
+    /// The time between two blocks that a leader releases, and the delay of the votes with which a
+    /// censor's victim finalizes before the others.
+    pub release_interval: Duration,
+    /// The probability that an injected message is aimed at a timer edge, and not sent at once.
+    pub edge_percent: u64,
+    /// The frames of one [`Behavior::Flood`] burst from one validator. There is one per Δ on average.
+    pub flood_frame_count: usize,
+    /// The availability certificates that are saved up per Byzantine lane.
+    pub hoard_depth: usize,
 }
 
 /// The complete input of a run.
@@ -117,14 +158,23 @@ pub struct Scenario {
     pub seed: u64,
     pub validator_count: usize,
     pub byzantine_count: usize,
+    /// From this view on, the Byzantine validators lead in succession. `None` places them at random.
+    /// View 0 always ends at once, because its leader has just started (C7).
+    pub first_byzantine_view: Option<u64>,
     pub parameters: Parameters,
     pub checkpoint_record_count: usize,
-    pub vote_routing: VoteRouting,
     /// What the lanes assume. Links have no capacity in the simulation.
     pub link_bytes_per_second: f64,
     pub transactions_per_batch: usize,
-    pub removed_rule: Option<RemovedRule>,
+    pub removed_rules: &'static [RemovedRule],
+    pub removed_lane_rules: &'static [vatrena_lanes::RemovedRule],
+    /// Selects the failures that end the run.
+    pub failure_filter: fn(&Failure) -> bool,
 
+    pub cpu_model: CpuModel,
+    pub max_sync_latency: Duration,
+    /// From a write to the receiver's socket. Safety needs no more than that this is at most Δ.
+    pub max_control_delay: Duration,
     pub delay_profile: DelayProfile,
     pub max_bulk_delay: Duration,
     /// Added to every bulk link of validator 0.
@@ -140,29 +190,35 @@ pub struct Scenario {
     pub fault_interval: Duration,
     /// The probability that a validator that has just signed something suffers a short fault.
     pub reactive_fault_percent: u64,
-    /// Whether more than f clocks may jump, one after another. That can commit a future timestamp.
-    pub has_rolling_clock_jumps: bool,
+    /// The same for a stall next to the writes of a vote, a lock or a blame certificate.
+    pub reactive_stall_percent: u64,
     /// Faults start before this time. Byzantine validators never stop.
     pub fault_period: Duration,
+    /// Ends the run at this time, without waiting for progress after the last fault.
+    pub time_limit: Option<Duration>,
     /// After `fault_period`, more than f validators are down for this long.
     pub quorum_outage: Option<Duration>,
     pub behaviors: Vec<Behavior>,
-    /// One is drawn for each view that a Byzantine validator leads.
+    /// They take turns in the views that a Byzantine validator leads.
     pub leader_strategies: Vec<LeaderStrategy>,
+    pub attack: AttackSettings,
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 17] = [
         Self::Crash,
         Self::PowerLoss,
         Self::TotalPowerLoss,
         Self::OldDisk,
         Self::EmptyDisk,
-        Self::Pause,
         Self::Partition,
         Self::SlowControl,
         Self::ControlReset,
-        Self::ClockJump,
+        Self::Stall,
+        Self::Pause,
+        Self::QueueOverflow,
+        Self::ClockStep,
+        Self::QuorumClockStep,
         Self::BulkReset,
         Self::SlowBulk,
         Self::SlowDisk,
@@ -171,7 +227,7 @@ impl FaultKind {
 }
 
 impl Behavior {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 14] = [
         Self::Twins,
         Self::Silent,
         Self::DropMessages,
@@ -182,167 +238,53 @@ impl Behavior {
         Self::VaryBody,
         Self::UnderstateHistory,
         Self::ReplayMessages,
+        Self::Flood,
+        Self::BadSync,
+        Self::JunkHeaders,
+        Self::ComplaintFlood,
+    ];
+}
+
+impl LeaderStrategy {
+    pub const ALL: [Self; 8] = [
+        Self::Genuine,
+        Self::Equivocate,
+        Self::Censor,
+        Self::SlowLeader,
+        Self::Silent,
+        Self::StallVoters,
+        Self::DelayFinality,
+        Self::CensorUntilComplaint,
     ];
 }
 
 impl Scenario {
-    /// Derives every setting from `seed`.
-    pub fn generate(seed: u64) -> Self {
-        let random = &mut Random::new(seed, 0);
-        let scenario = Self::generate_mixture(seed, random);
-        if scenario.byzantine_count > 0
-            && scenario.quorum_outage.is_none()
-            && random.draw_percent(50)
-        {
-            scenario.focus_on_forks(random)
-        } else {
-            scenario
-        }
-    }
-
-    /// Removes whatever keeps forging leaders out of office or honest validators from voting.
-    fn focus_on_forks(mut self, random: &mut Random) -> Self {
-        use FaultKind::*;
-        self.fault_kinds = random.choose_items(
-            &[
-                PowerLoss,
-                TotalPowerLoss,
-                OldDisk,
-                EmptyDisk,
-                Pause,
-                Partition,
-                SlowControl,
-                ControlReset,
-            ],
-            30,
-        );
-        let count = self.fault_kinds.len().max(1);
-        self.fault_kinds.extend(vec![ForcedViewChange; count]);
-        self.behaviors
-            .retain(|behavior| !matches!(behavior, Behavior::Twins | Behavior::ReplayMessages));
-        self.leader_strategies = vec![LeaderStrategy::Equivocate];
-        self.fault_interval = self.get_delta() * random.choose_item(&[3, 6]);
-        self.delay_profile = random.choose_item(&[
-            DelayProfile::Extreme,
-            DelayProfile::Maximal,
-            DelayProfile::Grouped,
-            DelayProfile::Grouped,
-        ]);
-        self
-    }
-
-    fn generate_mixture(seed: u64, random: &mut Random) -> Self {
-        let validator_count = if seed % LARGE_COMMITTEE_PERIOD == LARGE_COMMITTEE_PERIOD - 1 {
-            64
-        } else {
-            random.choose_item(&[3, 3, 4, 4, 5, 5, 5, 5, 6, 7, 7, 8, 9])
-        };
-        let fault_limit = (validator_count - 1) / 2;
-        let (fault_model, byzantine_count) = match random.draw_below(10) {
-            0..2 => (
-                FaultModel::Asynchronous,
-                random.draw_index(2 - validator_count % 2),
-            ),
-            2..6 => (FaultModel::Hybrid, fault_limit),
-            6..9 => (FaultModel::Hybrid, fault_limit - 1),
-            _ => (FaultModel::Hybrid, random.draw_index(fault_limit)),
-        };
-        let parameters = generate_parameters(random);
-        let delta = Duration::from_millis(parameters.delta_ms);
-        let has_outage = fault_model == FaultModel::Asynchronous
-            && validator_count < 64
-            && random.draw_below(QUORUM_OUTAGE_PERIOD) == 0;
-        let (fault_percent, behavior_percent) = (
-            random.choose_item(&[15, 40, 100]),
-            random.choose_item(&[15, 40, 70]),
-        );
-        let mut leader_strategies = random.choose_items(
-            &[
-                LeaderStrategy::Genuine,
-                LeaderStrategy::Censor,
-                LeaderStrategy::SlowLeader,
-                LeaderStrategy::Silent,
-            ],
-            30,
-        );
-        if leader_strategies.is_empty() || random.draw_percent(50) {
-            leader_strategies.extend([LeaderStrategy::Equivocate; 2]);
-        }
-        let mut fault_kinds = random.choose_items(&FaultKind::ALL, fault_percent);
-        if random.draw_percent(50) {
-            let count = fault_kinds.len().div_ceil(3).max(1);
-            fault_kinds.extend(vec![FaultKind::ForcedViewChange; count]);
-        }
-        // Narrow links make owners use relays, and servers queue requests.
-        let has_narrow_links = random.draw_percent(12) && validator_count < 64 && !has_outage;
-        let max_fault_period = if validator_count == 64 { 40 } else { 160 } * delta;
-        Self {
-            seed,
-            validator_count,
-            byzantine_count,
-            parameters,
-            checkpoint_record_count: random.choose_item(&[4, 32, 2_048]),
-            vote_routing: random.choose_item(&[
-                VoteRouting::Leader,
-                VoteRouting::Leader,
-                VoteRouting::BroadcastCommitVotes,
-                VoteRouting::BroadcastAll,
-            ]),
-            link_bytes_per_second: if has_narrow_links { 2e5 } else { 1e8 },
-            transactions_per_batch: if has_narrow_links { 16 } else { 1 },
-            removed_rule: None,
-            delay_profile: random.choose_item(&[
-                DelayProfile::Fast,
-                DelayProfile::Uniform,
-                DelayProfile::Extreme,
-                DelayProfile::Maximal,
-                DelayProfile::Grouped,
-            ]),
-            max_bulk_delay: random.draw_scaled_duration(8 * delta, 5),
-            slow_link_delay: delta * random.choose_item(&[0, 0, 0, 0, 0, 0, 0, 10]),
-            batch_interval: delta * random.choose_item(&[1, 2, 4, 4, 16]),
-            has_rolling_clock_jumps: false,
-            has_final_load: random.draw_percent(50) && !has_narrow_links,
-            fault_model,
-            fault_kinds,
-            fault_interval: delta * random.choose_item(&[2, 6, 16]),
-            reactive_fault_percent: random.choose_item(&[0, 0, 3, 20]),
-            fault_period: 10 * delta + random.draw_duration(max_fault_period),
-            quorum_outage: has_outage.then_some(QUORUM_OUTAGE),
-            behaviors: random.choose_items(&Behavior::ALL, behavior_percent),
-            leader_strategies,
-        }
-    }
-
     /// Returns Δ.
     pub fn get_delta(&self) -> Duration {
         Duration::from_millis(self.parameters.delta_ms)
     }
 
+    pub(super) fn get_startup_timeout(&self) -> Duration {
+        Duration::from_millis(self.parameters.startup_timeout_ms)
+    }
+
     pub(super) fn has_behavior(&self, behavior: Behavior) -> bool {
         self.behaviors.contains(&behavior)
     }
-}
 
-/// Draws parameters that are small in proportion to Δ, so that a short run crosses every limit.
-fn generate_parameters(random: &mut Random) -> Parameters {
-    let delta_ms = random.choose_item(&[20, 50, 50]);
-    let block_interval_ms = delta_ms * random.choose_item(&[1, 2, 4]) / 2;
-    let max_clock_skew_ms = delta_ms * random.choose_item(&[2, 4]);
-    Parameters {
-        delta_ms,
-        block_interval_ms,
-        window_rounds: random.choose_item(&[2, 4, 8, 8, 16, 32]),
-        startup_timeout_ms: delta_ms * random.choose_item(&[10, 20, 40]),
-        availability_ttl_ms: 36 * delta_ms + 2 * block_interval_ms + 2 * max_clock_skew_ms,
-        max_clock_skew_ms,
-        commit_rule: random.choose_item(&[
-            CommitRule::Adaptive,
-            CommitRule::Adaptive,
-            CommitRule::Adaptive,
-            CommitRule::Wide,
-            CommitRule::Narrow,
-            CommitRule::AlterBft,
-        ]),
+    pub(super) fn hoards_certificates(&self) -> bool {
+        self.has_behavior(Behavior::ComplaintFlood)
+            || self
+                .leader_strategies
+                .contains(&LeaderStrategy::StallVoters)
+    }
+
+    pub(super) fn has_narrow_links(&self) -> bool {
+        self.link_bytes_per_second < NARROW_LINK_BYTES_PER_SECOND
+    }
+
+    /// Returns whether a message is also handled within Δ, which leaders need to stay in office.
+    pub(super) fn leaves_time_to_handle_messages(&self) -> bool {
+        self.max_control_delay < self.get_delta()
     }
 }

@@ -1,14 +1,12 @@
 //! Everything that has been created or signed so far. The checker and the adversary both read it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatrena_consensus::Blame;
+use vatrena_consensus::{Blame, FastVote, VoteCertificate, get_fast_quorum};
 use vatrena_types::{
     Batch, BatchHeader, BatchId, BlockHeader, BlockRef, Certificate, CommitVote, Committee, Digest,
     Signature, Signer, Statement, ValidatorIndex, Vote,
 };
-
-use super::bulk::has_invalid_transaction;
 
 /// The honest signatures on statements of one type.
 pub(super) struct SignatureLog<K> {
@@ -67,6 +65,7 @@ impl<K: Ord + Copy> SignatureLog<K> {
 pub(super) struct BatchRecord {
     pub header: BatchHeader,
     pub is_valid: bool,
+    pub sealed_at: Duration,
 }
 
 pub(super) struct Transcript {
@@ -75,6 +74,7 @@ pub(super) struct Transcript {
     pub headers: BTreeMap<Digest, BlockHeader>,
     pub batches: BTreeMap<BatchId, BatchRecord>,
     pub votes: SignatureLog<BlockRef>,
+    pub fast_votes: SignatureLog<BlockRef>,
     pub commit_votes: SignatureLog<BlockRef>,
     /// By view.
     pub blames: SignatureLog<u64>,
@@ -83,6 +83,7 @@ pub(super) struct Transcript {
 impl Transcript {
     pub fn new(committee: &Committee, byzantine_signers: Vec<Signer>) -> Self {
         let honest_quorum = committee.get_quorum() - byzantine_signers.len();
+        let honest_fast_quorum = get_fast_quorum(committee) - byzantine_signers.len();
         let genesis = BlockHeader::create_genesis(committee);
         Self {
             byzantine_signers,
@@ -90,6 +91,7 @@ impl Transcript {
             genesis,
             batches: BTreeMap::new(),
             votes: SignatureLog::new(honest_quorum),
+            fast_votes: SignatureLog::new(honest_fast_quorum),
             commit_votes: SignatureLog::new(honest_quorum),
             blames: SignatureLog::new(honest_quorum),
         }
@@ -99,10 +101,11 @@ impl Transcript {
         self.headers.insert(header.get_hash(), header.clone());
     }
 
-    pub fn record_batch(&mut self, batch: &Batch) {
+    pub fn record_batch(&mut self, batch: &Batch, is_valid: bool, sealed_at: Duration) {
         let record = BatchRecord {
             header: *batch.get_header(),
-            is_valid: !has_invalid_transaction(batch),
+            is_valid,
+            sealed_at,
         };
         self.batches.insert(batch.get_id(), record);
     }
@@ -134,8 +137,53 @@ impl Transcript {
         header.get_ref() == lower
     }
 
-    pub fn build_quorum_certificate(&self, block: BlockRef) -> Option<Certificate<Vote>> {
-        (self.votes).build_certificate(block, Vote(block), &self.byzantine_signers)
+    /// Returns up to `count` of the highest blocks below `view` for which a certificate of votes or
+    /// of fast votes is possible, highest first.
+    pub fn list_certified_blocks(&self, view: u64, count: usize) -> Vec<BlockRef> {
+        let mut blocks = Vec::new();
+        for log in [&self.votes, &self.fast_votes] {
+            let keys = log.iter_certified_keys().rev();
+            blocks.extend(keys.filter(|block| block.view < view).take(count));
+        }
+        blocks.sort_unstable_by(|left, right| right.cmp(left));
+        blocks.dedup();
+        blocks.truncate(count);
+        blocks
+    }
+
+    /// Returns the fast certificate of `block` if that is preferred or the only one.
+    pub fn build_vote_certificate(
+        &self,
+        block: BlockRef,
+        prefers_fast: bool,
+    ) -> Option<VoteCertificate> {
+        let signers = &self.byzantine_signers;
+        let build_fast = || {
+            let certificate =
+                (self.fast_votes).build_certificate(block, FastVote(block), signers)?;
+            Some(VoteCertificate::Fast(Arc::new(certificate)))
+        };
+        let build_ordinary = || {
+            let certificate = self.votes.build_certificate(block, Vote(block), signers)?;
+            Some(VoteCertificate::Ordinary(Arc::new(certificate)))
+        };
+        match prefers_fast {
+            true => build_fast().or_else(build_ordinary),
+            false => build_ordinary().or_else(build_fast),
+        }
+    }
+
+    /// Iterates over the sealed batches of `lane`, highest first.
+    pub fn iter_lane_batches(
+        &self,
+        lane: ValidatorIndex,
+    ) -> impl Iterator<Item = (&BatchId, &BatchRecord)> {
+        let get_bound = |height| BatchId {
+            lane,
+            height,
+            digest: Digest::ZERO,
+        };
+        self.batches.range(get_bound(0)..get_bound(u64::MAX)).rev()
     }
 
     pub fn build_commit_certificate(&self, block: BlockRef) -> Option<Certificate<CommitVote>> {

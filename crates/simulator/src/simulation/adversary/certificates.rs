@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use vatrena_consensus::{Event, Message, VoteRouting};
+use vatrena_consensus::{Event, Message};
 use vatrena_types::{BlockRef, ValidatorSet};
 
-use crate::simulation::{Behavior, Mark, World, host::HostIndex};
+use crate::simulation::{Behavior, LeaderStrategy, Mark, World, host::HostIndex};
 
 /// Certificates are chosen among this many of the highest.
 const RECENT_CERTIFICATE_COUNT: usize = 4;
@@ -33,9 +33,9 @@ impl World {
         targets: ValidatorSet,
         percent: u64,
     ) {
-        if let Some(certificate) = self.transcript.build_quorum_certificate(block) {
-            let message = Message::QuorumCertificate(Arc::new(certificate));
-            self.reveal_message(targets, percent, &message);
+        let prefers_fast = self.random.draw_percent(50);
+        if let Some(certificate) = self.transcript.build_vote_certificate(block, prefers_fast) {
+            self.reveal_message(targets, percent, &Message::Lock(certificate));
         }
     }
 
@@ -48,32 +48,34 @@ impl World {
 
     /// Returns one of the highest blocks below `view` for which a quorum certificate is possible.
     pub(super) fn choose_certified_block(&mut self, view: u64) -> Option<BlockRef> {
-        let blocks = self.transcript.votes.iter_certified_keys().rev();
         let index = if self.random.draw_percent(50) {
             0
         } else {
             self.random.draw_index(RECENT_CERTIFICATE_COUNT)
         };
-        blocks.filter(|block| block.view < view).nth(index)
+        self.transcript
+            .list_certified_blocks(view, index + 1)
+            .get(index)
+            .copied()
     }
 
     pub(in crate::simulation) fn react_to_vote_quorum(&mut self, block: BlockRef) {
+        if self.certify_stall_block(block) {
+            return;
+        }
         if let Some(plan) = self.get_forging_plan(block.view) {
             self.reveal_quorum_certificate(block, self.honest, plan.reveal_percent);
-        } else if self.scenario.vote_routing == VoteRouting::BroadcastAll
-            && self.times_certificates(block.view)
-        {
+        } else if self.times_certificates(block.view) {
             self.reveal_quorum_certificate(block, self.honest, 30);
         }
     }
 
     pub(in crate::simulation) fn react_to_commit_quorum(&mut self, block: BlockRef) {
+        self.stall_commit_voters(block);
         if let Some(plan) = self.get_forging_plan(block.view) {
             self.coverage.add_mark(Mark::ForgedBlockCommitted);
             self.reveal_commit_certificate(block, plan.reveal_percent / 2);
-        } else if self.scenario.vote_routing != VoteRouting::Leader
-            && self.times_certificates(block.view)
-        {
+        } else if self.times_certificates(block.view) {
             self.reveal_commit_certificate(block, 30);
         }
     }
@@ -98,17 +100,22 @@ impl World {
         if self.scenario.has_behavior(Behavior::Blame) && self.get_plan(view).is_none() {
             self.inject_blames(view, validator, Duration::ZERO);
         }
-        self.start_forgery(view);
+        self.start_leader_strategy(view);
         if matches!(event, Event::StartupFinished { .. }) {
             self.offer_rivals(view, validator);
         }
-        if view == 0 || !self.times_certificates(view - 1) {
+        let follows_stall =
+            view > 0 && self.get_strategy(view - 1) == Some(LeaderStrategy::StallVoters);
+        if !follows_stall && (view == 0 || !self.times_certificates(view - 1)) {
             return;
         }
         // The validator should activate the view as early as it can, knowing as little as it can,
         // while those still in the previous view commit-vote.
         let status = Message::Status { view, lock: None };
         self.inject_from_all_byzantine(validator, Duration::ZERO, &status);
+        if follows_stall {
+            return;
+        }
         if let Some(block) = self.choose_certified_block(view) {
             self.reveal_quorum_certificate(block, self.list_validators_in_view(block.view), 80);
             self.reveal_quorum_certificate(block, validator, 15);

@@ -1,11 +1,18 @@
 //! Drops, rewrites and delays what the Byzantine validators' state machines send and receive.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use vatrena_consensus::{Message, Phase};
 use vatrena_types::{SignedBatchHeader, ValidatorIndex, ValidatorSet};
 
 use crate::simulation::{
-    Behavior, LeaderStrategy, World, event::LinkEvent, host::HostIndex, network::Plane,
+    Behavior, LeaderStrategy, Mark, World,
+    bulk::{decode_lanes_frame, encode_lanes_frame},
+    control::decode_frame,
+    event::LinkEvent,
+    host::HostIndex,
+    network::Plane,
 };
 
 /// Returns what a Byzantine validator that only keeps its connection alive sends in place of `message`.
@@ -17,6 +24,7 @@ fn reduce_to_heartbeat(message: &Message) -> Option<Message> {
         Message::Echo {
             proposal,
             finalized_height,
+            ..
         } => Some(Message::Heartbeat {
             view: proposal.block.view,
             finalized_height,
@@ -45,67 +53,174 @@ fn deny_history(message: &Message) -> Message {
 }
 
 impl World {
-    /// Returns whether a Byzantine validator that leads ignores `message`.
-    pub(in crate::simulation) fn is_censored(
+    /// Returns whether a Byzantine validator keeps `frame` from its state machine.
+    pub(in crate::simulation) fn intercept_frame(
         &mut self,
         host: HostIndex,
-        message: &Message,
+        peer: ValidatorIndex,
+        frame: &Bytes,
     ) -> bool {
-        let lane = match message {
-            Message::Announce(batch) | Message::AnnounceEarly(batch) => Some(batch.lane),
-            Message::Complaint(complaint) => complaint.poll.candidates.first().map(|tip| tip.lane),
-            _ => None,
+        use LeaderStrategy::{Censor, CensorUntilComplaint};
+        let status = self.get_process(host).status;
+        let Some(strategy @ (Censor | CensorUntilComplaint)) = self.get_strategy(status.view)
+        else {
+            return false;
         };
-        lane.is_some_and(|lane| self.adversary.victims.contains(lane)) && {
-            let view = self.get_process(host).consensus.get_status().view;
-            (self.get_plan(view)).is_some_and(|plan| plan.strategy == LeaderStrategy::Censor)
+        let victims = self.adversary.victims;
+        match decode_frame(frame, self.scenario.validator_count) {
+            Some(Message::Announce(batch) | Message::AnnounceEarly(batch)) => {
+                victims.contains(batch.lane)
+            }
+            Some(Message::Complaint(complaint))
+                if complaint
+                    .poll
+                    .candidates
+                    .iter()
+                    .any(|tip| victims.contains(tip.lane)) =>
+            {
+                let leader = ValidatorSet::from_iter([status.leader]);
+                if strategy == CensorUntilComplaint
+                    && host == usize::from(status.leader)
+                    && self.honest.contains(peer)
+                {
+                    let digest = complaint.certificate.statement.poll;
+                    let monitors = self.adversary.complaint_monitors.entry(digest).or_default();
+                    if monitors.insert(peer) && monitors.len() == self.committee.get_quorum() {
+                        self.coverage.add_mark(Mark::ComplaintReleased);
+                        self.inject_frames(
+                            peer,
+                            leader,
+                            Duration::ZERO,
+                            std::slice::from_ref(frame),
+                        );
+                    }
+                }
+                true
+            }
+            _ => false,
         }
     }
 
     pub(in crate::simulation) fn send_as_byzantine(
         &mut self,
         host: HostIndex,
-        recipients: ValidatorSet,
+        mut recipients: ValidatorSet,
         message: &Message,
     ) {
-        let attacker = self.hosts[host].get_validator();
-        let status = self.get_process(host).consensus.get_status();
-        let plan = self.get_plan(status.view);
-        let is_silent = match plan.map(|plan| plan.strategy) {
-            // The forger speaks for all Byzantine validators.
+        let sender = self.hosts[host].get_validator();
+        let status = self.get_process(host).status;
+        let strategy = self.get_strategy(status.view);
+        let is_silent = match strategy {
+            // The coordinator speaks for all of them.
+            _ if self.adversary.scripted_view == Some(status.view) => true,
             Some(LeaderStrategy::Equivocate | LeaderStrategy::Silent) => true,
             Some(_) => false,
             None => self.scenario.has_behavior(Behavior::Silent),
         };
+        if matches!(message, Message::Announce(_)) && self.scenario.hoards_certificates() {
+            return;
+        }
         let message = if is_silent {
             reduce_to_heartbeat(message)
         } else {
             Some(self.overstate_holdings(host, message))
         };
-        let Some(message) = message else { return };
-        let leader_delay = plan
-            .filter(|plan| plan.strategy == LeaderStrategy::SlowLeader && status.leader == attacker)
-            .filter(|_| reduce_to_heartbeat(&message).is_none())
-            .map(|plan| plan.delay);
+        let Some(message) = message.filter(|message| !self.ends_own_view(message)) else {
+            return;
+        };
+        if let Message::Proposal { header, .. } = &message
+            && (self.adversary.last_proposal.as_ref())
+                .is_none_or(|last| last.get_ref() < header.get_ref())
+        {
+            self.adversary.last_proposal = Some(header.clone());
+        }
+        let mut delay = None;
+        if strategy == Some(LeaderStrategy::CensorUntilComplaint)
+            && self.speeds_up_victims_block(&message)
+        {
+            let others = recipients.intersect(&self.honest.subtract(&self.adversary.victims));
+            recipients = recipients.subtract(&others);
+            let attack = self.scenario.attack;
+            match message {
+                Message::Proposal { .. } => {
+                    self.inject_message(sender, others, attack.leader_delay, &message);
+                    delay = Some(Duration::ZERO);
+                }
+                Message::Vote { .. } | Message::Lock(_) => delay = Some(attack.release_interval),
+                _ => {}
+            }
+        } else if strategy == Some(LeaderStrategy::SlowLeader)
+            && status.leader == sender
+            && reduce_to_heartbeat(&message).is_none()
+        {
+            delay = Some(self.scenario.attack.leader_delay);
+        }
+        let frame = self.encode_message(&message);
         for peer in recipients.iter() {
-            let Some(message) = self.filter_control_message(peer, &message) else {
+            let Some(frame) = self.filter_control_frame(peer, &message, &frame) else {
                 continue;
             };
-            match leader_delay {
-                Some(delay) => {
-                    self.inject_message(attacker, ValidatorSet::from_iter([peer]), delay, &message);
-                }
-                None => {
-                    self.send_link_event(
-                        host,
-                        Plane::Control,
-                        peer,
-                        0,
-                        LinkEvent::Control(message),
-                    );
-                }
+            if let Some(delay) = delay.filter(|_| self.honest.contains(peer)) {
+                self.inject_frames(sender, ValidatorSet::from_iter([peer]), delay, &[frame]);
+            } else {
+                let event = LinkEvent::Control(vec![frame]);
+                self.send_link_event(host, self.now, Plane::Control, peer, 0, event);
             }
         }
+    }
+
+    /// Returns whether `message` could help a validator to finalize a batch of a censored lane.
+    fn speeds_up_victims_block(&self, message: &Message) -> bool {
+        let orders_victim = |hash| {
+            let header = self.transcript.headers.get(&hash);
+            let mut lanes = header
+                .into_iter()
+                .flat_map(|header| header.iter_advanced_lanes());
+            lanes.any(|(lane, _)| self.adversary.victims.contains(lane))
+        };
+        match message {
+            Message::Proposal { header, .. } | Message::Header(header) => {
+                orders_victim(header.get_hash())
+            }
+            Message::Echo { proposal, .. } => orders_victim(proposal.block.hash),
+            Message::Vote { .. }
+            | Message::Lock(_)
+            | Message::CommitVote { .. }
+            | Message::CommitCertificate(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Returns whether `message` would help to replace a Byzantine leader that is still in office.
+    fn ends_own_view(&mut self, message: &Message) -> bool {
+        let view = match message {
+            Message::Blame { view, .. } => *view,
+            Message::BlameCertificate(certificate) => certificate.statement.view,
+            _ => return false,
+        };
+        view >= self.checker.highest_view
+            && self
+                .get_strategy(view)
+                .is_some_and(|strategy| strategy != LeaderStrategy::Genuine)
+    }
+
+    /// Settlement must not depend on the Byzantine validators' signatures.
+    pub(in crate::simulation) fn send_result_signatures(
+        &mut self,
+        host: HostIndex,
+        recipients: ValidatorSet,
+        frame: Bytes,
+    ) {
+        let sender = self.hosts[host].get_validator();
+        let withholds = [Behavior::Silent, Behavior::BadSync, Behavior::JunkHeaders];
+        let targets = match withholds
+            .iter()
+            .any(|&behavior| self.scenario.has_behavior(behavior))
+        {
+            true => recipients.subtract(&self.honest),
+            false => recipients,
+        };
+        self.inject_frames(sender, targets, Duration::ZERO, &[frame]);
     }
 
     fn overstate_holdings(&self, host: HostIndex, message: &Message) -> Message {
@@ -122,18 +237,21 @@ impl World {
         message
     }
 
-    fn filter_control_message(
+    /// Returns what `peer` is sent in place of `message`, whose encoding is `frame`.
+    fn filter_control_frame(
         &mut self,
         peer: ValidatorIndex,
         message: &Message,
-    ) -> Option<Message> {
+        frame: &Option<Bytes>,
+    ) -> Option<Bytes> {
         if self.byzantine.contains(peer) {
-            return Some(message.clone());
+            return frame.clone();
         }
-        let is_starting = (self.hosts[usize::from(peer)].process.as_ref())
-            .is_some_and(|process| process.consensus.get_status().phase == Phase::Starting);
+        let is_starting = self
+            .find_status(peer)
+            .is_some_and(|status| status.phase == Phase::Starting);
         if is_starting && self.scenario.has_behavior(Behavior::UnderstateHistory) {
-            return Some(deny_history(message));
+            return self.encode_message(&deny_history(message));
         }
         let drop_percent = if self.adversary.victims.contains(peer) {
             50
@@ -142,18 +260,41 @@ impl World {
         };
         let is_dropped = self.scenario.has_behavior(Behavior::DropMessages)
             && self.random.draw_percent(drop_percent);
-        (!is_dropped).then(|| message.clone())
+        frame.clone().filter(|_| !is_dropped)
     }
 
-    pub(in crate::simulation) fn filter_bulk_message(
+    pub(in crate::simulation) fn filter_bulk_frame(
+        &mut self,
+        peer: ValidatorIndex,
+        frame: Bytes,
+    ) -> Option<Bytes> {
+        if self.byzantine.contains(peer) {
+            return Some(frame);
+        }
+        match decode_lanes_frame(&frame) {
+            Some(message) => self
+                .filter_lanes_message(peer, message)
+                .map(encode_lanes_frame),
+            None if self.scenario.has_behavior(Behavior::BadSync) => self
+                .random
+                .draw_percent(50)
+                .then(|| self.alter_bytes(&frame)),
+            None => Some(frame),
+        }
+    }
+
+    fn alter_bytes(&mut self, bytes: &Bytes) -> Bytes {
+        let mut altered = bytes.to_vec();
+        altered[self.random.draw_index(bytes.len())] ^= 1;
+        altered.into()
+    }
+
+    fn filter_lanes_message(
         &mut self,
         peer: ValidatorIndex,
         mut message: vatrena_lanes::Message,
     ) -> Option<vatrena_lanes::Message> {
         use vatrena_lanes::Message::{Batch, Fetched, Missing, Tip};
-        if self.byzantine.contains(peer) {
-            return Some(message);
-        }
         if self.scenario.has_behavior(Behavior::WithholdBody) {
             match &mut message {
                 Batch { relay_targets, .. } if self.adversary.body_holders.contains(peer) => {
@@ -172,9 +313,7 @@ impl World {
             && self.scenario.has_behavior(Behavior::VaryBody)
             && self.random.draw_percent(15)
         {
-            let mut altered = bytes.to_vec();
-            altered[self.random.draw_index(bytes.len())] ^= 1;
-            *bytes = Bytes::from(altered);
+            *bytes = self.alter_bytes(bytes);
         }
         Some(message)
     }

@@ -1,16 +1,16 @@
 //! A leader that grows rival chains for different audiences, on stale parents, with unavailable
 //! batches and with extreme field values.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use vatrena_consensus::{Attestation, Message, Poll, SignedAttestation, SignedProposal};
 use vatrena_types::{
-    BatchId, BlockFields, BlockHeader, Digest, LaneEntry, Proposal, Signature, ValidatorIndex,
-    ValidatorSet, VoteSetting,
+    BatchId, BlockFields, BlockHeader, BlockRef, Digest, LaneEntry, Proposal, Signature,
+    ValidatorIndex, ValidatorSet, VoteSetting,
 };
 
 use super::AdversaryEvent;
-use crate::simulation::{Mark, World, event::Event, host::get_true_wall_ms};
+use crate::simulation::{Mark, World, clock::get_true_wall_ms, event::Event};
 
 const MAX_BRANCH_COUNT: usize = 3;
 /// Attestations in one `Availability` message, which keeps it within the size limit.
@@ -41,23 +41,42 @@ pub(super) struct KnownPoll {
     attestations: Vec<SignedAttestation>,
 }
 
+/// Returns the fields of an empty child of `parent` in `view`, dated no earlier than `timestamp_ms`.
+pub(super) fn build_child_fields(
+    parent: &BlockHeader,
+    view: u64,
+    timestamp_ms: u64,
+) -> BlockFields {
+    let is_same_view = parent.view == view && parent.height > 0;
+    BlockFields {
+        view,
+        round: if is_same_view {
+            parent.round.saturating_add(1)
+        } else {
+            0
+        },
+        height: parent.height.saturating_add(1),
+        parent: parent.get_hash(),
+        timestamp_ms: timestamp_ms.max(parent.timestamp_ms.saturating_add(1)),
+        child_setting: VoteSetting::Narrow,
+        lanes: parent.lanes.iter().map(LaneEntry::repeat_tip).collect(),
+    }
+}
+
 impl World {
     pub(super) fn start_forgery(&mut self, view: u64) {
-        let is_new = (self.adversary.forgery.as_ref()).is_none_or(|forgery| forgery.view < view);
-        if is_new && self.get_forging_plan(view).is_some() {
-            let max_round_count = self.random.choose_item(&[2, 4, 24]);
-            self.adversary.forgery = Some(Forgery {
-                view,
-                branches: vec![Branch::default()],
-                remaining_round_count: 1 + self.random.draw_below(max_round_count),
-                fork_percent: self.random.choose_item(&[0, 15, 50, 100]),
-            });
-            let delay = self.delta * self.random.choose_item(&[0, 0, 2, 4]);
-            self.schedule_forging(view, delay);
-        }
+        let max_round_count = self.random.choose_item(&[2, 4, 24]);
+        self.adversary.forgery = Some(Forgery {
+            view,
+            branches: vec![Branch::default()],
+            remaining_round_count: 1 + self.random.draw_below(max_round_count),
+            fork_percent: self.random.choose_item(&[0, 15, 50, 100]),
+        });
+        let delay = self.delta * self.random.choose_item(&[0, 0, 2, 4]);
+        self.schedule_forging(view, delay);
     }
 
-    fn schedule_forging(&mut self, view: u64, delay: Duration) {
+    pub(super) fn schedule_forging(&mut self, view: u64, delay: Duration) {
         let event = Event::Adversary(AdversaryEvent::Forge(view));
         self.queue.push_event(self.now + delay, event);
     }
@@ -132,8 +151,11 @@ impl World {
         if self.get_forging_plan(view).is_none() {
             return;
         }
-        let certified = self.transcript.votes.iter_certified_keys().rev();
-        let parent = { certified }.find(|block| block.view == view && self.random.draw_percent(60));
+        let mut certified = self
+            .transcript
+            .list_certified_blocks(view + 1, 8)
+            .into_iter();
+        let parent = certified.find(|block| block.view == view && self.random.draw_percent(60));
         let mut branch = Branch {
             tip: parent.map(|block| self.transcript.headers[&block.hash].clone()),
             audience,
@@ -150,24 +172,12 @@ impl World {
     fn extend_branch(&mut self, view: u64, branch: &mut Branch) {
         let leader = self.committee.get_leader(view);
         let mut messages = Vec::new();
-        let (parent, round) = match &branch.tip {
-            Some(tip) => (tip.clone(), tip.round.saturating_add(1)),
-            None => (
-                self.choose_first_parent(view, branch.audience, &mut messages),
-                0,
-            ),
-        };
+        let parent = (branch.tip.clone())
+            .unwrap_or_else(|| self.choose_first_parent(view, branch.audience, &mut messages));
         let now_ms = get_true_wall_ms(self.now) + self.random.draw_below(16);
         let mut fields = BlockFields {
-            view,
-            round,
-            height: parent.height.saturating_add(1),
-            parent: parent.get_hash(),
-            timestamp_ms: now_ms.max(parent.timestamp_ms.saturating_add(1)),
-            child_setting: self
-                .random
-                .choose_item(&[VoteSetting::Wide, VoteSetting::Narrow]),
-            lanes: parent.lanes.iter().map(LaneEntry::repeat_tip).collect(),
+            child_setting: (self.random).choose_item(&[VoteSetting::Wide, VoteSetting::Narrow]),
+            ..build_child_fields(&parent, view, now_ms)
         };
         if self.random.draw_percent(40) {
             self.order_polled_tips(&mut fields, &mut messages);
@@ -176,16 +186,15 @@ impl World {
             self.falsify_field(&mut fields);
         }
         let header = BlockHeader::new(fields);
-        self.transcript.record_header(&header);
-        let block = header.get_ref();
-        let signature = (self.hosts[usize::from(leader)].signer).sign_statement(&Proposal(block));
-        branch.tip = Some(header.clone());
-        messages.push(Message::Proposal { header, signature });
+        let proposal = self.sign_header(&header);
+        messages.push(self.sign_proposal(&header));
+        branch.tip = Some(header);
 
         let common_delay = self.draw_edge_delay();
         let echo = Message::Echo {
-            proposal: SignedProposal { block, signature },
+            proposal,
             finalized_height: 0,
+            fast_vote: None,
         };
         for target in branch
             .audience
@@ -198,14 +207,33 @@ impl World {
             } else {
                 common_delay
             };
-            for message in &messages {
-                self.inject_message(leader, target, delay, message);
-            }
+            self.inject_messages(leader, target, delay, &messages);
             if self.random.draw_percent(80) {
                 self.inject_from_all_byzantine(target, delay, &echo);
             }
         }
         branch.history.append(&mut messages);
+    }
+
+    fn sign_header(&mut self, header: &BlockHeader) -> SignedProposal {
+        self.transcript.record_header(header);
+        let (block, leader) = (header.get_ref(), self.committee.get_leader(header.view));
+        let signature = (self.hosts[usize::from(leader)].signer).sign_statement(&Proposal(block));
+        SignedProposal { block, signature }
+    }
+
+    pub(super) fn sign_proposal(&mut self, header: &BlockHeader) -> Message {
+        Message::Proposal {
+            header: header.clone(),
+            signature: self.sign_header(header).signature,
+        }
+    }
+
+    pub(super) fn find_lowest_lock(&self, validators: ValidatorSet) -> Option<BlockRef> {
+        let statuses = validators
+            .iter()
+            .filter_map(|validator| self.find_status(validator));
+        statuses.map(|status| status.lock).min().flatten()
     }
 
     /// Chooses the lowest lock in the audience, which is the most dangerous valid parent, or any
@@ -217,18 +245,24 @@ impl World {
         messages: &mut Vec<Message>,
     ) -> BlockHeader {
         let block = if self.random.draw_percent(40) {
-            let processes = (audience.iter())
-                .filter_map(|validator| self.hosts[usize::from(validator)].process.as_ref());
-            let locks = processes.map(|process| process.consensus.get_status().lock);
-            locks.min().flatten()
+            self.find_lowest_lock(audience)
         } else {
             self.choose_certified_block(view)
         };
+        self.justify_parent(block, messages)
+    }
+
+    /// Returns the header of `block`, or the genesis block, and adds its certificate to `messages`.
+    pub(super) fn justify_parent(
+        &mut self,
+        block: Option<BlockRef>,
+        messages: &mut Vec<Message>,
+    ) -> BlockHeader {
         let Some(block) = block else {
             return self.transcript.genesis.clone();
         };
-        let certificate = self.transcript.build_quorum_certificate(block);
-        messages.extend(certificate.map(Arc::new).map(Message::ParentCertificate));
+        let certificate = self.transcript.build_vote_certificate(block, false);
+        messages.extend(certificate.map(Message::ParentCertificate));
         self.transcript.headers[&block.hash].clone()
     }
 
@@ -236,19 +270,12 @@ impl World {
     fn send_poll(&mut self, view: u64) {
         let mut candidates = Vec::new();
         for lane in self.committee.iter_validators() {
-            let get_bound = |height| BatchId {
-                lane,
-                height,
-                digest: Digest::ZERO,
-            };
-            let batches = self
-                .transcript
-                .batches
-                .range(get_bound(0)..get_bound(u64::MAX));
-            match batches.rev().nth(self.random.draw_index(3)) {
-                Some((id, _)) if self.random.draw_percent(5) => {
-                    candidates.push(get_bound(id.height))
-                }
+            let index = self.random.draw_index(3);
+            match self.transcript.iter_lane_batches(lane).nth(index) {
+                Some((id, _)) if self.random.draw_percent(5) => candidates.push(BatchId {
+                    digest: Digest::ZERO,
+                    ..*id
+                }),
                 Some((id, _)) => candidates.push(*id),
                 None => {}
             }

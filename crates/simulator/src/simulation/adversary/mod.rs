@@ -1,43 +1,52 @@
-//! The Byzantine validators. Each runs the real state machines, whose output passes through a filter. In addition,
-//! one coordinator holds all their keys, sees the state of every honest validator, and sends any
-//! message that those keys and the honest signatures so far make possible.
-//!
-//! Its one blind spot is the votes sent only to an honest leader, until that leader's view has ended.
+//! The Byzantine validators. Each runs the real state machines, whose output passes through a
+//! filter. In addition, one coordinator holds all their keys, sees the state of every honest
+//! validator, and sends any message that those keys and the honest signatures so far make possible.
 
 mod certificates;
 mod filter;
+mod finality_delay;
+mod flood;
 mod forger;
+mod hoard;
+mod voter_stall;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatrena_consensus::{Blame, Message};
-use vatrena_types::{BatchId, Committee, ValidatorIndex, ValidatorSet};
+use bytes::Bytes;
+use vatrena_consensus::{Attestation, Blame, Message};
+use vatrena_types::{BatchId, BlockHeader, Committee, Digest, ValidatorIndex, ValidatorSet};
 
-use self::forger::{Forgery, KnownPoll};
+use self::{
+    forger::{Forgery, KnownPoll},
+    hoard::Hoard,
+    voter_stall::VoterStall,
+};
 use super::{
-    Behavior, LeaderStrategy, Mark, World,
-    event::{Event, ProcessEvent},
+    Behavior, LeaderStrategy, Mark, Scenario, World,
+    bulk::encode_lanes_frame,
+    event::{Event, LinkEvent, ProcessEvent},
     host::HostIndex,
+    network::Plane,
     random::Random,
 };
 
-/// The messages kept for [`Behavior::ReplayMessages`].
-const MAX_RECORDED_MESSAGES: usize = 256;
+/// Junk headers are first sent after this many Δ, when the connections are open.
+const FIRST_JUNK_DELTAS: u32 = 12;
 
 #[derive(Debug)]
 pub(super) enum AdversaryEvent {
-    /// Extends the forged chains of this view.
+    /// Takes the next step of the strategy of this view's leader.
     Forge(u64),
-    /// Replays a message, or moves an honest validator to the other twins.
+    /// Replays or floods messages, or moves an honest validator to the other twins.
     Disturb,
+    Hoard,
+    SendJunk,
 }
 
 /// The Byzantine validators' choices for a view that one of them leads.
 #[derive(Clone, Copy)]
 struct ViewPlan {
     strategy: LeaderStrategy,
-    /// The delay of a slow leader.
-    delay: Duration,
     /// The probability that a forging leader shows a certificate to a validator.
     reveal_percent: u64,
 }
@@ -46,26 +55,43 @@ pub(super) struct Adversary {
     plans: BTreeMap<u64, ViewPlan>,
     forgery: Option<Forgery>,
     polls: Vec<KnownPoll>,
+    /// The highest view whose leader's strategy has been started.
+    started_view: Option<u64>,
+    /// The view in which the coordinator has taken over from the leader's state machine.
+    scripted_view: Option<u64>,
+    /// The latest proposal of a Byzantine leader that signs no rivals.
+    last_proposal: Option<BlockHeader>,
+    hoard: Hoard,
+    voter_stall: Option<VoterStall>,
+    /// By the digest of its poll, the honest validators that monitor a victim's complaint.
+    complaint_monitors: BTreeMap<Digest, ValidatorSet>,
     recorded_messages: Vec<Message>,
     /// The honest validators that are censored, and whose messages are dropped most.
     victims: ValidatorSet,
-    /// The probability that an injected message is aimed at a timer edge, and not sent at once.
-    edge_percent: u64,
     /// The only honest validators that receive withheld bodies.
     body_holders: ValidatorSet,
 }
 
 impl Adversary {
-    pub fn new(committee: &Committee, honest: ValidatorSet, random: &mut Random) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        committee: &Committee,
+        honest: ValidatorSet,
+        random: &mut Random,
+    ) -> Self {
         let honest_quorum = committee.get_quorum() - (committee.get_size() - honest.len());
-        let victim_count = 1 + random.draw_index(honest.len());
         Self {
             plans: BTreeMap::new(),
             forgery: None,
             polls: Vec::new(),
+            started_view: None,
+            scripted_view: None,
+            last_proposal: None,
+            hoard: Hoard::default(),
+            voter_stall: None,
+            complaint_monitors: BTreeMap::new(),
             recorded_messages: Vec::new(),
-            victims: random.choose_members(honest, victim_count),
-            edge_percent: random.choose_item(&[5, 30, 100]),
+            victims: random.choose_members(honest, scenario.attack.victim_count),
             body_holders: random.choose_members(honest, honest_quorum),
         }
     }
@@ -73,19 +99,41 @@ impl Adversary {
 
 impl World {
     pub fn start_adversary(&mut self) {
-        if !self.byzantine.is_empty() {
-            self.handle_adversary_event(AdversaryEvent::Disturb);
+        if self.byzantine.is_empty() {
+            return;
+        }
+        self.handle_adversary_event(AdversaryEvent::Disturb);
+        if self.scenario.hoards_certificates() {
+            self.handle_adversary_event(AdversaryEvent::Hoard);
+        }
+        if self.scenario.has_behavior(Behavior::JunkHeaders) {
+            let time = self.progress.get_disturbance_end() + FIRST_JUNK_DELTAS * self.delta;
+            self.queue
+                .push_event(time, Event::Adversary(AdversaryEvent::SendJunk));
         }
     }
 
     pub fn handle_adversary_event(&mut self, event: AdversaryEvent) {
         match event {
-            AdversaryEvent::Forge(view) => self.extend_forgery(view),
+            AdversaryEvent::Forge(view) => match self.get_strategy(view) {
+                Some(LeaderStrategy::StallVoters) => self.start_voter_stall(view),
+                Some(LeaderStrategy::DelayFinality) => self.extend_delayed_chain(view),
+                _ => self.extend_forgery(view),
+            },
+            AdversaryEvent::Hoard => self.extend_hoard(),
+            AdversaryEvent::SendJunk => {
+                let time = self.now + self.random.draw_duration(400 * self.delta);
+                self.queue.push_event(time, Event::Adversary(event));
+                self.send_junk_headers();
+            }
             AdversaryEvent::Disturb => {
                 let time = self.now + self.random.draw_duration(2 * self.delta);
                 self.queue.push_event(time, Event::Adversary(event));
                 if self.scenario.has_behavior(Behavior::ReplayMessages) {
                     self.replay_message();
+                }
+                if self.scenario.has_behavior(Behavior::Flood) {
+                    self.flood_victims();
                 }
                 if self.scenario.has_behavior(Behavior::Twins) && self.random.draw_percent(10) {
                     let host = self.choose_member(self.honest).into();
@@ -106,14 +154,38 @@ impl World {
             return None;
         }
         Some(*self.adversary.plans.entry(view).or_insert_with(|| {
-            let strategy = self.random.choose_item(&self.scenario.leader_strategies);
+            let strategies = &self.scenario.leader_strategies;
+            let index = view.wrapping_add(self.scenario.seed) % strategies.len() as u64;
+            let strategy = strategies[index as usize];
             self.coverage.add_mark(Mark::ByzantineLed(strategy));
             ViewPlan {
                 strategy,
-                delay: self.random.draw_duration(5 * self.delta),
                 reveal_percent: self.random.choose_item(&[0, 30, 60, 100, 100]),
             }
         }))
+    }
+
+    fn get_strategy(&mut self, view: u64) -> Option<LeaderStrategy> {
+        self.get_plan(view).map(|plan| plan.strategy)
+    }
+
+    /// Starts the part of the leader's strategy that its state machine cannot play.
+    fn start_leader_strategy(&mut self, view: u64) {
+        if self.adversary.started_view >= Some(view) {
+            return;
+        }
+        self.adversary.started_view = Some(view);
+        match self.get_strategy(view) {
+            Some(LeaderStrategy::Equivocate) => self.start_forgery(view),
+            Some(strategy @ (LeaderStrategy::StallVoters | LeaderStrategy::DelayFinality)) => {
+                if strategy == LeaderStrategy::DelayFinality || self.is_hoard_full() {
+                    self.adversary.scripted_view = Some(view);
+                }
+                // By then the validators have entered the view, and have the locks that they will keep.
+                self.schedule_forging(view, 2 * self.delta);
+            }
+            _ => {}
+        }
     }
 
     fn get_forging_plan(&mut self, view: u64) -> Option<ViewPlan> {
@@ -129,15 +201,15 @@ impl World {
     /// Returns the running honest validators that are in `view`.
     fn list_validators_in_view(&self, view: u64) -> ValidatorSet {
         let is_in_view = |&validator: &ValidatorIndex| {
-            (self.hosts[usize::from(validator)].process.as_ref())
-                .is_some_and(|process| process.consensus.get_status().view == view)
+            self.find_status(validator)
+                .is_some_and(|status| status.view == view)
         };
         self.honest.iter().filter(is_in_view).collect()
     }
 
     /// Returns zero, or a delay close to a multiple of Δ, where the timers of honest validators end.
     fn draw_edge_delay(&mut self) -> Duration {
-        if !self.random.draw_percent(self.adversary.edge_percent) {
+        if !self.random.draw_percent(self.scenario.attack.edge_percent) {
             return Duration::ZERO;
         }
         let edge = self.delta * self.random.choose_item(&[0, 0, 1, 1, 2]);
@@ -149,22 +221,64 @@ impl World {
         }
     }
 
-    /// Delivers `message` from `Byzantine validator` to the running `targets` after `delay`.
-    fn inject_message(
+    /// Delivers `message` from `sender` to the running `targets` after `delay`.
+    pub(super) fn inject_message(
         &mut self,
-        attacker: ValidatorIndex,
+        sender: ValidatorIndex,
         targets: ValidatorSet,
         delay: Duration,
         message: &Message,
     ) {
+        self.inject_messages(sender, targets, delay, std::slice::from_ref(message));
+    }
+
+    fn inject_messages(
+        &mut self,
+        sender: ValidatorIndex,
+        targets: ValidatorSet,
+        delay: Duration,
+        messages: &[Message],
+    ) {
+        let frames: Vec<_> = messages
+            .iter()
+            .filter_map(|message| self.encode_message(message))
+            .collect();
+        self.inject_frames(sender, targets, delay, &frames);
+    }
+
+    fn inject_frames(
+        &mut self,
+        sender: ValidatorIndex,
+        targets: ValidatorSet,
+        delay: Duration,
+        frames: &[Bytes],
+    ) {
         for host in targets.iter().map(usize::from) {
             if self.hosts[host].process.is_some() {
-                let event = ProcessEvent::Injection {
-                    sender: attacker,
-                    message: message.clone(),
-                };
-                self.schedule_process_event(host, self.now + delay, event);
+                let frames = frames.to_vec();
+                self.schedule_process_event(
+                    host,
+                    self.now + delay,
+                    ProcessEvent::Injection { sender, frames },
+                );
             }
+        }
+    }
+
+    fn has_bulk_link(&self, sender: ValidatorIndex, receiver: ValidatorIndex) -> bool {
+        self.get_connection(sender.into(), Plane::Bulk, receiver)
+            .is_some()
+    }
+
+    /// Sends a batch over the bulk links of `sender`, behind the back of its state machine.
+    fn inject_batch(&mut self, sender: ValidatorIndex, targets: ValidatorSet, bytes: &Bytes) {
+        let frame = encode_lanes_frame(vatrena_lanes::Message::Batch {
+            relay_targets: Vec::new(),
+            bytes: bytes.clone(),
+        });
+        for target in targets.iter() {
+            let event = LinkEvent::Bulk(frame.clone());
+            self.send_link_event(sender.into(), self.now, Plane::Bulk, target, 0, event);
         }
     }
 
@@ -192,6 +306,21 @@ impl World {
         }
     }
 
+    fn attest_at_once(&mut self, owner: ValidatorIndex, attestation: Attestation) {
+        for sender in self.byzantine.iter() {
+            let message = Message::Attest {
+                signature: (self.hosts[usize::from(sender)].signer).sign_statement(&attestation),
+                attestation: attestation.clone(),
+            };
+            self.inject_message(
+                sender,
+                ValidatorSet::from_iter([owner]),
+                Duration::ZERO,
+                &message,
+            );
+        }
+    }
+
     /// Reacts to a message of an honest validator.
     pub fn react_to_message(
         &mut self,
@@ -207,13 +336,21 @@ impl World {
         else {
             return;
         };
+        let is_censoring = self.get_strategy(self.checker.highest_view)
+            == Some(LeaderStrategy::CensorUntilComplaint);
         match message {
             Message::Heartbeat { .. } => return,
             Message::Attest {
                 attestation,
                 signature,
-            } => self.record_attestation(sender, attestation, *signature),
-            Message::HeaderRequest(hash) if self.random.draw_percent(70) => {
+            } => {
+                self.record_attestation(sender, attestation, *signature);
+                self.record_hoarded_attestation(sender, attestation, *signature);
+            }
+            Message::OwnerPoll(poll) if self.scenario.has_behavior(Behavior::FalseAck) => {
+                self.attest_at_once(sender, Attestation::attest_all(poll));
+            }
+            Message::HeaderRequest(hash) if !is_censoring && self.random.draw_percent(70) => {
                 if let Some(header) = self.transcript.headers.get(hash).cloned() {
                     let target = ValidatorSet::from_iter([sender]);
                     self.inject_message(attacker, target, Duration::ZERO, &Message::Header(header));
@@ -221,13 +358,7 @@ impl World {
             }
             _ => {}
         }
-        if self.scenario.has_behavior(Behavior::ReplayMessages) {
-            let recorded = &mut self.adversary.recorded_messages;
-            if recorded.len() == MAX_RECORDED_MESSAGES {
-                recorded.swap_remove(self.random.draw_index(MAX_RECORDED_MESSAGES));
-            }
-            recorded.push(message.clone());
-        }
+        self.record_for_replay(message);
     }
 
     /// Reacts to a new batch of any lane.
@@ -236,32 +367,5 @@ impl World {
             let owner = ValidatorSet::from_iter([batch.lane]);
             self.inject_from_all_byzantine(owner, Duration::ZERO, &Message::Acknowledge(batch));
         }
-    }
-
-    fn replay_message(&mut self) {
-        if self.adversary.recorded_messages.is_empty() {
-            return;
-        }
-        let validator_count = self.scenario.validator_count;
-        let mut message = self.random.choose_item(&self.adversary.recorded_messages);
-        if self.random.draw_percent(10)
-            && let Ok(mut bytes) = message.encode_bounded(validator_count)
-        {
-            // Runs of 0x00 and 0xff produce the extreme values of integer fields.
-            let start = self.random.draw_index(bytes.len().min(64));
-            let end = (start + self.random.choose_item(&[1, 2, 8])).min(bytes.len());
-            bytes[start..end].fill(self.random.choose_item(&[0, 1, 0xff, 0xff]));
-            message = Message::decode_bounded(&bytes, validator_count).unwrap_or(message);
-        }
-        let (attacker, target) = (
-            self.choose_member(self.byzantine),
-            self.choose_member(self.honest),
-        );
-        self.inject_message(
-            attacker,
-            ValidatorSet::from_iter([target]),
-            Duration::ZERO,
-            &message,
-        );
     }
 }

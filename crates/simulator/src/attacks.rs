@@ -1,0 +1,104 @@
+//! The commands that measure the worst case: of a payment's delay, and of an iteration's CPU time.
+
+use std::{num::NonZeroUsize, time::Duration};
+
+use vatrena_simulator::simulation::{
+    CpuModel, DelaySearch, Mark, Scenario, WorstDelay, run_scenario,
+};
+
+#[derive(clap::Args)]
+pub struct SearchArguments {
+    /// Committee size n, of which f are Byzantine and lead the first views.
+    #[arg(long = "validators", default_value_t = 7, value_parser = clap::value_parser!(u16).range(3..=256))]
+    validator_count: u16,
+    /// Variations that each climb tries.
+    #[arg(long = "steps", default_value_t = 300)]
+    step_count: usize,
+    /// Independent climbs, each on a thread of its own.
+    #[arg(long = "climbs", default_value = "4")]
+    climb_count: NonZeroUsize,
+    /// Of the first climb.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+impl SearchArguments {
+    /// Returns whether no attack broke a promise.
+    pub fn search_delays(&self) -> bool {
+        let validator_count = usize::from(self.validator_count);
+        let climb = |index: usize| {
+            let seed = self.seed.wrapping_add(index as u64);
+            let scenario =
+                Scenario::create_default(seed, validator_count, (validator_count - 1) / 2);
+            DelaySearch::new(scenario).climb(self.step_count)
+        };
+        let results: Vec<_> = std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..self.climb_count.get())
+                .map(|index| scope.spawn(move || climb(index)))
+                .collect();
+            (threads
+                .into_iter()
+                .map(|thread| thread.join().expect("no simulation panics")))
+            .collect()
+        });
+        for WorstDelay { scenario, report } in &results {
+            let delays = report.max_payment_delays;
+            println!(
+                "commit {:.2?}, settlement {:.2?}: {:?}, {:?}",
+                delays.commit, delays.settlement, scenario.leader_strategies, scenario.behaviors
+            );
+        }
+        let worst =
+            (results.iter().max_by_key(|result| result.get_score())).expect("there is a climb");
+        println!(
+            "worst: {:?}\n{:?}",
+            worst.report.max_payment_delays, worst.scenario
+        );
+        (worst.report.outcome.as_ref())
+            .inspect_err(|failure| println!("{failure}"))
+            .is_ok()
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CpuArguments {
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Simulated seconds.
+    #[arg(long = "seconds", default_value_t = 4)]
+    duration_s: u64,
+}
+
+impl CpuArguments {
+    /// Returns whether all runs kept every promise, and every iteration within Δ/5.
+    pub fn measure_iterations(&self) -> bool {
+        let scenarios =
+            Scenario::combine_attacks(self.seed, 64, Duration::from_secs(self.duration_s));
+        let mut has_passed = true;
+        for (leaders, scenario) in ["Byzantine leaders", "honest leaders"]
+            .into_iter()
+            .zip(scenarios)
+        {
+            for cpu_model in [CpuModel::Counted { slowdown: 1 }, CpuModel::Measured] {
+                let report = run_scenario(&Scenario {
+                    cpu_model,
+                    ..scenario.clone()
+                });
+                let limit = scenario.get_delta() / 5;
+                println!(
+                    "{leaders}, {cpu_model:?}: longest iteration {:.2?} of {limit:?}; {} blocks, {} view changes; {:.2?}",
+                    report.max_iteration_time,
+                    report.committed_height,
+                    report.coverage.get_count(Mark::ViewChanged),
+                    report.max_payment_delays,
+                );
+                has_passed &= report.max_iteration_time <= limit;
+                has_passed &= report
+                    .outcome
+                    .inspect_err(|failure| println!("{failure}"))
+                    .is_ok();
+            }
+        }
+        has_passed
+    }
+}

@@ -1,0 +1,64 @@
+//! A host's monotonic clock, which drifts, and its wall clock, which is slewed and can be stepped.
+
+use std::time::Duration;
+
+use vatrena_consensus::Now;
+
+use super::{random::Random, scenario::Scenario};
+
+/// Unix time at the start of a run.
+const START_WALL_MS: u64 = 1_800_000_000_000;
+/// The node's monotonic clock is the raw oscillator. The safety waits must tolerate this drift.
+const MAX_DRIFT_PPM: u64 = 15_000;
+/// The default limit of chrony, rounded up.
+const MAX_SLEW_PPM: u64 = 84_000;
+const MILLION: u64 = 1_000_000;
+
+/// Returns the true Unix time.
+pub(super) fn get_true_wall_ms(now: Duration) -> u64 {
+    START_WALL_MS + now.as_millis() as u64
+}
+
+pub(super) struct HostClock {
+    rate_ppm: u64,
+    /// The wall clock's error sweeps back and forth over this range, centered on zero, at `slew_ppm`.
+    max_skew_ms: u64,
+    slew_ppm: u64,
+    slew_phase_ms: u64,
+    /// Nonzero while the wall clock is stepped.
+    pub wall_step_ms: i64,
+}
+
+impl HostClock {
+    pub fn new(scenario: &Scenario, random: &mut Random) -> Self {
+        let max_skew_ms = scenario.parameters.max_clock_skew_ms;
+        let drifts_ppm = [0, 2 * MAX_DRIFT_PPM, random.draw_below(2 * MAX_DRIFT_PPM)];
+        Self {
+            rate_ppm: MILLION - MAX_DRIFT_PPM + random.choose_item(&drifts_ppm),
+            max_skew_ms,
+            slew_ppm: random.choose_item(&[0, 0, MAX_SLEW_PPM]),
+            slew_phase_ms: random.draw_below(2 * max_skew_ms),
+            wall_step_ms: 0,
+        }
+    }
+
+    pub fn read_monotonic_time(&self, now: Duration) -> Duration {
+        Duration::from_nanos(now.as_nanos() as u64 * self.rate_ppm / MILLION)
+    }
+
+    pub fn read_time(&self, now: Duration) -> Now {
+        let phase_ms = self.slew_phase_ms + now.as_millis() as u64 * self.slew_ppm / MILLION;
+        let error_ms = (phase_ms % (2 * self.max_skew_ms)).abs_diff(self.max_skew_ms);
+        Now {
+            monotonic: self.read_monotonic_time(now),
+            wall_ms: (get_true_wall_ms(now) + error_ms - self.max_skew_ms / 2)
+                .saturating_add_signed(self.wall_step_ms),
+        }
+    }
+
+    /// Returns the simulated time at which the monotonic clock reaches `deadline`.
+    pub fn convert_deadline(&self, deadline: Duration) -> Duration {
+        let deadline_ns = deadline.as_nanos().min(u128::from(u64::MAX / MILLION)) as u64;
+        Duration::from_nanos((deadline_ns * MILLION).div_ceil(self.rate_ppm))
+    }
+}
