@@ -1,6 +1,6 @@
 //! What a node knows about its peers as sources of data.
 
-use std::{cell::OnceCell, time::Duration};
+use std::{sync::OnceLock, time::Duration};
 
 /// Assumed until a connection is measured.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -38,11 +38,11 @@ struct Peer {
 }
 
 /// Ranks the sources by round trip and by the outcomes of requests. A penalty outlasts a connection.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct PeerScores {
     peers: Vec<Peer>,
     /// Of the connected sources. Empty after a change, until it is needed again.
-    sorted_round_trips: OnceCell<Vec<Duration>>,
+    sorted_round_trips: OnceLock<Vec<Duration>>,
 }
 
 impl PeerScores {
@@ -54,12 +54,19 @@ impl PeerScores {
         };
         Self {
             peers: sources.iter().map(create_peer).collect(),
-            sorted_round_trips: OnceCell::new(),
+            sorted_round_trips: OnceLock::new(),
         }
     }
 
-    pub fn get_peer_count(&self) -> usize {
-        self.peers.len()
+    /// Returns a copy for a machine with another time origin, at which `now` is `other_now`.
+    pub fn copy_for_origin(&self, now: Duration, other_now: Duration) -> Self {
+        let mut copy = self.clone();
+        for peer in &mut copy.peers {
+            for time in [&mut peer.penalized_until, &mut peer.next_failure_at] {
+                *time = other_now + time.saturating_sub(now);
+            }
+        }
+        copy
     }
 
     pub fn set_connected(&mut self, peer: usize, is_connected: bool) {
@@ -71,6 +78,8 @@ impl PeerScores {
         let round_trip = round_trip.min(MAX_ROUND_TRIP);
         let smoothed = self.peers[peer].round_trip.get_or_insert(round_trip);
         *smoothed = (*smoothed * (SMOOTHING_DIVISOR - 1) + round_trip) / SMOOTHING_DIVISOR;
+        // Jitter does not halve a round trip, but the end of a queue does.
+        *smoothed = (*smoothed).min(2 * round_trip);
         self.sorted_round_trips.take();
     }
 

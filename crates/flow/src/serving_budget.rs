@@ -12,6 +12,7 @@ const PEER_SHARE: f64 = 0.01;
 /// For all validators together beyond [`PEER_SHARE`], so that requests without pause cost little.
 /// In a small committee it rises until the sources together can fill a link.
 const MIN_EXCESS_SHARE: f64 = 0.15;
+const SCARCE_DATA_FACTOR: u64 = 2;
 const BURST_DURATION: Duration = Duration::from_millis(200);
 /// An answer counts as at least this many bytes, so that requests for absent data are bounded too.
 const MIN_ANSWER_BYTES: usize = 4_096;
@@ -54,11 +55,20 @@ impl ServingBudget {
     }
 
     pub fn charge_answer(&mut self, now: Duration, peer: usize, size_bytes: usize) {
+        self.charge_bytes(now, peer, size_bytes, 1);
+    }
+
+    /// Charges an answer with data that few peers have yet, of which a validator may take more.
+    pub fn charge_scarce_answer(&mut self, now: Duration, peer: usize, size_bytes: usize) {
+        self.charge_bytes(now, peer, size_bytes, SCARCE_DATA_FACTOR);
+    }
+
+    fn charge_bytes(&mut self, now: Duration, peer: usize, size_bytes: usize, divisor: u64) {
         let charged_bytes = size_bytes.max(MIN_ANSWER_BYTES) as u64;
         self.total.consume_tokens(now, charged_bytes);
         match &mut self.peers[peer] {
             Some(own) if own.has_tokens(now) => own.consume_tokens(now, charged_bytes),
-            Some(_) => self.excess.consume_tokens(now, charged_bytes),
+            Some(_) => self.excess.consume_tokens(now, charged_bytes / divisor),
             None => {}
         }
     }

@@ -14,6 +14,15 @@ pub struct BatchRange {
     pub first_height: u64,
 }
 
+impl From<BatchId> for BatchRange {
+    fn from(tip: BatchId) -> Self {
+        Self {
+            tip,
+            first_height: tip.height,
+        }
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// A new batch, from its owner or a relay. The owner may name validators to forward it to.

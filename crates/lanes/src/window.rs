@@ -14,7 +14,7 @@ use std::{
 };
 
 use vatrena_flow::{PeerScores, RateLimit, RateLimiter};
-use vatrena_types::{BatchHeader, BlockHeader, MAX_BATCH_BYTES};
+use vatrena_types::{BatchHeader, BatchId, BlockHeader, MAX_BATCH_BYTES};
 
 use crate::PeerIndex;
 
@@ -26,7 +26,7 @@ const MAX_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
 const LAGGING_SHARE: f64 = 0.125;
 /// Blocks that only a quorum has reported count as spread at this share of the link rate. Byzantine
 /// validators can feign either state, so it exceeds the ledger's rate and is below a spare downlink.
-const QUORUM_LINK_SHARE: f64 = 0.4;
+const QUORUM_LINK_SHARE: f64 = 0.36;
 /// Blocks that no quorum has reported count as spread at this share, so ordering never stops.
 const UNREPORTED_LINK_SHARE: f64 = 1.0 / 64.0;
 /// Added to the size of a batch for its index entries and requests.
@@ -121,11 +121,15 @@ impl Windows {
         &self.reported_heights
     }
 
-    /// Returns the highest block that most of the reporting sources have.
-    pub fn get_majority_height(&self, peers: &PeerScores) -> u64 {
-        let heights = self.list_reported_heights(peers, None);
-        let median = heights.get(heights.len().saturating_sub(1) / 2);
-        median.map_or(u64::MAX, |&height| height)
+    /// Returns the highest block that nearly all of the reporting sources have.
+    pub fn get_spread_height(&self, peers: &PeerScores) -> u64 {
+        self.find_spread_height(&self.list_reported_heights(peers, None))
+    }
+
+    fn find_spread_height(&self, sorted_heights: &[u64]) -> u64 {
+        let lagging_count = (LAGGING_SHARE * self.lanes.len() as f64) as usize;
+        let height = sorted_heights.get(lagging_count).or(sorted_heights.last());
+        height.map_or(u64::MAX, |&height| height)
     }
 
     fn list_reported_heights(&self, peers: &PeerScores, own_height: Option<u64>) -> Vec<u64> {
@@ -135,6 +139,10 @@ impl Windows {
         let mut heights: Vec<_> = reports.chain(own_height).collect();
         heights.sort_unstable();
         heights
+    }
+
+    pub fn has_spread(&self, id: BatchId) -> bool {
+        id.height <= self.lanes[usize::from(id.lane)].spread_height
     }
 
     pub fn get_log_share(&self, lane: usize) -> f64 {
@@ -198,8 +206,7 @@ impl Windows {
             .len()
             .checked_sub(self.quorum)
             .map_or(0, |index| heights[index]);
-        let lagging_count = (LAGGING_SHARE * self.lanes.len() as f64) as usize;
-        let spread_height = quorum_height.min(heights[lagging_count.min(heights.len() - 1)]);
+        let spread_height = quorum_height.min(self.find_spread_height(&heights));
 
         while let Some(&(height, _)) = self.blocks.front() {
             let has_quorum = height <= quorum_height && self.quorum_limiter.has_tokens(now);

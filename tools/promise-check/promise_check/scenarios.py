@@ -84,7 +84,6 @@ class Scenario:
             # Small segments, caches and snapshot intervals make a short run reach the disk paths.
             ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
             ("", {"snapshot_interval_blocks": choose([32, 128, 4096])}),
-            ("", {"dissemination": choose(["relay", "relay", "direct"])}),
             ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
             ("[[traffic.payment_bytes]]", {"size": 300, "weight": 1}),
             ("[[phase]]", {"duration_s": self.duration_s, "rate": rate}),

@@ -81,6 +81,8 @@ pub(crate) struct Fetcher {
     /// The block that assembly waits for. Its requests go out whatever the window.
     pub next_block_height: u64,
     window_bytes: u64,
+    /// The highest median round trip on which a waiting request may have been based.
+    peak_round_trip: Duration,
     /// True unless the simulator has removed the rule.
     pub separates_ancestors: bool,
 }
@@ -99,6 +101,7 @@ impl Fetcher {
             spread_height: 0,
             next_block_height: 0,
             window_bytes: 0,
+            peak_round_trip: Duration::ZERO,
             separates_ancestors: true,
         }
     }
@@ -247,6 +250,7 @@ impl Fetcher {
         get_gap: impl Fn(BatchId, u64) -> BatchRange,
     ) -> Vec<(PeerIndex, Message)> {
         let now = environment.now;
+        self.shorten_waits(now, environment.peers.get_median_round_trip());
         self.expire_requests(environment);
         self.window_bytes = self
             .pacer
@@ -292,6 +296,18 @@ impl Fetcher {
             }
         }
         messages
+    }
+
+    /// When the links have become much faster, a batch that is still absent is no longer in flight.
+    fn shorten_waits(&mut self, now: Duration, round_trip: Duration) {
+        self.peak_round_trip = self.peak_round_trip.max(round_trip);
+        if self.peak_round_trip > 2 * round_trip {
+            self.peak_round_trip = round_trip;
+            let ids: Vec<_> = self.waiting.iter().map(|&(_, id)| id).collect();
+            for id in ids {
+                self.add_need(id, self.requests[&id].need, now + round_trip);
+            }
+        }
     }
 
     fn expire_requests(&mut self, environment: &mut Environment) {

@@ -153,12 +153,12 @@ impl<L: Copy> Lanes<L> {
         }
         self.next_window_update = now + WINDOW_UPDATE_INTERVAL;
         (self.windows).release_blocks(now, &self.peers, self.assembled_height);
-        let majority_height = self.windows.get_majority_height(&self.peers);
+        let spread_height = self.windows.get_spread_height(&self.peers);
         let is_old = |header: &BlockHeader| {
             Duration::from_millis(self.finalized_timestamp_ms - header.timestamp_ms) > CATCH_UP_AGE
         };
         let old_height = self.assembled_height + self.blocks.partition_point(is_old) as u64;
-        self.fetcher.spread_height = old_height.min(majority_height);
+        self.fetcher.spread_height = old_height.min(spread_height);
         for lane in 0..self.lanes.len() {
             self.hold_batches(now, lane);
         }

@@ -229,6 +229,16 @@ impl<L: Copy> Lanes<L> {
         self.peers.get_median_round_trip()
     }
 
+    /// Returns the table by which every protocol of the bulk plane selects its sources.
+    pub fn get_peer_scores(&mut self) -> &mut PeerScores {
+        &mut self.peers
+    }
+
+    /// Returns the budget from which every protocol of the bulk plane answers requests.
+    pub fn get_serving_budget(&mut self) -> &mut ServingBudget {
+        &mut self.budget
+    }
+
     fn handle_message(&mut self, now: Duration, peer: PeerIndex, message: Message) {
         let item_count = match &message {
             Message::Fetch { ranges, .. } => Some(ranges.len()),

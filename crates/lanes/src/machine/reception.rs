@@ -199,7 +199,10 @@ impl<L: Copy> Lanes<L> {
         }
         self.hold_batches(now, index);
         if !is_catch_up {
-            self.serve_subscribers(now, id, waiting_peers);
+            self.serve_waiting_peers(now, id, waiting_peers);
+            if id.height <= self.lanes[index].progress.finalized_height {
+                self.serve_subscribers(now, id);
+            }
         }
     }
 
@@ -215,6 +218,7 @@ impl<L: Copy> Lanes<L> {
             is_own_lane || !has_window || self.windows.admit_batch(now, header)
         }) {
             self.actions.push_back(Action::Held(id));
+            self.serve_subscribers(now, id);
         }
     }
 

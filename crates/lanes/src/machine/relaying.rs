@@ -159,6 +159,7 @@ impl<L: Copy> Lanes<L> {
         lane.undelivered_count = lane.undelivered_count.saturating_add(1);
         if lane.undelivered_count >= MIN_UNDELIVERED_COUNT
             && now >= lane.next_subscription
+            && peer != usize::from(id.lane)
             && self
                 .config
                 .own_lane
@@ -181,29 +182,36 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
-    /// Serves a newly stored batch as if each subscriber, and each peer that its source delegated, had
-    /// asked for it, so within the same budget.
-    pub(super) fn serve_subscribers(
+    /// Serves a newly held or ordered batch as if each subscriber had asked for it, so within the same budget.
+    pub(super) fn serve_subscribers(&mut self, now: Duration, id: BatchId) {
+        let subscribers = &mut self.relaying.lanes[usize::from(id.lane)].subscribers;
+        subscribers.retain(|_, until| now < *until);
+        for &peer in subscribers.keys() {
+            (self.server).add_range(now, peer, BatchRange::from(id), Demand::Subscription);
+        }
+    }
+
+    /// Serves a newly stored batch to the validators that its source delegated to this one.
+    pub(super) fn serve_waiting_peers(
         &mut self,
         now: Duration,
         id: BatchId,
         waiting_peers: &[ValidatorIndex],
     ) {
-        let subscribers = &mut self.relaying.lanes[usize::from(id.lane)].subscribers;
-        subscribers.retain(|_, until| now < *until);
-        let delegated = (waiting_peers.iter().map(|&peer| usize::from(peer)))
-            .filter(|&peer| self.config.own_lane.is_some() && peer < self.lanes.len())
-            .filter(|&peer| self.peers.is_source(peer));
-        let subscribed = subscribers.keys().map(|&peer| (peer, Demand::Subscription));
-        for (peer, demand) in delegated
-            .map(|peer| (peer, Demand::Urgent))
-            .chain(subscribed)
-        {
-            let range = BatchRange {
-                tip: id,
-                first_height: id.height,
-            };
-            self.server.add_range(now, peer, range, demand);
+        let finalized_height = self.lanes[usize::from(id.lane)].progress.finalized_height;
+        let demand = if id.height <= finalized_height {
+            Demand::Urgent
+        } else {
+            Demand::Subscription
+        };
+        for peer in waiting_peers.iter().map(|&peer| usize::from(peer)) {
+            if self.config.own_lane.is_some()
+                && peer < self.lanes.len()
+                && self.peers.is_source(peer)
+            {
+                self.server
+                    .add_range(now, peer, BatchRange::from(id), demand);
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, BatchRange, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
+    Action, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
     server::Demand,
 };
 
@@ -57,15 +57,8 @@ impl<L: Copy> Lanes<L> {
             self.actions
                 .push_back(Action::Send(peer, Priority::Live, report));
             if let Some(own_tip) = self.get_own_tip() {
-                self.server.add_range(
-                    now,
-                    peer,
-                    BatchRange {
-                        tip: own_tip,
-                        first_height: own_tip.height,
-                    },
-                    Demand::Urgent,
-                );
+                self.server
+                    .add_range(now, peer, own_tip.into(), Demand::Urgent);
             }
         }
     }
@@ -101,15 +94,7 @@ impl<L: Copy> Lanes<L> {
                 .iter_sources()
                 .filter(|&peer| is_forked || !self.disseminator.has_acknowledged(peer, tip.height))
             {
-                self.server.add_range(
-                    now,
-                    peer,
-                    BatchRange {
-                        tip,
-                        first_height: tip.height,
-                    },
-                    Demand::Urgent,
-                );
+                self.server.add_range(now, peer, tip.into(), Demand::Urgent);
             }
         }
     }
@@ -215,7 +200,11 @@ impl<L: Copy> Lanes<L> {
         };
         let next_tip = Some(header.get_parent_id())
             .filter(|parent| parent.height >= range.first_height.max(1));
-        self.budget.charge_answer(now, peer, bytes.len());
+        if self.windows.has_spread(range.tip) {
+            self.budget.charge_answer(now, peer, bytes.len());
+        } else {
+            self.budget.charge_scarce_answer(now, peer, bytes.len());
+        }
         self.server
             .finish_read(now, peer, range, bytes.len(), next_tip);
         // Two holders cannot send a copy to everyone, but each receiver can pass its copy on.

@@ -16,6 +16,7 @@ const CONGESTED_BYTES: usize = 2 << 20;
 #[derive(Default)]
 struct Link {
     delay: Duration,
+    last_arrival: Duration,
     /// By priority, the unsent bytes of each message.
     queues: [VecDeque<(usize, Message)>; 3],
     queued_bytes: usize,
@@ -53,7 +54,7 @@ impl Links {
         self.links[sender][receiver].delay
     }
 
-    /// Sets the delay in both directions. It must not fall while messages are in flight.
+    /// Sets the delay in both directions. Messages stay in order when it falls.
     pub fn set_delay(&mut self, node: usize, peer: usize, delay: Duration) {
         self.links[node][peer].delay = delay;
         self.links[peer][node].delay = delay;
@@ -104,7 +105,8 @@ impl Links {
                     link.queued_bytes -= sent_bytes;
                     queue[0].0 -= sent_bytes;
                     if let Some((_, message)) = queue.pop_front_if(|frame| frame.0 == 0) {
-                        inputs.push((now + link.delay, receiver, Input::Message(sender, message)));
+                        link.last_arrival = link.last_arrival.max(now + link.delay);
+                        inputs.push((link.last_arrival, receiver, Input::Message(sender, message)));
                     }
                     if !queue.is_empty() {
                         turns.push_back(receiver);
