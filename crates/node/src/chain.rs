@@ -183,7 +183,7 @@ fn run_server(
 ) {
     let store = StoredHeaders(context.log.get_block_store().clone());
     let origin = Instant::now();
-    let mut server = Server::new(Duration::ZERO, get_chunk_length(&context.committee));
+    let mut server = Server::new(get_chunk_length(&context.committee));
     while !context.supervisor.is_stopping() {
         let now = origin.elapsed();
         let timeout = server

@@ -14,6 +14,7 @@ pub mod fork_evidence;
 pub mod header_sync;
 pub mod role;
 pub mod routing;
+mod sources;
 
 pub use role::{Peer, Role};
 pub use vatrena_lanes::PeerIndex;

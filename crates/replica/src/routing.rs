@@ -2,9 +2,10 @@
 //!
 //! They travel through bounded queues. A full queue drops the item, and every protocol recovers from that.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use vatrena_flow::{Outcome, PeerScores};
 use vatrena_lanes::BatchRange;
 use vatrena_types::{
     BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, ResultCertificate,
@@ -19,6 +20,8 @@ pub enum PeerEvent {
     Connected(PeerIndex),
     Disconnected(PeerIndex),
     Message(PeerIndex, Bytes),
+    /// The bulk plane's table of sources, and the time of this copy on the bulk plane's clock.
+    Scores(Arc<PeerScores>, Duration),
 }
 
 #[derive(Debug)]
@@ -82,6 +85,8 @@ pub enum BulkInput {
     Repair(BatchRange),
     /// The validator holds the own lane up to `height`.
     Acknowledged { peer: ValidatorIndex, height: u64 },
+    /// How a request of another machine ended, for the table in [`PeerEvent::Scores`].
+    Outcome(PeerIndex, Outcome),
     /// Sends `payload`, of at most 2 MiB, at repair priority. It is lost if the peer is disconnected
     /// or a queue is full. The receiver's machine for `channel` gets it as a [`PeerEvent::Message`].
     Send {
@@ -130,7 +135,7 @@ impl HeapSize for PeerEvent {
     fn get_heap_bytes(&self) -> usize {
         match self {
             Self::Message(_, payload) => payload.len(),
-            Self::Connected(_) | Self::Disconnected(_) => 0,
+            Self::Connected(_) | Self::Disconnected(_) | Self::Scores(..) => 0,
         }
     }
 }

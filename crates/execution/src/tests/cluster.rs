@@ -238,6 +238,7 @@ impl Cluster {
             });
             for peer in (0..follower).filter(|&peer| peer != index) {
                 self.deliver_input(peer, ExecutionInput::Peer(PeerEvent::Connected(index)));
+                self.deliver_input(index, ExecutionInput::Peer(PeerEvent::Connected(peer)));
             }
         }
     }

@@ -2,6 +2,7 @@
 //! other machines. It divides frames among the channels, feeds finalized headers to assembly, decides
 //! when a batch counts as held, and pushes back on peers. It touches no batch body.
 
+mod forwarding;
 mod in_flight;
 mod interface;
 #[cfg(test)]
@@ -20,7 +21,10 @@ use vatrena_types::{
     BlockHeader, Committee, Digest, SignedBatchHeader, ValidatorIndex, ValidatorSet,
 };
 
-use self::in_flight::InFlightBatches;
+use self::{
+    forwarding::{Forwarder, is_request},
+    in_flight::InFlightBatches,
+};
 pub use self::{
     interface::{Action, BatchToken, Input, Verdict, VerificationJob},
     verification::{authenticate_batches, check_transactions},
@@ -34,13 +38,11 @@ use crate::{
 /// While this many received bytes await verification or a sync, TCP pushes back on the peers. The
 /// lanes machine keeps a minority of the peers below it, so only a slow disk or CPU reaches it.
 const MAX_IN_FLIGHT_BYTES: usize = 192 << 20;
-/// The frames of one peer that are passed to other machines per [`FORWARDING_INTERVAL`]. Without this
-/// limit, half a million tiny frames would queue in front of finalized blocks and result signatures.
-const MAX_FORWARDED_FRAMES: u32 = 400;
-const FORWARDING_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the other machines get a copy of the table of sources.
+const SCORES_INTERVAL: Duration = Duration::from_millis(250);
 /// No batch is read for a peer whose send queue is this long.
 const CONGESTED_QUEUE_BYTES: usize = 2 << 20;
-/// How often a congested send queue is checked.
+/// How often a congested send queue, or a request that waits for the budget, is checked.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Finalized headers that are kept for assembly until the block store has them.
 const MAX_RECENT_HEADERS: usize = 64;
@@ -53,9 +55,8 @@ pub struct BulkPlane<L> {
     is_paused: bool,
     /// The peers whose send queues are checked: `true` if congested, `false` if recently served.
     served_peers: BTreeMap<PeerIndex, bool>,
-    /// Per peer, the frames passed to other machines in the current interval.
-    forwarded_counts: Vec<u32>,
-    next_forwarding_interval: Duration,
+    forwarder: Forwarder,
+    next_scores_at: Duration,
     recent_headers: VecDeque<BlockHeader>,
     /// The hash of the last header that assembly was given.
     last_header_hash: Option<Digest>,
@@ -91,8 +92,8 @@ impl<L: Copy> BulkPlane<L> {
             in_flight: InFlightBatches::new(),
             is_paused: false,
             served_peers: BTreeMap::new(),
-            forwarded_counts: vec![0; config.sources.len()],
-            next_forwarding_interval: Duration::ZERO,
+            forwarder: Forwarder::new(config.sources.len()),
+            next_scores_at: Duration::ZERO,
             recent_headers: VecDeque::new(),
             last_header_hash: None,
             has_more_headers: false,
@@ -104,8 +105,8 @@ impl<L: Copy> BulkPlane<L> {
 
     pub fn handle_input(&mut self, now: Duration, input: Input<L>) {
         let lanes_input = match input {
-            Input::Peer(event) => self.route_peer_event(event),
-            Input::Local(input) => self.route_local_input(input),
+            Input::Peer(event) => self.route_peer_event(now, event),
+            Input::Local(input) => self.route_local_input(now, input),
             Input::OwnBatch(batch) => {
                 let input =
                     lanes::Input::OwnBatch(*batch.get_signed_header(), batch.get_bytes().clone());
@@ -134,9 +135,18 @@ impl<L: Copy> BulkPlane<L> {
         store: &impl HeaderStore,
         get_queued_bytes: impl Fn(PeerIndex) -> usize,
     ) {
-        if now >= self.next_forwarding_interval {
-            self.next_forwarding_interval = now + FORWARDING_INTERVAL;
-            self.forwarded_counts.fill(0);
+        if now >= self.next_scores_at {
+            self.next_scores_at = now + SCORES_INTERVAL;
+            let event = PeerEvent::Scores(Arc::new(self.lanes.get_peer_scores().clone()), now);
+            self.actions
+                .extend([Action::Chain(event.clone()), Action::Execution(event)]);
+        }
+        // Before the lanes, whose backlog would otherwise take every token of a peer that catches up.
+        for (peer, channel, payload) in self
+            .forwarder
+            .release_requests(now, self.lanes.get_serving_budget())
+        {
+            self.forward_message(peer, channel, payload);
         }
         self.served_peers.retain(|&peer, was_congested| {
             let is_congested = get_queued_bytes(peer) >= CONGESTED_QUEUE_BYTES;
@@ -172,7 +182,9 @@ impl<L: Copy> BulkPlane<L> {
         let deadline = self.lanes.get_next_deadline(now);
         if self.has_more_headers && self.lanes.get_next_block_height().is_some() {
             now
-        } else if self.served_peers.values().any(|&is_congested| is_congested) {
+        } else if self.forwarder.has_waiting_requests()
+            || self.served_peers.values().any(|&is_congested| is_congested)
+        {
             deadline.min(now + CONGESTION_POLL_INTERVAL)
         } else {
             deadline
@@ -189,9 +201,10 @@ impl<L: Copy> BulkPlane<L> {
         self.lanes.remove_rule(rule);
     }
 
-    fn route_peer_event(&mut self, event: PeerEvent) -> Option<lanes::Input<L>> {
+    fn route_peer_event(&mut self, now: Duration, event: PeerEvent) -> Option<lanes::Input<L>> {
         let input = match event {
-            PeerEvent::Message(peer, frame) => return self.route_frame(peer, frame),
+            PeerEvent::Message(peer, frame) => return self.route_frame(now, peer, frame),
+            PeerEvent::Scores(..) => return None,
             PeerEvent::Connected(peer) => lanes::Input::Connected(peer),
             PeerEvent::Disconnected(peer) => lanes::Input::Disconnected(peer),
         };
@@ -200,30 +213,39 @@ impl<L: Copy> BulkPlane<L> {
         Some(input)
     }
 
-    fn route_frame(&mut self, peer: PeerIndex, frame: Bytes) -> Option<lanes::Input<L>> {
-        let create_action = match frame.first().copied().and_then(Channel::from_tag) {
+    fn route_frame(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        frame: Bytes,
+    ) -> Option<lanes::Input<L>> {
+        match frame.first().copied().and_then(Channel::from_tag) {
             Some(Channel::Lanes) => {
                 return Message::decode(frame.slice(1..))
                     .inspect_err(|error| tracing::debug!(peer, %error, "ignoring a bulk frame"))
                     .ok()
                     .map(|message| lanes::Input::Message(peer, message));
             }
-            Some(Channel::Chain) => Action::Chain,
-            Some(Channel::Execution) => Action::Execution,
-            None => {
-                tracing::debug!(peer, "ignoring a bulk frame with an unknown channel");
-                return None;
+            Some(channel) => {
+                let payload = self
+                    .forwarder
+                    .admit_frame(now, peer, channel, frame.slice(1..))?;
+                self.forward_message(peer, channel, payload);
             }
-        };
-        if self.forwarded_counts[peer] < MAX_FORWARDED_FRAMES {
-            self.forwarded_counts[peer] += 1;
-            self.actions
-                .push_back(create_action(PeerEvent::Message(peer, frame.slice(1..))));
+            None => tracing::debug!(peer, "ignoring a bulk frame with an unknown channel"),
         }
         None
     }
 
-    fn route_local_input(&mut self, input: BulkInput) -> Option<lanes::Input<L>> {
+    fn forward_message(&mut self, peer: PeerIndex, channel: Channel, payload: Bytes) {
+        let event = PeerEvent::Message(peer, payload);
+        self.actions.push_back(match channel {
+            Channel::Chain => Action::Chain(event),
+            Channel::Lanes | Channel::Execution => Action::Execution(event),
+        });
+    }
+
+    fn route_local_input(&mut self, now: Duration, input: BulkInput) -> Option<lanes::Input<L>> {
         match input {
             BulkInput::Finalized(header) => {
                 if let Some(own_lane) = self.own_lane {
@@ -243,11 +265,20 @@ impl<L: Copy> BulkPlane<L> {
             BulkInput::Acknowledged { peer, height } => {
                 Some(lanes::Input::Acknowledged(peer, height))
             }
+            BulkInput::Outcome(peer, outcome) => {
+                self.lanes
+                    .get_peer_scores()
+                    .record_outcome(now, peer, outcome);
+                None
+            }
             BulkInput::Send {
                 peer,
                 channel,
                 payload,
             } => {
+                if !is_request(channel, &payload) {
+                    (self.lanes.get_serving_budget()).charge_answer(now, peer, payload.len());
+                }
                 self.actions.push_back(Action::Send {
                     peer,
                     priority: Priority::Repair,

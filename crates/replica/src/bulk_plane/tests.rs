@@ -198,16 +198,95 @@ fn finalized_header_is_assembled_before_it_is_stored_only_if_it_extends_its_pred
 #[test]
 fn frames_for_other_machines_are_limited_per_peer() {
     let mut fixture = Fixture::new();
+    let burst_count = forwarding::FRAME_LIMIT.get_burst_tokens();
     let mut count_forwarded = |peer| {
         let frame = Bytes::from_static(&[Channel::Chain as u8]);
-        let actions = (0..2 * MAX_FORWARDED_FRAMES).flat_map(|_| {
+        let actions = (0..2 * burst_count).flat_map(|_| {
             fixture.apply_input(Input::Peer(PeerEvent::Message(peer, frame.clone())))
         });
         actions
-            .filter(|action| matches!(action, Action::Chain(_)))
+            .filter(|action| matches!(action, Action::Chain(PeerEvent::Message(..))))
             .count()
     };
     for peer in [1, 2] {
-        assert!((1..=MAX_FORWARDED_FRAMES as usize + 1).contains(&count_forwarded(peer)));
+        assert!((1..=burst_count as usize).contains(&count_forwarded(peer)));
     }
+}
+
+/// Peer 1 asks for headers and peer 2 for certificates, and each answer is 1 MB.
+#[test]
+fn requests_of_every_channel_share_one_serving_budget() {
+    use crate::{
+        certification::messages::BulkMessage,
+        header_sync::message::{Message, Query, Request},
+    };
+    let query = Query::Tail { after_height: 0 };
+    let requests = [
+        Message::Request(Request { id: 1, query }).address_to(1),
+        BulkMessage::RecordRequest { height: 1 }.address_to(2),
+    ];
+    let Fixture {
+        mut plane, store, ..
+    } = Fixture::new();
+    let (answer, mut answer_counts) = (Bytes::from(vec![1; 1_000_000]), [0; 3]);
+    for now in (0..2_000).map(Duration::from_millis) {
+        for request in &requests {
+            let BulkInput::Send {
+                peer,
+                channel,
+                payload,
+            } = request
+            else {
+                unreachable!()
+            };
+            let frame = [&[*channel as u8], &payload[..]].concat().into();
+            plane.handle_input(now, Input::Peer(PeerEvent::Message(*peer, frame)));
+        }
+        plane.handle_timers(now, &store, |_| 0);
+        while let Some(action) = plane.poll_action() {
+            if let Action::Chain(PeerEvent::Message(peer, _))
+            | Action::Execution(PeerEvent::Message(peer, _)) = action
+            {
+                answer_counts[peer] += 1;
+                let (channel, payload) = (Channel::Chain, answer.clone());
+                plane.handle_input(
+                    now,
+                    Input::Local(BulkInput::Send {
+                        peer,
+                        channel,
+                        payload,
+                    }),
+                );
+            }
+        }
+    }
+    // Half of the link for 2 s, and the burst.
+    assert!(
+        (1_000..=1_102).contains(&(answer_counts[1] + answer_counts[2])),
+        "{answer_counts:?}"
+    );
+    assert_eq!(answer_counts[1], answer_counts[2]);
+}
+
+#[test]
+fn an_outcome_of_one_machine_reaches_the_others() {
+    let Fixture {
+        mut plane, store, ..
+    } = Fixture::new();
+    plane.handle_input(
+        NOW,
+        Input::Local(BulkInput::Outcome(1, vatrena_flow::Outcome::Invalid)),
+    );
+    plane.handle_timers(NOW, &store, |_| 0);
+    let (mut sources, later) = (
+        crate::sources::Sources::new(&[]),
+        Duration::from_secs(1_000),
+    );
+    while let Some(action) = plane.poll_action() {
+        if let Action::Execution(event) = action {
+            sources.handle_event(later, &event);
+        }
+    }
+    let scores = sources.get_scores();
+    assert!(scores.get_cost(later, 1) > 1_000.0 * scores.get_cost(later, 2));
 }

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, fmt::Debug, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_flow::{Outcome, RateLimit, RateLimiter};
 use vatrena_ledger::{BlockResults, Certificates, SettledBlock, create_result_header};
 use vatrena_types::{
     Certificate, Committee, ResultHeader, Signature, StateHeader, Statement, ValidatorIndex,
@@ -12,7 +12,7 @@ use vatrena_types::{
 use super::{
     Action, CertifierError, Config, Divergence, Input, LogProgress, MAX_BACKLOG_BLOCKS,
     RecordStore, Request,
-    fetcher::{Fetcher, MissingHeight},
+    fetcher::{Fetcher, HeightRange, MissingHeight},
     messages::{
         BulkMessage, HeaderSignature, MAX_BROADCAST_SIGNATURES, MAX_RESPONSE_BLOCKS,
         MAX_RESPONSE_SIGNATURES, Subject, decode_message, encode_message,
@@ -70,8 +70,9 @@ impl Certifier {
             Some(index) => (index.into(), VALIDATOR_RETRY_DELAY),
             None => (0, FOLLOWER_RETRY_DELAY),
         };
+        let sources: Vec<_> = config.peers.iter().map(|peer| peer.is_source).collect();
         Self {
-            fetcher: Fetcher::new(config.iter_sources(), rotation, retry_delay),
+            fetcher: Fetcher::new(&sources, rotation, retry_delay),
             result_rounds: Rounds::new(config.committee.clone()),
             state_rounds: Rounds::new(config.committee.clone()),
             complete_height,
@@ -141,13 +142,10 @@ impl Certifier {
                     &decode_message::<Vec<_>>(&bytes).unwrap_or_default(),
                 );
             }
-            Input::Peer(ExecutionInput::Peer(event)) => match event {
-                PeerEvent::Connected(peer) => self.fetcher.set_connected(peer, true),
-                PeerEvent::Disconnected(peer) => self.fetcher.set_connected(peer, false),
-                PeerEvent::Message(peer, bytes) => {
-                    self.handle_bulk_message(now, peer, bytes, store)?
-                }
-            },
+            Input::Peer(ExecutionInput::Peer(PeerEvent::Message(peer, bytes))) => {
+                self.handle_bulk_message(now, peer, bytes, store)?
+            }
+            Input::Peer(ExecutionInput::Peer(event)) => self.fetcher.handle_event(now, &event),
         }
         Ok(())
     }
@@ -219,7 +217,7 @@ impl Certifier {
             return Ok(());
         }
         if bytes.starts_with(BulkMessage::CERTIFICATE_RESPONSE_PREFIX)
-            && !self.fetcher.accept_response(peer, now)
+            && self.fetcher.accept_response(peer, now).is_none()
         {
             return Ok(());
         }
@@ -246,7 +244,16 @@ impl Certifier {
                 certificates,
                 signatures,
             }) => {
-                self.add_certificates(peer, certificates)?;
+                let is_empty = certificates.is_empty();
+                if !self.add_certificates(peer, certificates)? {
+                    self.fetcher
+                        .table
+                        .record_outcome(now, peer, Outcome::Invalid);
+                } else if !is_empty {
+                    self.fetcher
+                        .table
+                        .record_outcome(now, peer, Outcome::Answered);
+                }
                 self.add_signatures(peer, &signatures);
             }
             Some(BulkMessage::RecordRequest { height }) => self
@@ -289,12 +296,12 @@ impl Certifier {
         }
     }
 
-    /// Adds the certificates of a response up to the first invalid one.
+    /// Adds the certificates of a response up to the first invalid one, and returns whether all are valid.
     fn add_certificates(
         &mut self,
         peer: PeerIndex,
         certificates: Vec<Certificates>,
-    ) -> Result<(), Divergence> {
+    ) -> Result<bool, Divergence> {
         let committee = self.config.committee.clone();
         for Certificates { results, state } in
             certificates.into_iter().take(MAX_RESPONSE_BLOCKS.into())
@@ -313,10 +320,10 @@ impl Certifier {
                 };
             if !is_valid {
                 tracing::debug!(peer, height, "peer sent an invalid execution certificate");
-                break;
+                return Ok(false);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn list_own_signatures(&self, first_height: u64) -> Vec<HeaderSignature> {
@@ -408,17 +415,23 @@ impl Certifier {
 
     fn request_certificates(&mut self, now: Duration, missing: Option<MissingHeight>) {
         self.lacks_certificate = missing.is_some();
-        if let Some(attempt) = self.fetcher.poll_attempt(missing, now) {
+        for (
+            peer,
+            HeightRange {
+                first_height,
+                block_count,
+            },
+        ) in self.fetcher.poll_requests(missing, now)
+        {
             let request = BulkMessage::CertificateRequest {
-                first_height: attempt.first_height,
-                block_count: attempt.block_count,
+                first_height,
+                block_count,
             };
-            let messages = attempt
-                .peers
-                .into_iter()
-                .map(|peer| request.address_to(peer));
-            self.actions.extend(messages.map(Action::Bulk));
+            self.actions
+                .push_back(Action::Bulk(request.address_to(peer)));
         }
+        self.actions
+            .extend(self.fetcher.table.drain_reports().map(Action::Bulk));
     }
 
     /// Looks ahead of the executor, so that catch-up does not wait a round trip for each response.
@@ -429,8 +442,8 @@ impl Certifier {
     ) -> Option<MissingHeight> {
         let assembled_height = progress.assembled_height;
         let executed_count = self.certified_blocks.len() + self.executed_blocks.len();
-        let last_height = assembled_height
-            .min(self.complete_height + WINDOW_BLOCKS - u64::from(MAX_RESPONSE_BLOCKS));
+        let window_height = self.complete_height + WINDOW_BLOCKS - u64::from(MAX_RESPONSE_BLOCKS);
+        let last_height = assembled_height.min(window_height);
         let height = (self.complete_height + 1..=last_height).find(|&height| {
             // During a replay, the certificates are read from the result store when the block is executed.
             let expects_stored =
@@ -442,8 +455,17 @@ impl Certifier {
         let expects_signatures =
             self.config.role.is_validator() && height + CATCH_UP_DISTANCE_BLOCKS > newest_height;
         let signature_timeout = 4 * self.config.get_delta();
+        // A prefetched range must end within the window, or its certificates would be dropped.
+        let prefetch_height = newest_height
+            .saturating_sub(CATCH_UP_DISTANCE_BLOCKS)
+            .min(window_height);
         Some(MissingHeight {
             height,
+            prefetch_height: if height > stored_height {
+                prefetch_height
+            } else {
+                0
+            },
             initial_delay: if expects_signatures {
                 signature_timeout
             } else {

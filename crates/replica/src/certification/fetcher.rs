@@ -1,20 +1,25 @@
 //! When to ask which peers for missing certificates. It performs no IO.
 //!
-//! One peer is asked at a time, in rotation. Each attempt that leaves the same height missing asks four
-//! times as many, because after a crash of all validators no certificate exists, and the missing
-//! signatures come from q different peers.
+//! For the lowest missing height, one peer is asked at a time, in rotation. Each attempt that leaves
+//! that height missing asks four times as many, because after a crash of all validators no certificate
+//! exists, and the missing signatures come from q different peers. During catch-up the later heights
+//! are requested from further peers at once, so that its rate does not depend on the round trip.
 
 use std::time::Duration;
 
-use super::messages::MAX_RESPONSE_BLOCKS;
-use crate::PeerIndex;
+use vatrena_flow::{Outcome, RequestTracker};
 
-/// How long an attempt waits for its answers before more peers are asked.
-const HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// After this long without an answer, the same peer may be asked again.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+use super::messages::MAX_RESPONSE_BLOCKS;
+use crate::{PeerIndex, routing::PeerEvent, sources::Sources};
+
+/// Added to the median round trip, twice, to give the time after which more peers are asked.
+const HEDGE_MARGIN: Duration = Duration::from_millis(100);
+/// Added to a peer's response timeout to give the time after which it may be asked again.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(5);
 const FANOUT_FACTOR: usize = 4;
 const MIN_REQUEST_BLOCKS: u16 = 8;
+/// The rotation skips a source that costs this many times the cheapest idle one.
+const MAX_COST_RATIO: f64 = 4.0;
 
 /// The lowest height whose certificates are missing.
 #[derive(Debug, Clone, Copy)]
@@ -22,20 +27,20 @@ pub struct MissingHeight {
     pub height: u64,
     /// How long to wait for signatures on the control plane before the first attempt.
     pub initial_delay: Duration,
+    /// The certificates up to this height are missing too, and old enough for peers to have them.
+    pub prefetch_height: u64,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub struct Attempt {
-    pub peers: Vec<PeerIndex>,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HeightRange {
     pub first_height: u64,
     pub block_count: u16,
 }
 
-struct Source {
-    peer: PeerIndex,
-    is_connected: bool,
-    /// Set while a request is unanswered.
-    requested_at: Option<Duration>,
+impl HeightRange {
+    pub fn get_end_height(&self) -> u64 {
+        self.first_height + u64::from(self.block_count)
+    }
 }
 
 struct Target {
@@ -47,110 +52,150 @@ struct Target {
 }
 
 pub struct Fetcher {
-    sources: Vec<Source>,
-    next_source_index: usize,
+    pub(super) table: Sources,
+    /// At most one per peer, with the time at which it was sent.
+    requests: RequestTracker<(HeightRange, Duration)>,
+    last_peer: PeerIndex,
     /// The pause after an answer that left the same height missing.
     retry_delay: Duration,
     target: Option<Target>,
+    /// The lowest height that has never been requested.
+    next_prefetch_height: u64,
 }
 
 impl Fetcher {
     /// `rotation` spreads the first requests of different nodes over the sources.
-    pub fn new(
-        sources: impl Iterator<Item = PeerIndex>,
-        rotation: usize,
-        retry_delay: Duration,
-    ) -> Self {
-        // A connection event can be lost in a full queue, so a source counts as connected until told otherwise.
-        let sources = sources.map(|peer| Source {
-            peer,
-            is_connected: true,
-            requested_at: None,
-        });
+    pub fn new(sources: &[bool], rotation: usize, retry_delay: Duration) -> Self {
         Self {
-            sources: sources.collect(),
-            next_source_index: rotation,
+            table: Sources::new(sources),
+            requests: RequestTracker::new(sources.len()),
+            last_peer: rotation,
             retry_delay,
             target: None,
+            next_prefetch_height: 0,
         }
     }
 
-    pub fn set_connected(&mut self, peer: PeerIndex, is_connected: bool) {
-        if let Some(source) = self.sources.iter_mut().find(|source| source.peer == peer) {
-            (source.is_connected, source.requested_at) = (is_connected, None);
+    pub fn handle_event(&mut self, now: Duration, event: &PeerEvent) {
+        self.table.handle_event(now, event);
+        if let &(PeerEvent::Connected(peer) | PeerEvent::Disconnected(peer)) = event {
+            self.requests.remove_peer(peer);
         }
     }
 
-    /// Returns whether `peer` owed an answer. Any other answer must be ignored, which bounds the
-    /// signature checks that a peer can cause.
-    pub fn accept_response(&mut self, peer: PeerIndex, now: Duration) -> bool {
-        let source = self.sources.iter_mut().find(|source| source.peer == peer);
-        let was_requested = source.is_some_and(|source| source.requested_at.take().is_some());
-        if was_requested
-            && let Some(Target {
-                next_attempt_at: Some(next_attempt_at),
-                ..
-            }) = &mut self.target
+    /// Returns the range for which `peer` owed an answer. Any other answer must be ignored, which
+    /// bounds the signature checks that a peer can cause.
+    pub fn accept_response(&mut self, peer: PeerIndex, now: Duration) -> Option<HeightRange> {
+        let (range, _) = self.requests.remove_peer(peer).pop()?;
+        if let Some(target) = &mut self.target
+            && let Some(next_attempt_at) = &mut target.next_attempt_at
+            && range.first_height <= target.height
         {
             *next_attempt_at = (now + self.retry_delay).min(*next_attempt_at);
         }
-        was_requested
+        Some(range)
     }
 
     /// Returns the requests to send now.
-    pub fn poll_attempt(
+    pub fn poll_requests(
         &mut self,
         missing: Option<MissingHeight>,
         now: Duration,
-    ) -> Option<Attempt> {
-        self.target
+    ) -> Vec<(PeerIndex, HeightRange)> {
+        while let Some((peer, _)) = self.requests.pop_expired(now) {
+            self.table.record_outcome(now, peer, Outcome::TimedOut);
+        }
+        (self.target)
             .take_if(|target| missing.is_none_or(|missing| missing.height != target.height));
-        let MissingHeight {
-            height,
-            initial_delay,
-        } = missing?;
-        let target = self.target.get_or_insert(Target {
-            height,
-            missing_since: now,
-            next_attempt_at: None,
-            fanout: 1,
+        let Some(missing) = missing else {
+            return Vec::new();
+        };
+        let mut requests = self.poll_attempt(missing, now);
+        self.next_prefetch_height = self.next_prefetch_height.max(missing.height);
+        while self.next_prefetch_height <= missing.prefetch_height {
+            let range = HeightRange {
+                first_height: self.next_prefetch_height,
+                block_count: MAX_RESPONSE_BLOCKS,
+            };
+            let Some(request) = self.request_range(now, range, MAX_COST_RATIO) else {
+                break;
+            };
+            requests.push(request);
+        }
+        requests
+    }
+
+    /// Returns the requests for the lowest missing height.
+    fn poll_attempt(
+        &mut self,
+        missing: MissingHeight,
+        now: Duration,
+    ) -> Vec<(PeerIndex, HeightRange)> {
+        let (height, scores) = (missing.height, self.table.get_scores());
+        let hedge_delay = 2 * scores.get_median_round_trip() + HEDGE_MARGIN;
+        let source_count = scores.iter_sources().count();
+        let target = self.target.get_or_insert_with(|| {
+            let pending = scores
+                .iter_sources()
+                .flat_map(|peer| self.requests.iter_keys(peer));
+            let covering = pending.filter(|(range, _)| {
+                (range.first_height..range.get_end_height()).contains(&height)
+            });
+            Target {
+                height,
+                missing_since: now,
+                next_attempt_at: covering.map(|(_, sent_at)| sent_at + hedge_delay).max(),
+                fanout: 1,
+            }
         });
-        if now
-            < target
-                .next_attempt_at
-                .unwrap_or(target.missing_since + initial_delay)
-        {
-            return None;
+        let due_at = target
+            .next_attempt_at
+            .unwrap_or(target.missing_since + missing.initial_delay);
+        if now < due_at || source_count == 0 {
+            return Vec::new();
         }
         let fanout = target.fanout;
-        target.fanout = (fanout * FANOUT_FACTOR).min(self.sources.len().max(1));
-        target.next_attempt_at = Some(now + HEDGE_DELAY);
-        Some(Attempt {
-            peers: self.select_peers(fanout, now),
+        target.fanout = (fanout * FANOUT_FACTOR).min(source_count);
+        target.next_attempt_at = Some(now + hedge_delay);
+        let range = HeightRange {
             first_height: height,
             block_count: ((usize::from(MAX_RESPONSE_BLOCKS) / fanout) as u16)
                 .max(MIN_REQUEST_BLOCKS),
-        })
+        };
+        let max_cost_ratio = if fanout >= source_count {
+            f64::INFINITY
+        } else {
+            MAX_COST_RATIO
+        };
+        (0..fanout)
+            .map_while(|_| self.request_range(now, range, max_cost_ratio))
+            .collect()
     }
 
-    fn select_peers(&mut self, fanout: usize, now: Duration) -> Vec<PeerIndex> {
-        let (source_count, mut peers) = (self.sources.len(), Vec::new());
-        for _ in 0..source_count {
-            self.next_source_index = (self.next_source_index + 1) % source_count;
-            let source = &mut self.sources[self.next_source_index];
-            let is_idle = source
-                .requested_at
-                .is_none_or(|requested_at| now >= requested_at + REQUEST_TIMEOUT);
-            // The last attempt asks every source, so a lost connection event cannot exclude one forever.
-            if is_idle && (source.is_connected || fanout == source_count) {
-                source.requested_at = Some(now);
-                peers.push(source.peer);
-                if peers.len() == fanout {
-                    break;
-                }
-            }
-        }
-        peers
+    /// Assigns `range` to the next idle source in the rotation.
+    fn request_range(
+        &mut self,
+        now: Duration,
+        range: HeightRange,
+        max_cost_ratio: f64,
+    ) -> Option<(PeerIndex, HeightRange)> {
+        let scores = self.table.get_scores();
+        let iter_idle = || {
+            scores
+                .iter_sources()
+                .filter(|&peer| self.requests.get_peer_weight(peer) == 0)
+        };
+        let min_cost = iter_idle()
+            .map(|peer| scores.get_cost(now, peer))
+            .reduce(f64::min)?;
+        let peer = iter_idle()
+            .filter(|&peer| scores.get_cost(now, peer) <= max_cost_ratio * min_cost)
+            .min_by_key(|&peer| (peer <= self.last_peer, peer))?;
+        let deadline = now + scores.get_response_timeout(peer) + EXPIRY_MARGIN;
+        self.requests.add_request(peer, (range, now), deadline, 1);
+        self.last_peer = peer;
+        self.next_prefetch_height = self.next_prefetch_height.max(range.get_end_height());
+        Some((peer, range))
     }
 }
 
@@ -159,28 +204,42 @@ mod tests {
     use super::*;
 
     const RETRY_DELAY: Duration = Duration::from_millis(100);
+    /// With the initial estimate of the round trip.
+    const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
-    fn poll_peers(fetcher: &mut Fetcher, height: u64, now: Duration) -> Vec<PeerIndex> {
-        let missing = MissingHeight {
+    fn create_fetcher(source_count: usize) -> Fetcher {
+        let mut fetcher = Fetcher::new(&vec![true; source_count], 0, RETRY_DELAY);
+        for peer in 0..source_count {
+            fetcher.handle_event(Duration::ZERO, &PeerEvent::Connected(peer));
+        }
+        fetcher
+    }
+
+    fn create_missing(height: u64, prefetch_height: u64) -> MissingHeight {
+        MissingHeight {
             height,
             initial_delay: Duration::ZERO,
-        };
-        fetcher
-            .poll_attempt(Some(missing), now)
-            .map_or_else(Vec::new, |attempt| attempt.peers)
+            prefetch_height,
+        }
+    }
+
+    fn poll_peers(fetcher: &mut Fetcher, height: u64, now: Duration) -> Vec<PeerIndex> {
+        let requests = fetcher.poll_requests(Some(create_missing(height, 0)), now);
+        requests.into_iter().map(|(peer, _)| peer).collect()
     }
 
     #[test]
     fn waits_for_the_initial_delay_of_each_height() {
-        let (mut fetcher, start) = (Fetcher::new(0..4, 0, RETRY_DELAY), Duration::ZERO);
+        let mut fetcher = create_fetcher(4);
         let mut is_due = |height, elapsed_ms| {
+            let initial_delay = Duration::from_millis(200);
             let missing = MissingHeight {
-                height,
-                initial_delay: Duration::from_millis(200),
+                initial_delay,
+                ..create_missing(height, 0)
             };
-            fetcher
-                .poll_attempt(Some(missing), start + Duration::from_millis(elapsed_ms))
-                .is_some()
+            !fetcher
+                .poll_requests(Some(missing), Duration::from_millis(elapsed_ms))
+                .is_empty()
         };
         assert_eq!(
             [is_due(1, 0), is_due(2, 150), is_due(2, 300), is_due(2, 350)],
@@ -190,20 +249,33 @@ mod tests {
 
     #[test]
     fn widens_without_progress_and_narrows_with_it() {
-        let (mut fetcher, start) = (Fetcher::new(0..10, 0, RETRY_DELAY), Duration::ZERO);
-        fetcher.set_connected(2, false);
-        assert_eq!(poll_peers(&mut fetcher, 1, start), [1]);
-        assert!(poll_peers(&mut fetcher, 1, start + RETRY_DELAY).is_empty());
+        let mut fetcher = create_fetcher(10);
+        fetcher.handle_event(Duration::ZERO, &PeerEvent::Disconnected(2));
+        assert_eq!(poll_peers(&mut fetcher, 1, Duration::ZERO), [1]);
+        assert!(poll_peers(&mut fetcher, 1, RETRY_DELAY).is_empty());
+        assert_eq!(poll_peers(&mut fetcher, 1, HEDGE_DELAY), [3, 4, 5, 6]);
+        assert_eq!(poll_peers(&mut fetcher, 1, 2 * HEDGE_DELAY), [7, 8, 9, 0]);
+        assert!(fetcher.accept_response(8, 2 * HEDGE_DELAY).is_some());
+        assert!(fetcher.accept_response(8, 2 * HEDGE_DELAY).is_none());
+        assert_eq!(poll_peers(&mut fetcher, 129, 2 * HEDGE_DELAY), [8]);
+    }
+
+    #[test]
+    fn catch_up_requests_each_range_once_and_avoids_a_penalized_source() {
+        let mut fetcher = create_fetcher(10);
+        fetcher
+            .table
+            .record_outcome(Duration::ZERO, 2, Outcome::Invalid);
+        let requests = fetcher.poll_requests(Some(create_missing(1, 300)), Duration::ZERO);
+        let starts: Vec<_> = requests
+            .iter()
+            .map(|(peer, range)| (*peer, range.first_height))
+            .collect();
+        assert_eq!(starts, [(1, 1), (3, 129), (4, 257)]);
+        fetcher.accept_response(1, RETRY_DELAY);
         assert_eq!(
-            poll_peers(&mut fetcher, 1, start + HEDGE_DELAY),
-            [3, 4, 5, 6]
+            fetcher.poll_requests(Some(create_missing(129, 300)), RETRY_DELAY),
+            []
         );
-        assert_eq!(
-            poll_peers(&mut fetcher, 1, start + 2 * HEDGE_DELAY),
-            [7, 8, 9, 0, 2]
-        );
-        assert!(fetcher.accept_response(8, start + 2 * HEDGE_DELAY));
-        assert!(!fetcher.accept_response(8, start + 2 * HEDGE_DELAY));
-        assert_eq!(poll_peers(&mut fetcher, 129, start + 2 * HEDGE_DELAY), [8]);
     }
 }

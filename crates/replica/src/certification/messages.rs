@@ -60,6 +60,10 @@ impl BulkMessage {
     pub const CERTIFICATE_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 1];
     pub const RECORD_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 3];
 
+    pub(crate) fn is_request(payload: &[u8]) -> bool {
+        matches!(payload, [FORMAT_VERSION, 0 | 2, ..])
+    }
+
     /// Returns the input that makes the bulk plane send the message to `peer`.
     pub fn address_to(&self, peer: PeerIndex) -> BulkInput {
         BulkInput::Send {

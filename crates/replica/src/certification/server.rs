@@ -1,7 +1,7 @@
 //! Answers peers from the result store, and repairs corrupt records from peers.
 //!
-//! Each peer has at most one waiting request, and the responses are paced, so no peer can occupy more
-//! than its share of a bounded budget.
+//! Each peer has at most one waiting request, and the bulk plane forwards a request only within its
+//! serving budget.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -20,8 +20,6 @@ use crate::{
     routing::{BulkInput, HeapSize},
 };
 
-/// The certificates of about 7,000 blocks a second with 64 validators.
-const SERVED_BYTES_PER_SECOND: f64 = 16e6;
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the store is examined for corrupt records while no request waits.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,7 +51,6 @@ impl HeapSize for Request {
 pub struct ResultServer {
     config: Config,
     requests: VecDeque<(PeerIndex, Request)>,
-    next_response_at: Duration,
     next_repair_at: Duration,
     /// For each peer, the height of the record that it was asked for and has not sent.
     repair_requests: Vec<Option<u64>>,
@@ -65,7 +62,6 @@ impl ResultServer {
     pub fn new(config: Config, seed: u64) -> Self {
         Self {
             requests: VecDeque::new(),
-            next_response_at: Duration::ZERO,
             next_repair_at: Duration::ZERO,
             repair_requests: vec![None; config.peers.len()],
             random: StdRng::seed_from_u64(seed),
@@ -81,17 +77,15 @@ impl ResultServer {
         }
     }
 
-    /// Serves the oldest request if the budget allows, and requests a repair if one is due.
+    /// Serves the oldest request, and requests a repair if one is due.
     pub fn handle_timers<S: RecordStore>(
         &mut self,
         now: Duration,
         store: &mut S,
         log: &impl OrderedLog,
     ) -> Result<(), S::Error> {
-        if now >= self.next_response_at
-            && let Some((peer, request)) = self.requests.pop_front()
-        {
-            self.serve_request(now, peer, request, store, log)?;
+        if let Some((peer, request)) = self.requests.pop_front() {
+            self.serve_request(peer, request, store, log)?;
         }
         if now >= self.next_repair_at
             && let Some(height) = store.find_corrupt_height()
@@ -113,13 +107,12 @@ impl ResultServer {
         if self.requests.is_empty() {
             now + IDLE_POLL_INTERVAL
         } else {
-            self.next_response_at
+            now
         }
     }
 
     fn serve_request<S: RecordStore>(
         &mut self,
-        now: Duration,
         peer: PeerIndex,
         request: Request,
         store: &mut S,
@@ -133,7 +126,6 @@ impl ResultServer {
             } => {
                 let certificates = read_certificates(store, first_height, block_count)?;
                 self.send_response(
-                    now,
                     peer,
                     &BulkMessage::CertificateResponse {
                         certificates,
@@ -143,7 +135,7 @@ impl ResultServer {
             }
             Request::Record { height } => {
                 if let Some(record) = store.read_record(height)? {
-                    self.send_response(now, peer, &BulkMessage::RecordResponse(record));
+                    self.send_response(peer, &BulkMessage::RecordResponse(record));
                 }
             }
             Request::Repair(bytes) => {
@@ -159,11 +151,8 @@ impl ResultServer {
         Ok(())
     }
 
-    fn send_response(&mut self, now: Duration, peer: PeerIndex, response: &BulkMessage) {
-        let input = response.address_to(peer);
-        self.next_response_at =
-            now + Duration::from_secs_f64(input.get_heap_bytes() as f64 / SERVED_BYTES_PER_SECOND);
-        self.actions.push_back(input);
+    fn send_response(&mut self, peer: PeerIndex, response: &BulkMessage) {
+        self.actions.push_back(response.address_to(peer));
     }
 
     /// Stores `record` if its certificates are valid and it agrees with them and with the log.

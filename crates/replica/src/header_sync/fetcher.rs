@@ -1,43 +1,30 @@
 //! Decides which peer to ask for which blocks. It performs no IO and reads no clock.
 //!
-//! Missing heights are requested in chunks, lowest first, from the fastest idle peers. A peer has
+//! Missing heights are requested in chunks, lowest first, from the cheapest idle peers. A peer has
 //! one range request outstanding, which bounds the memory for responses. A chunk that is not
 //! answered in time is requested from a further peer, so a slow or silent one costs one hedge delay.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use vatrena_flow::{Outcome, RequestTracker};
 use vatrena_types::HeightSet;
 
 use super::message::{Query, Request};
-use crate::PeerIndex;
+use crate::{PeerIndex, routing::PeerEvent, sources::Sources};
 
 /// Chunks that are being fetched at one time, not counting hedged duplicates.
 const WINDOW_CHUNK_COUNT: usize = 8;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// The response time assumed of a peer that has not been measured.
-const INITIAL_RESPONSE_TIME: Duration = Duration::from_millis(150);
-const HEDGE_DELAYS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
+/// Added to a peer's response timeout to give the time after which a further peer is asked.
+const HEDGE_MARGIN: Duration = Duration::from_millis(100);
+/// Added to it to give the time after which the peer's answer is ignored, and it may be asked again.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
 /// The pause before the next request to a peer that lacked blocks. It doubles on each repeat.
 const BACKOFFS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 /// The pause before the next request to a peer that sent invalid blocks.
 const INVALID_RESPONSE_BACKOFF: Duration = Duration::from_secs(30);
 /// A validator asks a peer for the tail after this long without a new block.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// How a peer answered a request.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum ResponseOutcome {
-    /// It proved every block of a range, or at least one block of the tail.
-    Complete,
-    /// It lacks blocks, or withholds them.
-    Incomplete,
-    Invalid,
-}
 
 /// A request that has not been answered.
 #[derive(Debug, Clone, Copy)]
@@ -46,11 +33,8 @@ pub struct Outstanding {
     sent_at: Duration,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Default)]
 struct Source {
-    /// Only a hint, because a full queue can drop the event that reports a connection.
-    is_connected: bool,
-    response_time: Duration,
     backoff: Duration,
     range_allowed_at: Duration,
     tail_allowed_at: Duration,
@@ -58,22 +42,12 @@ struct Source {
     tail: Option<Outstanding>,
 }
 
-impl Source {
-    /// Returns whether the peer is still expected to deliver the block at `height`.
-    fn is_fetching(&self, now: Duration, height: u64) -> bool {
-        let hedge_delay =
-            (2 * self.response_time).clamp(*HEDGE_DELAYS.start(), *HEDGE_DELAYS.end());
-        self.range.is_some_and(|outstanding| {
-            self.is_connected
-                && now < outstanding.sent_at + hedge_delay
-                && outstanding.request.query.get_heights().contains(&height)
-        })
-    }
-}
-
 #[derive(Debug)]
 pub struct Fetcher {
-    sources: BTreeMap<PeerIndex, Source>,
+    pub(super) table: Sources,
+    sources: Vec<Source>,
+    /// The heights that a peer is still expected to deliver in time.
+    expected_ranges: RequestTracker<(u64, u64)>,
     chunk_length: u64,
     /// A follower has no consensus, so it keeps a tail request outstanding at every source.
     is_follower: bool,
@@ -83,27 +57,18 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
+    /// `sources` has, for each peer, whether it may be asked.
     pub fn new(
         now: Duration,
-        sources: impl IntoIterator<Item = PeerIndex>,
+        sources: &[bool],
         chunk_length: u64,
         is_follower: bool,
         seed: u64,
     ) -> Self {
-        let create_source = || Source {
-            is_connected: false,
-            response_time: INITIAL_RESPONSE_TIME,
-            backoff: Duration::ZERO,
-            range_allowed_at: now,
-            tail_allowed_at: now,
-            range: None,
-            tail: None,
-        };
         Self {
-            sources: sources
-                .into_iter()
-                .map(|peer| (peer, create_source()))
-                .collect(),
+            table: Sources::new(sources),
+            sources: vec![Source::default(); sources.len()],
+            expected_ranges: RequestTracker::new(sources.len()),
             chunk_length,
             is_follower,
             highest_height: 0,
@@ -112,59 +77,57 @@ impl Fetcher {
         }
     }
 
-    /// Forgets the requests of the previous connection. A back-off outlasts a reconnection.
-    pub fn handle_connection(&mut self, peer: PeerIndex, is_connected: bool) {
-        if let Some(source) = self.sources.get_mut(&peer) {
-            if source.range.is_some() && !is_connected {
-                source.response_time = REQUEST_TIMEOUT;
+    /// Forgets the requests of a previous connection. A back-off outlasts a reconnection.
+    pub fn handle_event(&mut self, now: Duration, event: &PeerEvent) {
+        self.table.handle_event(now, event);
+        if let &(PeerEvent::Connected(peer) | PeerEvent::Disconnected(peer)) = event {
+            if !self.expected_ranges.remove_peer(peer).is_empty() {
+                self.table.record_outcome(now, peer, Outcome::TimedOut);
             }
-            (source.is_connected, source.range, source.tail) = (is_connected, None, None);
+            (self.sources[peer].range, self.sources[peer].tail) = (None, None);
         }
     }
 
     /// Returns the request that a response answers, or `None` if the response is unsolicited.
     pub fn take_request(&mut self, peer: PeerIndex, request_id: u64) -> Option<Outstanding> {
-        let source = self.sources.get_mut(&peer)?;
-        source.is_connected = true;
+        let source = &mut self.sources[peer];
         let is_answered = |outstanding: &mut Outstanding| outstanding.request.id == request_id;
-        source
-            .range
-            .take_if(is_answered)
-            .or_else(|| source.tail.take_if(is_answered))
+        let range = source.range.take_if(is_answered);
+        if range.is_some() {
+            self.expected_ranges.remove_peer(peer);
+        }
+        range.or_else(|| source.tail.take_if(is_answered))
     }
 
-    /// Ranks `peer` by how it answered a request from [`Self::take_request`].
+    /// Ranks `peer` by how it answered a request from [`Self::take_request`]. An answer is complete if
+    /// it proves every block of a range, or at least one block of the tail.
     pub fn record_outcome(
         &mut self,
         now: Duration,
         peer: PeerIndex,
         answered: Outstanding,
-        outcome: ResponseOutcome,
+        outcome: Outcome,
     ) {
-        let Some(source) = self.sources.get_mut(&peer) else {
-            return;
-        };
+        let source = &mut self.sources[peer];
         match (outcome, answered.request.query) {
-            (ResponseOutcome::Invalid, _) => {
-                source.response_time = REQUEST_TIMEOUT;
+            (Outcome::Invalid, _) => {
                 source.range_allowed_at = now + INVALID_RESPONSE_BACKOFF;
                 source.tail_allowed_at = source.range_allowed_at;
                 (source.range, source.tail) = (None, None);
+                self.expected_ranges.remove_peer(peer);
             }
-            (ResponseOutcome::Complete, Query::Range { .. }) => {
-                (source.response_time, source.backoff) = (now - answered.sent_at, Duration::ZERO);
-            }
-            (ResponseOutcome::Incomplete, Query::Range { .. }) => {
+            (Outcome::Answered, Query::Range { .. }) => source.backoff = Duration::ZERO,
+            (_, Query::Range { .. }) => {
                 source.backoff = (2 * source.backoff).clamp(*BACKOFFS.start(), *BACKOFFS.end());
-                source.response_time =
-                    (now - answered.sent_at).max(INITIAL_RESPONSE_TIME + source.backoff);
                 source.range_allowed_at = now + source.backoff;
             }
-            (ResponseOutcome::Complete, Query::Tail { .. }) => {}
-            (ResponseOutcome::Incomplete, Query::Tail { .. }) => {
-                source.tail_allowed_at = answered.sent_at + *BACKOFFS.start();
+            (Outcome::Answered, Query::Tail { .. }) => return,
+            // An honest peer has no tail while the ledger stands still.
+            (_, Query::Tail { .. }) => {
+                return source.tail_allowed_at = answered.sent_at + *BACKOFFS.start();
             }
         }
+        self.table.record_outcome(now, peer, outcome);
     }
 
     /// Returns the requests to send now, given the `stored` heights and the `corrupt` ones of them.
@@ -178,22 +141,28 @@ impl Fetcher {
         let mut requests = self.request_tails(now, stored.get_highest_height());
         for chunk in self.list_chunks(stored, corrupt) {
             let (first_height, last_height) = chunk.into_inner();
-            if self
-                .sources
-                .values()
-                .any(|source| source.is_fetching(now, last_height))
-            {
+            let mut expected =
+                (0..self.sources.len()).flat_map(|peer| self.expected_ranges.iter_keys(peer));
+            if expected.any(|(first, last)| (first..=last).contains(&last_height)) {
                 continue;
             }
-            let mut peers =
+            drop(expected);
+            let peers =
                 self.list_peers(|source| source.range.is_none() && source.range_allowed_at <= now);
+            let scores = self.table.get_scores();
             // The jitter spreads the requests of many nodes over peers that are about equally fast.
-            peers.sort_by_cached_key(|peer| {
-                self.sources[peer]
-                    .response_time
-                    .mul_f32(self.random.random_range(1.0..2.0))
+            let costs = peers.into_iter().map(|peer| {
+                (
+                    peer,
+                    scores.get_cost(now, peer) * self.random.random_range(1.0..2.0),
+                )
             });
-            let Some(&peer) = peers.first() else { break };
+            let Some((peer, _)) = costs.min_by(|left, right| left.1.total_cmp(&right.1)) else {
+                break;
+            };
+            let deadline = now + scores.get_response_timeout(peer) + HEDGE_MARGIN;
+            self.expected_ranges
+                .add_request(peer, (first_height, last_height), deadline, 1);
             requests.push(self.create_request(
                 now,
                 peer,
@@ -207,13 +176,14 @@ impl Fetcher {
     }
 
     fn expire_requests(&mut self, now: Duration) {
-        let is_expired =
-            |outstanding: &mut Outstanding| outstanding.sent_at + REQUEST_TIMEOUT <= now;
-        for source in self.sources.values_mut() {
+        while let Some((peer, _)) = self.expected_ranges.pop_expired(now) {
+            self.table.record_outcome(now, peer, Outcome::TimedOut);
+        }
+        for (peer, source) in self.sources.iter_mut().enumerate() {
+            let timeout = self.table.get_scores().get_response_timeout(peer) + EXPIRY_MARGIN;
+            let is_expired = |outstanding: &mut Outstanding| outstanding.sent_at + timeout <= now;
             source.tail.take_if(is_expired);
-            if source.range.take_if(is_expired).is_some() {
-                source.response_time = REQUEST_TIMEOUT;
-            }
+            source.range.take_if(is_expired);
         }
     }
 
@@ -266,14 +236,10 @@ impl Fetcher {
             .collect()
     }
 
-    /// Returns the sources that are `is_idle` and connected, unless none is known to be connected.
+    /// Returns the connected sources that are `is_idle`.
     fn list_peers(&self, is_idle: impl Fn(&Source) -> bool) -> Vec<PeerIndex> {
-        let has_connection = self.sources.values().any(|source| source.is_connected);
-        let sources = self
-            .sources
-            .iter()
-            .filter(|(_, source)| source.is_connected == has_connection && is_idle(source));
-        sources.map(|(peer, _)| *peer).collect()
+        let peers = self.table.get_scores().iter_sources();
+        peers.filter(|&peer| is_idle(&self.sources[peer])).collect()
     }
 
     fn create_request(
@@ -286,10 +252,7 @@ impl Fetcher {
             id: self.random.random(),
             query,
         };
-        let source = self
-            .sources
-            .get_mut(&peer)
-            .expect("the peer was selected from the sources");
+        let source = &mut self.sources[peer];
         let slot = match query {
             Query::Range { .. } => &mut source.range,
             Query::Tail { .. } => &mut source.tail,

@@ -64,6 +64,10 @@ pub enum Message {
 }
 
 impl Message {
+    pub(crate) fn is_request(payload: &[u8]) -> bool {
+        payload.starts_with(&[PROTOCOL_VERSION, 0])
+    }
+
     pub fn encode(&self) -> Bytes {
         encode(&(PROTOCOL_VERSION, self)).into()
     }

@@ -20,12 +20,13 @@ use std::{
     time::Duration,
 };
 
+use vatrena_flow::Outcome;
 use vatrena_types::{BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, HeightSet};
 
 pub use self::server::Server;
 use self::{
     conflict::{create_evidence, find_conflict, find_finalized_hash},
-    fetcher::{Fetcher, ResponseOutcome},
+    fetcher::Fetcher,
     message::{Message, Query, Request, get_chunk_length},
     verify::{ResponseError, verify_response},
 };
@@ -109,10 +110,10 @@ impl HeaderSync {
         peers: &[Peer],
         seed: u64,
     ) -> Self {
-        let sources = (0..peers.len()).filter(|&peer| peers[peer].is_source);
+        let sources: Vec<_> = peers.iter().map(|peer| peer.is_source).collect();
         let fetcher = Fetcher::new(
             now,
-            sources,
+            &sources,
             get_chunk_length(&committee),
             !role.is_validator(),
             seed,
@@ -164,12 +165,6 @@ impl HeaderSync {
                     |height| store.get_block(height),
                 ));
             }
-            ChainInput::Peer(PeerEvent::Connected(peer)) => {
-                self.fetcher.handle_connection(peer, true)
-            }
-            ChainInput::Peer(PeerEvent::Disconnected(peer)) => {
-                self.fetcher.handle_connection(peer, false)
-            }
             ChainInput::Peer(PeerEvent::Message(peer, payload)) => {
                 match Message::decode(&payload) {
                     Ok(Message::Request(request)) => {
@@ -181,6 +176,7 @@ impl HeaderSync {
                     Err(error) => tracing::debug!(peer, %error, "dropping a chain message"),
                 }
             }
+            ChainInput::Peer(event) => self.fetcher.handle_event(now, &event),
         }
         Ok(())
     }
@@ -210,6 +206,8 @@ impl HeaderSync {
             self.actions
                 .push_back(Action::Bulk(Message::Request(request).address_to(peer)));
         }
+        self.actions
+            .extend(self.fetcher.table.drain_reports().map(Action::Bulk));
         if self.is_validator
             && let Some(request) = self.poll_header_request(now, &heights, store)
         {
@@ -354,7 +352,7 @@ impl HeaderSync {
             Err(error) => {
                 tracing::warn!(peer, %error, "a peer sent invalid blocks");
                 self.fetcher
-                    .record_outcome(now, peer, answered, ResponseOutcome::Invalid);
+                    .record_outcome(now, peer, answered, Outcome::Invalid);
                 return Ok(());
             }
         };
@@ -363,9 +361,9 @@ impl HeaderSync {
             Query::Tail { .. } => !blocks.is_empty(),
         };
         let outcome = if is_complete {
-            ResponseOutcome::Complete
+            Outcome::Answered
         } else {
-            ResponseOutcome::Incomplete
+            Outcome::Incomplete
         };
         self.fetcher.record_outcome(now, peer, answered, outcome);
 

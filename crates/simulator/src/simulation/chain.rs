@@ -83,7 +83,7 @@ impl ChainThread {
                 &host.list_peers(),
                 seed,
             ),
-            server: Server::new(now, get_chunk_length(committee)),
+            server: Server::new(get_chunk_length(committee)),
         }
     }
 }

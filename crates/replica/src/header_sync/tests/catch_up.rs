@@ -72,10 +72,16 @@ impl<'a> Simulation<'a> {
         is_follower: bool,
     ) -> Self {
         let now = Duration::ZERO;
-        let fetcher = Fetcher::new(now, 0..behaviors.len(), CHUNK_LENGTH, is_follower, 1);
+        let fetcher = Fetcher::new(
+            now,
+            &vec![true; behaviors.len()],
+            CHUNK_LENGTH,
+            is_follower,
+            1,
+        );
         let peers = behaviors
             .iter()
-            .map(|behavior| (*behavior, Server::new(now, CHUNK_LENGTH)))
+            .map(|behavior| (*behavior, Server::new(CHUNK_LENGTH)))
             .collect();
         let mut simulation = Self {
             chain,

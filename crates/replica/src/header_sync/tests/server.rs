@@ -5,7 +5,7 @@ use vatrena_types::{FinalizedBlock, decode, testing::TestNetwork};
 use super::{create_chain, find_block};
 use crate::header_sync::{
     message::{Message, Query, Request},
-    server::{PEER_BYTES_PER_SECOND, Server, TOTAL_BYTES_PER_SECOND},
+    server::Server,
 };
 
 #[test]
@@ -28,7 +28,7 @@ fn tail_waits_for_a_certified_block_with_a_body() {
                 .collect::<Vec<_>>(),
         )
     };
-    let mut server = Server::new(start, 4);
+    let mut server = Server::new(4);
     let request = Request {
         id: 1,
         query: Query::Tail { after_height: 2 },
@@ -54,38 +54,4 @@ fn tail_waits_for_a_certified_block_with_a_body() {
     assert_eq!(poll_heights(&mut server, 30, 40), None);
     assert_eq!(poll_heights(&mut server, 2000, 40), Some(vec![]));
     assert!(!server.has_requests());
-}
-
-#[test]
-fn peers_that_request_nonstop_get_equal_shares_within_the_budgets() {
-    let chain = create_chain(&TestNetwork::new(3), 256, |_| false);
-    let request = Request {
-        id: 1,
-        query: Query::Range {
-            first_height: 0,
-            last_height: u64::MAX,
-        },
-    };
-    for peer_count in [1, 20] {
-        let start = Duration::ZERO;
-        let mut server = Server::new(start, 256);
-        let mut sent_bytes = vec![0; peer_count];
-        for now in (0..1000).map(|elapsed_ms| start + Duration::from_millis(elapsed_ms)) {
-            (0..peer_count).for_each(|peer| server.handle_request(now, peer, request));
-            for (peer, response) in
-                server.poll_responses(now, 0, |height| find_block(&chain, height))
-            {
-                sent_bytes[peer] += response.encode().len() as u64;
-            }
-        }
-        let (least, most) = (
-            *sent_bytes.iter().min().unwrap(),
-            *sent_bytes.iter().max().unwrap(),
-        );
-        assert!(
-            most <= PEER_BYTES_PER_SECOND
-                && sent_bytes.iter().sum::<u64>() <= TOTAL_BYTES_PER_SECOND
-        );
-        assert!(least > 0 && least * 11 / 10 >= most, "{sent_bytes:?}");
-    }
 }

@@ -1,0 +1,90 @@
+//! The frames for header sync and certification. Their requests wait here for the serving budget, so
+//! those machines answer at once and one budget covers the whole bulk plane.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use vatrena_flow::{RateLimit, RateLimiter, ServingBudget};
+
+use crate::{PeerIndex, certification, header_sync, routing::Channel};
+
+/// Without this limit per peer, half a million tiny frames would queue in front of finalized blocks
+/// and result signatures.
+pub(super) const FRAME_LIMIT: RateLimit = RateLimit::per_second(4_000, 400);
+/// An honest peer has fewer requests outstanding. A further one displaces the oldest.
+const MAX_WAITING_REQUESTS: usize = 8;
+/// Every request is shorter, so the waiting ones take little memory.
+const MAX_REQUEST_BYTES: usize = 64;
+
+pub(super) struct Forwarder {
+    frame_limiters: Vec<RateLimiter>,
+    requests: Vec<VecDeque<(Channel, Bytes)>>,
+    /// The peers that have waiting requests.
+    waiting_peers: Vec<PeerIndex>,
+}
+
+impl Forwarder {
+    pub fn new(peer_count: usize) -> Self {
+        Self {
+            frame_limiters: vec![RateLimiter::new(FRAME_LIMIT); peer_count],
+            requests: vec![VecDeque::new(); peer_count],
+            waiting_peers: Vec::new(),
+        }
+    }
+
+    /// Returns `payload` if it is to be forwarded at once.
+    pub fn admit_frame(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        channel: Channel,
+        payload: Bytes,
+    ) -> Option<Bytes> {
+        if !self.frame_limiters[peer].try_consume_tokens(now, 1) {
+            return None;
+        }
+        if !is_request(channel, &payload) {
+            return Some(payload);
+        }
+        if payload.len() <= MAX_REQUEST_BYTES {
+            let requests = &mut self.requests[peer];
+            if requests.is_empty() {
+                self.waiting_peers.push(peer);
+            } else if requests.len() == MAX_WAITING_REQUESTS {
+                requests.pop_front();
+            }
+            requests.push_back((channel, Bytes::copy_from_slice(&payload)));
+        }
+        None
+    }
+
+    /// Returns one request of each peer that `budget` admits.
+    pub fn release_requests(
+        &mut self,
+        now: Duration,
+        budget: &ServingBudget,
+    ) -> Vec<(PeerIndex, Channel, Bytes)> {
+        let mut released = Vec::new();
+        self.waiting_peers.retain(|&peer| {
+            if budget.admits_peer(now, peer)
+                && let Some((channel, payload)) = self.requests[peer].pop_front()
+            {
+                released.push((peer, channel, payload));
+            }
+            !self.requests[peer].is_empty()
+        });
+        released
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        !self.waiting_peers.is_empty()
+    }
+}
+
+pub(super) fn is_request(channel: Channel, payload: &[u8]) -> bool {
+    match channel {
+        Channel::Lanes => false,
+        Channel::Chain => header_sync::message::Message::is_request(payload),
+        Channel::Execution => certification::messages::BulkMessage::is_request(payload),
+    }
+}
