@@ -140,12 +140,32 @@ fn fork_outside_the_fault_model_is_reported() {
 }
 
 #[test]
+fn each_attack_is_carried_out_and_breaks_no_promise() {
+    for (behavior, validators, expected_lie) in [
+        ("stall_control", "'leader'", "pending_handshakes"),
+        ("delay_finality", "'leader'", "late_commit_votes"),
+        ("junk_headers", "[0]", "batches_without_parents"),
+        ("complaint_flood", "[0, 1]", "hoarded_complaints"),
+        ("starve_lane", "'leader'", "single_complaints"),
+    ] {
+        let fixture = Fixture::new();
+        let fault = format!(
+            "[[fault]]\nat_s = 0\nkind = 'byzantine'\nvalidators = {validators}\nbehavior = '{behavior}'"
+        );
+        fixture.write_file("attack.toml", &format!("{SMALL_WORKLOAD}\n{fault}"));
+        fixture.run_command("run attack.toml --dir run --report report.json --validators 5 --duration-s 4.5 --with clients=50", 0);
+        let report = fixture.read_report();
+        assert_eq!(report.unresolved, 0, "{report}");
+        assert!(report.lies.to_string().contains(expected_lie), "{report}");
+    }
+}
+
+#[test]
 fn leader_failure_is_explained_and_its_wait_is_checked() {
     let fixture = Fixture::new();
     let fault = "[[fault]]\nat_s = 1\nkind = 'kill'\nvalidators = 'leader'";
     fixture.write_file("crash.toml", &format!("{SMALL_WORKLOAD}\n{fault}"));
-    let arguments =
-        "run crash.toml --dir run --report report.json --leave-down --with max_wait_ms=1";
+    let arguments = "run crash.toml --dir run --report report.json --leave-down --embedded-nodes --with max_wait_ms=1";
     fixture.run_command(arguments, EXIT_VIOLATION);
     let report = fixture.read_report();
     assert!(matches!(&report.violations[..], [only] if only.starts_with("P9: a payment waited")));

@@ -46,6 +46,7 @@ pub use machine::Consensus;
 pub use message::{
     Blame, BlameCertificate, MESSAGE_VERSION, Message, MessageError, Phase, get_message_limit,
 };
+pub use timeouts::MIN_HOP_ALLOWANCE;
 pub use turnaround::LeaderStage;
 pub use vote_certificate::{FastVote, VoteCertificate, get_fast_quorum};
 pub use wal::{WAL_VERSION, WalRecord};

@@ -10,7 +10,7 @@ use vatrena_types::VoteSetting;
 use crate::{LeaderStage, config::IDLE_BLOCK_INTERVAL, config::Settings};
 
 /// Scheduling delays on a loaded host reach this whatever the round trip, unless Δ says otherwise.
-const MIN_HOP_ALLOWANCE: Duration = Duration::from_millis(40);
+pub const MIN_HOP_ALLOWANCE: Duration = Duration::from_millis(40);
 /// The hop allowance doubles after this many recent timeouts of leaders.
 const REPLACEMENTS_PER_DOUBLING: u32 = 4;
 /// One replacement is forgotten per this interval, which bounds their sustained rate.

@@ -52,4 +52,5 @@ pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
 pub use mesh::{Event, Mesh, Waker};
 pub use peer::PeerStatistics;
 
+pub use preface::encode_dialer_preface;
 pub use socket::Socket;

@@ -5,9 +5,9 @@
 //! the other fields are authenticated as the ALPN protocol name.
 
 use thiserror::Error;
-use vatrena_types::PublicKey;
+use vatrena_types::{Digest, PublicKey};
 
-use crate::config::MeshConfig;
+use crate::config::{MeshConfig, Plane};
 
 const MAGIC: &[u8; 7] = b"VATRENA";
 /// Version of the preface and of the chunk format.
@@ -57,18 +57,24 @@ pub(crate) fn decode_verdict(verdict: u8) -> Result<(), Refusal> {
 
 /// Returns the preface without the key, which is also the ALPN protocol name.
 pub(crate) fn encode_protocol_name(config: &MeshConfig) -> Vec<u8> {
-    [
-        &MAGIC[..],
-        &[WIRE_VERSION, config.plane as u8],
-        &config.chain_id.0,
-    ]
-    .concat()
+    encode_preface(config)[..PROTOCOL_NAME_BYTES].to_vec()
 }
 
 pub(crate) fn encode_preface(config: &MeshConfig) -> Vec<u8> {
+    encode_dialer_preface(
+        config.plane,
+        config.chain_id,
+        &config.identity.get_public_key(),
+    )
+}
+
+/// Returns the preface of a dialer that claims `key`.
+pub fn encode_dialer_preface(plane: Plane, chain_id: Digest, key: &PublicKey) -> Vec<u8> {
     [
-        &encode_protocol_name(config)[..],
-        &config.identity.get_public_key().0,
+        &MAGIC[..],
+        &[WIRE_VERSION, plane as u8],
+        &chain_id.0,
+        &key.0,
     ]
     .concat()
 }

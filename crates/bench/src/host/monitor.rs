@@ -1,8 +1,10 @@
 //! Turns one validator's status reports into the figures of the benchmark's report.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use vatrena_consensus::MIN_HOP_ALLOWANCE;
 use vatrena_node::operator::StatusReport;
 
 use crate::clock::RunClock;
@@ -52,6 +54,8 @@ pub struct Observations {
     pub sender_delays: BTreeMap<usize, ControlDelays>,
     /// By second of the run: the senders of those messages that breached Δ.
     pub late_senders: BTreeMap<usize, Vec<usize>>,
+    /// The same for messages that took longer than a leader waits for an answer at the least.
+    pub slow_senders: BTreeMap<usize, Vec<usize>>,
     pub stages: StageHistograms,
     /// The leader of each view that was seen.
     pub leaders: BTreeMap<u64, usize>,
@@ -182,12 +186,14 @@ impl Monitor {
                 ] {
                     *total = [*total, delays].into_iter().sum();
                 }
-                if delays.breach_count > 0 {
-                    observations
-                        .late_senders
-                        .entry(second)
-                        .or_default()
-                        .push(peer);
+                let is_slow = Duration::from_micros(delays.max_delay_us) > 2 * MIN_HOP_ALLOWANCE;
+                for (senders, is_listed) in [
+                    (&mut observations.late_senders, delays.breach_count > 0),
+                    (&mut observations.slow_senders, is_slow),
+                ] {
+                    if is_listed {
+                        senders.entry(second).or_default().push(peer);
+                    }
                 }
             }
         }

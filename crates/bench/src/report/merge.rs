@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 
-use super::timeliness::LateLinks;
 use super::views::{FaultHistory, check_leader_stability};
 use super::{BlockBytes, HardwareGroup, LoadReport, Report, TimelineEntry, ValidatorReport};
 use crate::counters::Counters;
@@ -58,12 +57,12 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         violations.add_violation("exit", message);
     }
 
-    let faults = FaultHistory {
+    let faults = FaultHistory::new(
         workload,
-        schedule: &schedule,
-        late_links: LateLinks::collect_links(&validators),
-        failed_validators: list_failed_validators(hosts),
-    };
+        &schedule,
+        &validators,
+        list_failed_validators(hosts),
+    );
     let ended_views = faults.list_view_changes(&honest);
     check_leader_stability(&ended_views, workload, &mut violations);
     let mut view_change_times_s: Vec<_> = ended_views.iter().map(|change| change.time_s).collect();
@@ -92,6 +91,7 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         stages_ms: StageHistograms::compute_percentiles(
             honest
                 .iter()
+                .filter(|validator| !workload.has_slow_bulk_links(validator.index))
                 .map(|validator| &validator.observations.stages),
         ),
         block_bytes: BlockBytes {

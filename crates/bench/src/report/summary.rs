@@ -77,6 +77,8 @@ impl Display for ViewChange {
             self.time_s,
             if self.is_leader_faulty {
                 "faulty"
+            } else if self.is_leader_slow {
+                "slow"
             } else {
                 "timely"
             },

@@ -7,17 +7,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use crate::host::Observations;
 use crate::result::ValidatorResult;
 
-/// By second of the run: the pairs of non-faulty validators between which a message breached Δ.
+/// By second of the run: the pairs of non-faulty validators between which a message was late.
 #[derive(Default)]
 pub struct LateLinks(BTreeMap<usize, BTreeSet<[usize; 2]>>);
 
 impl LateLinks {
-    pub fn collect_links(validators: &[ValidatorResult]) -> Self {
+    pub fn collect_links(
+        validators: &[ValidatorResult],
+        select_senders: fn(&Observations) -> &BTreeMap<usize, Vec<usize>>,
+    ) -> Self {
         let mut links = Self::default();
         for validator in validators {
-            for (&second, senders) in &validator.observations.late_senders {
+            for (&second, senders) in select_senders(&validator.observations) {
                 let ends = senders
                     .iter()
                     .map(|&sender| [sender.min(validator.index), sender.max(validator.index)]);
@@ -25,6 +29,15 @@ impl LateLinks {
             }
         }
         links
+    }
+
+    /// Returns the number of links of `validator` that were late in `seconds`.
+    pub fn count_links(&self, seconds: RangeInclusive<usize>, validator: usize) -> usize {
+        let links = self.0.range(seconds).flat_map(|(_, links)| links);
+        links
+            .filter(|ends| ends.contains(&validator))
+            .collect::<BTreeSet<_>>()
+            .len()
     }
 
     /// Returns validators that include an end of every link that was late in `seconds`. Of two

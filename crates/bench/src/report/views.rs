@@ -1,6 +1,7 @@
 //! The view changes of a run, and their check against P4.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,9 @@ pub struct ViewChange {
     /// `None` if no status report fell into the view.
     pub leader: Option<usize>,
     pub is_leader_faulty: bool,
+    /// Set if its control links met Δ, but enough of them were slow to explain a quorum of blames.
+    /// The timeouts follow the measured delays, so such a leader may be replaced.
+    pub is_leader_slow: bool,
     /// The validators that had a fault or were untimely shortly before.
     pub faulty_count: usize,
     /// The number of honest validators that blamed the leader, by reason.
@@ -37,17 +41,40 @@ pub struct ViewChange {
 pub struct FaultHistory<'a> {
     pub workload: &'a Workload,
     pub schedule: &'a FaultSchedule,
+    /// The links on which a message breached Δ.
     pub late_links: LateLinks,
+    /// The links on which a message was slow enough to expire a timeout.
+    pub slow_links: LateLinks,
     /// Validators that failed outside the schedule, at an unknown time.
     pub failed_validators: BTreeSet<usize>,
 }
 
-impl FaultHistory<'_> {
+fn list_seconds(from_s: f64, to_s: f64) -> RangeInclusive<usize> {
+    from_s as usize..=to_s.next_down() as usize
+}
+
+impl<'a> FaultHistory<'a> {
+    pub fn new(
+        workload: &'a Workload,
+        schedule: &'a FaultSchedule,
+        validators: &[ValidatorResult],
+        failed_validators: BTreeSet<usize>,
+    ) -> Self {
+        Self {
+            workload,
+            schedule,
+            late_links: LateLinks::collect_links(validators, |seen| &seen.late_senders),
+            slow_links: LateLinks::collect_links(validators, |seen| &seen.slow_senders),
+            failed_validators,
+        }
+    }
+
     /// Returns the validators that are faulty at some time in `from_s..to_s`. See
     /// [`LateLinks::find_untimely`] for `spared`.
     pub fn find_faulty(&self, from_s: f64, to_s: f64, spared: Option<usize>) -> BTreeSet<usize> {
-        let seconds = from_s as usize..=to_s.next_down() as usize;
-        let mut faulty = self.late_links.find_untimely(seconds, spared);
+        let mut faulty = self
+            .late_links
+            .find_untimely(list_seconds(from_s, to_s), spared);
         faulty.extend(&self.failed_validators);
         let is_faulty =
             |&validator: &usize| self.schedule.is_faulty_between(validator, from_s, to_s);
@@ -79,7 +106,12 @@ impl FaultHistory<'_> {
                 .flat_map(|seen| seen.view_times_s.range(view + 1..));
             let time_s = later_views.map(|(_, &time_s)| time_s).reduce(f64::min)?;
             let leader = leaders.get(&view).copied();
-            let faulty = self.find_faulty(time_s - window_s, time_s + ARRIVAL_MARGIN_S, leader);
+            let (from_s, to_s) = (time_s - window_s, time_s + ARRIVAL_MARGIN_S);
+            let faulty = self.find_faulty(from_s, to_s, leader);
+            let slow_link_count = leader.map_or(0, |leader| {
+                self.slow_links
+                    .count_links(list_seconds(from_s, to_s), leader)
+            });
             let mut blames = Counters::default();
             for reason in observations
                 .clone()
@@ -93,6 +125,8 @@ impl FaultHistory<'_> {
                 leader,
                 is_leader_faulty: leader
                     .map_or(!faulty.is_empty(), |leader| faulty.contains(&leader)),
+                is_leader_slow: slow_link_count > 0
+                    && slow_link_count + faulty.len() > self.workload.validators / 2,
                 faulty_count: faulty.len(),
                 blames,
             })
@@ -103,14 +137,17 @@ impl FaultHistory<'_> {
     }
 }
 
-/// P4: with at most f faulty validators, a leader that is not among them is not replaced.
+/// P4: with at most f faulty validators, a leader that is neither among them nor slow stays.
 pub fn check_leader_stability(
     changes: &[ViewChange],
     workload: &Workload,
     violations: &mut Violations,
 ) {
     for change in changes {
-        if !change.is_leader_faulty && change.faulty_count <= workload.get_fault_limit() {
+        if !change.is_leader_faulty
+            && !change.is_leader_slow
+            && change.faulty_count <= workload.get_fault_limit()
+        {
             let message = format!(
                 "view {} ended at {:.1} s although its leader was timely and only {} validators were faulty; blames: {}",
                 change.view, change.time_s, change.faulty_count, change.blames
@@ -130,7 +167,11 @@ mod tests {
 
     /// Returns the violations of a run of 8 validators (f = 3) whose first view ends at 10.5 s.
     /// Each of `late_links` is a second, a sender and a receiver.
-    fn check_run(faults: &str, late_links: &[(usize, usize, usize)]) -> Vec<String> {
+    fn check_run(
+        faults: &str,
+        late_links: &[(usize, usize, usize)],
+        slow_peers: &[usize],
+    ) -> Vec<String> {
         let workload = build_workload(faults);
         let build_result = |index| ValidatorResult {
             index,
@@ -148,12 +189,14 @@ mod tests {
             let late_senders = &mut validators[receiver].observations.late_senders;
             late_senders.entry(second).or_default().push(sender);
         }
-        let history = FaultHistory {
-            workload: &workload,
-            schedule: &FaultSchedule::new(&workload),
-            late_links: LateLinks::collect_links(&validators),
-            failed_validators: BTreeSet::new(),
-        };
+        for &peer in slow_peers {
+            validators[peer]
+                .observations
+                .slow_senders
+                .insert(10, vec![LEADER]);
+        }
+        let schedule = FaultSchedule::new(&workload);
+        let history = FaultHistory::new(&workload, &schedule, &validators, BTreeSet::new());
         let changes = history.list_view_changes(&validators.iter().collect::<Vec<_>>());
         assert_eq!(changes.len(), 1);
         let mut violations = Violations::default();
@@ -184,8 +227,14 @@ mod tests {
             let expected = format!(
                 "P4: view 4 ended at 10.5 s although its leader was timely and only {expected_count} validators were faulty; blames: silence 8"
             );
-            assert_eq!(check_run(faults, &late_links), [expected]);
+            assert_eq!(check_run(faults, &late_links, &[]), [expected]);
         }
+    }
+
+    #[test]
+    fn replacement_is_accepted_only_if_the_leader_was_slow_for_a_quorum() {
+        assert_eq!(check_run("", &[], &[0, 1, 2, 3]).len(), 1);
+        assert_eq!(check_run("", &[], &[0, 1, 2, 3, 4]).len(), 0);
     }
 
     #[test]
@@ -196,7 +245,7 @@ mod tests {
             ("", list_late_links(10, &[LEADER])),
             ("", list_late_links(9, &[0, 1, 2, 3])),
         ] {
-            assert_eq!(check_run(faults, &late_links), Vec::<String>::new());
+            assert_eq!(check_run(faults, &late_links, &[]), Vec::<String>::new());
         }
     }
 }

@@ -88,4 +88,9 @@ pub enum Behavior {
     Flood,
     BadSync,
     StaleRead,
+    StallControl,
+    DelayFinality,
+    JunkHeaders,
+    ComplaintFlood,
+    StarveLane,
 }

@@ -175,6 +175,11 @@ impl Workload {
             .or(network.bulk_mbit_s)
     }
 
+    pub fn has_slow_bulk_links(&self, validator: usize) -> bool {
+        let mut overrides = self.network.iter().flat_map(|network| &network.slow);
+        overrides.any(|slow| slow.validators.contains(&validator))
+    }
+
     /// Returns an upper bound of the one-way bulk delay outside faults.
     pub fn get_max_bulk_delay(&self) -> Duration {
         let delay_ms = self.network.as_ref().map_or(0.0, |network| {

@@ -121,7 +121,9 @@ impl Strategy<BulkMessage> for FalseHistory {
                     ChainMessage::Response { request_id, blocks }.into(),
                 )
             }
-            BulkMessage::Lanes(LanesMessage::Fetched { bytes }) => {
+            BulkMessage::Lanes(
+                LanesMessage::Fetched { bytes } | LanesMessage::Delegated { bytes, .. },
+            ) => {
                 self.batch_answer_count += 1;
                 match (
                     self.batch_answer_count % 4,

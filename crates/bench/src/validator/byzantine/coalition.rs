@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vatrena_consensus::{Message, Phase};
+use vatrena_node::get_unix_time_ms;
 use vatrena_types::{
     Batch, BatchId, Committee, Parameters, Signature, Signer, Statement, Transaction,
     ValidatorIndex, ValidatorSet,
@@ -111,6 +112,21 @@ impl Coalition {
             .is_ok_and(|position| position % 2 == 1)
     }
 
+    /// Returns the number of outsiders that form a quorum with the members.
+    pub fn count_needed_outsiders(&self) -> usize {
+        (self.get_committee().get_quorum()).saturating_sub(self.members.len())
+    }
+
+    /// Returns whether `peer` is among the first outsiders, which just form a quorum with the members.
+    pub fn completes_quorum(&self, peer: usize) -> bool {
+        self.outsiders[..self.count_needed_outsiders()].contains(&peer)
+    }
+
+    /// Returns the address of the control port of `peer`.
+    pub fn get_control_address(&self, peer: usize) -> &str {
+        &self.identity.control_addresses[peer]
+    }
+
     pub fn iter_victims(&self) -> impl Iterator<Item = usize> {
         self.outsiders
             .iter()
@@ -162,6 +178,13 @@ impl Coalition {
             finalized_height: self.get_finalized_height(),
             phase: Phase::Voting,
         }
+    }
+
+    /// Returns the time until the next multiple of `period` on the wall clock, at which all members
+    /// act together.
+    pub fn get_time_until_burst(period: Duration) -> Duration {
+        let period_ms = period.as_millis() as u64;
+        Duration::from_millis(period_ms - get_unix_time_ms() % period_ms)
     }
 
     /// Returns the validators other than this one.

@@ -1,7 +1,7 @@
 //! `equivocate`: two proposals per round, two votes per round, and two batches per lane height.
 //!
-//! Under a leader in the coalition, the victims see a rival chain. Every member echoes it to them,
-//! and the leader completes its certificates with the members' keys. Only the protocol's waits
+//! Under a leader in the coalition, the victims see a rival chain. Every member echoes it to them and
+//! votes for it, and completes its certificates with the members' keys. Only the protocol's waits
 //! then stand between the two halves and a fork.
 
 use std::collections::BTreeMap;
@@ -167,7 +167,27 @@ impl Strategy<ControlMessage> for Proposals {
                     );
                 }
             }
-            // The conflicting vote goes first, in case the leader keeps only one per validator.
+            // Each half gets the votes for its own chain, and no others.
+            Message::Vote { block, .. } | Message::CommitVote { block, .. }
+                if self.rivals.contains_key(block) =>
+            {
+                if !coalition.is_victim(peer) {
+                    return Disposition::Forward;
+                }
+                let block = self.rivals[block].header.get_ref();
+                let vote = match message {
+                    Message::Vote { .. } => Message::Vote {
+                        block,
+                        signature: coalition.sign_statement(&Vote(block)),
+                    },
+                    _ => Message::CommitVote {
+                        block,
+                        signature: coalition.sign_statement(&CommitVote(block)),
+                    },
+                };
+                return Disposition::Replace("rival_votes", vote.into());
+            }
+            // The conflicting vote goes first, since a receiver keeps only one per validator.
             Message::Vote { block, .. } if !coalition.is_member(peer) => {
                 let block = vary_block(block);
                 let signature = coalition.sign_statement(&Vote(block));
@@ -223,6 +243,14 @@ impl Strategy<ControlMessage> for Proposals {
             }
             Message::Echo { proposal, .. }
                 if coalition.is_victim(peer) && coalition.controls_view(proposal.block.view) =>
+            {
+                return hide_message;
+            }
+            Message::Lock(certificate) if self.find_rival(&certificate.get_block()).is_some() => {
+                return hide_message;
+            }
+            Message::CommitCertificate(certificate)
+                if self.find_rival(&certificate.statement.0).is_some() =>
             {
                 return hide_message;
             }

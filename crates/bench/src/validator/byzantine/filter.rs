@@ -22,13 +22,13 @@ pub enum Disposition<M> {
 
 /// The messages that a strategy sends in addition to the honest node's.
 pub struct Outbox<'a, M> {
-    pub coalition: &'a Coalition,
+    pub coalition: &'a Arc<Coalition>,
     output: &'a mut FilterOutput,
     message_type: std::marker::PhantomData<M>,
 }
 
 impl<'a, M: WireMessage> Outbox<'a, M> {
-    fn new(coalition: &'a Coalition, output: &'a mut FilterOutput) -> Self {
+    fn new(coalition: &'a Arc<Coalition>, output: &'a mut FilterOutput) -> Self {
         Self {
             coalition,
             output,
@@ -144,7 +144,7 @@ impl<M: WireMessage> FrameFilter for StrategyFilter<M> {
         let Some(active) = self.refresh_strategy(now) else {
             return output.send_frame(peer, priority, frame);
         };
-        let coalition = &*active.coalition;
+        let coalition = &active.coalition;
         active
             .last_outbound
             .take_if(|(last_frame, _)| *last_frame != frame);
@@ -181,7 +181,7 @@ impl<M: WireMessage> FrameFilter for StrategyFilter<M> {
         let Some(active) = self.refresh_strategy(now) else {
             return output.deliver_frame(peer, frame);
         };
-        let coalition = &*active.coalition;
+        let coalition = &active.coalition;
         let message = M::decode_frame(frame.clone(), coalition);
         let mut outbox = Outbox::new(coalition, output);
         match active.strategy.filter_inbound(peer, &message, &mut outbox) {

@@ -8,13 +8,18 @@ mod api;
 mod bad_sync;
 mod censor;
 mod coalition;
+mod complaint_flood;
+mod delay_finality;
 mod equivocate;
 mod false_ack;
 mod filter;
 mod flood;
+mod junk_headers;
 mod silent;
 mod slow_leader;
 mod stale_read;
+mod stall_control;
+mod starve_lane;
 #[cfg(test)]
 mod tests;
 mod vary_body;
@@ -41,6 +46,7 @@ struct Identity {
     validator: usize,
     committee: Arc<Committee>,
     parameters: Parameters,
+    control_addresses: Vec<String>,
     /// The honest node behind the filters, once it has started.
     node: OnceLock<Arc<Status>>,
     lie_counts: Mutex<Counters>,
@@ -62,6 +68,11 @@ impl Adversary {
             validator,
             committee: Arc::new(genesis.build_committee()),
             parameters: genesis.parameters,
+            control_addresses: genesis
+                .validators
+                .iter()
+                .map(|entry| entry.control_address.clone())
+                .collect(),
             node: OnceLock::new(),
             lie_counts: Mutex::new(lie_counts),
         };
@@ -140,6 +151,11 @@ fn create_control_strategy(behavior: Behavior) -> Box<dyn Strategy<ControlMessag
         Behavior::Flood => Box::<flood::ControlFlood>::default(),
         Behavior::BadSync => Box::new(bad_sync::FalseState),
         Behavior::StaleRead => Box::new(Honest),
+        Behavior::StallControl => Box::<stall_control::Bursts>::default(),
+        Behavior::DelayFinality => Box::<delay_finality::FinalityDelay>::default(),
+        Behavior::JunkHeaders => Box::<false_ack::Acknowledgements>::default(),
+        Behavior::ComplaintFlood => Box::<complaint_flood::Complaints>::default(),
+        Behavior::StarveLane => Box::<starve_lane::LaneStarvation>::default(),
     }
 }
 
@@ -152,6 +168,13 @@ fn create_bulk_strategy(behavior: Behavior) -> Box<dyn Strategy<BulkMessage>> {
         Behavior::FalseAck => Box::new(false_ack::Discarding),
         Behavior::Flood => Box::<flood::BulkFlood>::default(),
         Behavior::BadSync => Box::<bad_sync::FalseHistory>::default(),
-        Behavior::SlowLeader | Behavior::Censor | Behavior::StaleRead => Box::new(Honest),
+        Behavior::JunkHeaders => Box::<junk_headers::JunkHeaders>::default(),
+        Behavior::SlowLeader
+        | Behavior::Censor
+        | Behavior::StaleRead
+        | Behavior::StallControl
+        | Behavior::DelayFinality
+        | Behavior::ComplaintFlood
+        | Behavior::StarveLane => Box::new(Honest),
     }
 }

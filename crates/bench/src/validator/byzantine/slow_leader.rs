@@ -1,17 +1,17 @@
-//! `slow_leader`: as leader, delays proposals and certificates to just inside the timeouts.
+//! `slow_leader`: as leader, delays proposals, votes and certificates to just inside the timeouts.
 //!
 //! Polls and heartbeats stay prompt, so only a comparison with measured round trips reveals it.
 
 use std::time::Duration;
 
-use vatrena_consensus::Message;
+use vatrena_consensus::{MIN_HOP_ALLOWANCE, Message};
 
 use super::filter::{Disposition, Outbox, Strategy};
 use super::wire::ControlMessage;
 
-/// In units of Δ. A validator blames after `block_interval` + 5Δ without a proposal, of which an
-/// honest poll can take `block_interval` + Δ; three such delays stay below the progress timeout.
-const DELAY_DELTAS: f64 = 3.75;
+/// In hop allowances. A validator blames after `block_interval` and five of them without a proposal,
+/// of which an honest poll takes `block_interval` and about one.
+const DELAY_HOPS: f64 = 3.5;
 
 pub struct SlowLeader;
 
@@ -32,6 +32,8 @@ impl Strategy<ControlMessage> for SlowLeader {
                     | Message::Proposal { .. }
                     | Message::Echo { .. }
                     | Message::Header(_)
+                    | Message::Vote { .. }
+                    | Message::CommitVote { .. }
                     | Message::Lock(_)
                     | Message::CommitCertificate(_)
             )
@@ -39,7 +41,10 @@ impl Strategy<ControlMessage> for SlowLeader {
         match reveals_progress && coalition.is_leading() {
             true => Disposition::Delay(
                 "delayed_leader_messages",
-                coalition.get_delta().mul_f64(DELAY_DELTAS),
+                coalition
+                    .get_delta()
+                    .min(MIN_HOP_ALLOWANCE)
+                    .mul_f64(DELAY_HOPS),
             ),
             false => Disposition::Forward,
         }

@@ -79,7 +79,9 @@ impl Strategy<BulkMessage> for Bodies {
         let coalition = outbox.coalition;
         match message {
             _ if coalition.is_member(peer) => Disposition::Forward,
-            BulkMessage::Lanes(LanesMessage::Fetched { bytes }) => {
+            BulkMessage::Lanes(
+                LanesMessage::Fetched { bytes } | LanesMessage::Delegated { bytes, .. },
+            ) => {
                 let bytes = corrupt_last_byte(bytes);
                 Disposition::Replace(
                     "corrupt_fetch_answers",

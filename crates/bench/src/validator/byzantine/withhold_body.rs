@@ -201,24 +201,22 @@ impl Strategy<BulkMessage> for Bodies {
         outbox: &mut Outbox<BulkMessage>,
     ) -> Disposition<BulkMessage> {
         let coalition = outbox.coalition;
-        let Ok(position) = coalition.outsiders.binary_search(&peer) else {
+        if coalition.is_member(peer) {
             return Disposition::Forward;
-        };
-        let holder_count = coalition
-            .get_committee()
-            .get_quorum()
-            .saturating_sub(coalition.members.len());
+        }
         match message {
-            BulkMessage::Lanes(LanesMessage::Fetched { .. } | LanesMessage::Missing(_)) => {
-                Disposition::Discard("unanswered_fetches")
-            }
+            BulkMessage::Lanes(
+                LanesMessage::Fetched { .. }
+                | LanesMessage::Delegated { .. }
+                | LanesMessage::Missing(_),
+            ) => Disposition::Discard("unanswered_fetches"),
             BulkMessage::Lanes(LanesMessage::Batch {
                 relay_targets,
                 bytes,
             }) => {
                 let is_own = SignedBatchHeader::decode_prefix(bytes)
                     .is_ok_and(|signed| signed.header.lane == coalition.get_own_index());
-                if !is_own || position >= holder_count {
+                if !is_own || !coalition.completes_quorum(peer) {
                     Disposition::Discard("withheld_batches")
                 } else if relay_targets.is_empty() {
                     Disposition::Forward
