@@ -73,7 +73,7 @@ struct RunArguments {
 struct GenerateArguments {
     /// The workload file
     workload: PathBuf,
-    /// Host list: lines of a host name and a role (validators, load or both)
+    /// Host list: lines of a host name and a role (validators, load, both or readers)
     #[arg(long)]
     hosts: PathBuf,
     /// Directory for the network and its logs; an earlier run's files in it are replaced
@@ -200,6 +200,7 @@ fn run_on_one_host(arguments: RunArguments) -> Result<ExitCode> {
         name: LOOPBACK_HOST.into(),
         runs_validators: true,
         runs_load: true,
+        runs_readers: false,
     };
     let directory = RunDirectory(arguments.dir);
     generate_network(&Plan::new(workload, &[host], base_port)?, &directory, None)?;

@@ -20,7 +20,7 @@ const MAX_CLIENTS_PER_PROCESS: usize = 9_000;
 const MAX_UNSHARED_CLIENTS_PER_PROCESS: usize = 1_000;
 
 /// Payments and lookups per second. Keeps each load process's dispatcher thread and statistics lock lightly loaded.
-const MAX_RATE_PER_PROCESS: f64 = 25_000.0;
+const MAX_RATE_PER_PROCESS: f64 = 26_000.0;
 
 /// A line of the host list.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +28,8 @@ pub struct HostEntry {
     pub name: String,
     pub runs_validators: bool,
     pub runs_load: bool,
+    /// Runs log readers and nothing else. Without such a host, the load hosts run them.
+    pub runs_readers: bool,
 }
 
 /// Parses lines of the form `NAME ROLE`. Empty lines and `#` comments are skipped.
@@ -43,7 +45,10 @@ pub fn parse_host_list(text: &str) -> Result<Vec<HostEntry>> {
             [name, "validators"] => (name, true, false),
             [name, "load"] => (name, false, true),
             [name, "both"] => (name, true, true),
-            _ => bail!("line {number} is {line:?}; expected a name and validators, load or both"),
+            [name, "readers"] => (name, false, false),
+            _ => bail!(
+                "line {number} is {line:?}; expected a name and validators, load, both or readers"
+            ),
         };
         let is_new = hosts.iter().all(|host| host.name != name);
         ensure!(is_new, "line {number} repeats host {name}");
@@ -51,6 +56,7 @@ pub fn parse_host_list(text: &str) -> Result<Vec<HostEntry>> {
             name: name.into(),
             runs_validators,
             runs_load,
+            runs_readers: !runs_validators && !runs_load,
         });
     }
     Ok(hosts)
@@ -71,7 +77,10 @@ pub struct Plan {
     pub workload: Workload,
     pub base_port: u16,
     pub hosts: Vec<HostShare>,
+    /// The processes that send payments and lookups.
     pub load_process_count: usize,
+    /// Further load processes, with the following indexes, that only read the log.
+    pub reader_process_count: usize,
 }
 
 impl Plan {
@@ -101,10 +110,15 @@ impl Plan {
 
         let mut validator_ranges = split_evenly(workload.validators, validator_host_count);
         let mut process_ranges = split_evenly(load_process_count, load_host_count);
+        let reader_process_count = entries.iter().filter(|host| host.runs_readers).count();
+        let mut reader_ranges = (load_process_count..).map(|process| process..process + 1);
         let hosts = entries.iter().map(|entry| HostShare {
             name: entry.name.clone(),
             validators: take_range(&mut validator_ranges, entry.runs_validators),
-            load_processes: take_range(&mut process_ranges, entry.runs_load),
+            load_processes: match entry.runs_readers {
+                true => take_range(&mut reader_ranges, true),
+                false => take_range(&mut process_ranges, entry.runs_load),
+            },
         });
         Ok(Self {
             version: FORMAT_VERSION,
@@ -112,6 +126,7 @@ impl Plan {
             workload,
             base_port,
             load_process_count,
+            reader_process_count,
         })
     }
 
@@ -134,8 +149,21 @@ impl Plan {
 
     /// Returns the indexes out of `0..item_count` that load process `process` is responsible for.
     pub fn list_process_share(&self, process: usize, item_count: usize) -> Vec<usize> {
-        (process..item_count)
-            .step_by(self.load_process_count)
+        let indexes = (process..item_count).step_by(self.load_process_count);
+        indexes
+            .filter(|_| process < self.load_process_count)
+            .collect()
+    }
+
+    /// Returns the indexes of the log readers of `process`. They are spread over the hosts.
+    pub fn list_log_readers(&self, process: usize) -> Vec<usize> {
+        let (first_process, process_count) = match self.reader_process_count {
+            0 => (0, self.load_process_count),
+            count => (self.load_process_count, count),
+        };
+        let reader_count = self.workload.traffic.log_readers;
+        (0..reader_count)
+            .filter(|reader| first_process + reader * process_count / reader_count == process)
             .collect()
     }
 
@@ -220,6 +248,28 @@ mod tests {
         );
         assert_eq!(plan.get_validator_host(4), "b");
         assert_eq!(plan.list_process_share(1, 5), [1, 3]);
+    }
+
+    #[test]
+    fn reader_hosts_run_every_log_reader_and_no_client() {
+        let mut workload = build_workload("");
+        workload.traffic.log_readers = 3;
+        let hosts = parse_host_list("a readers\nb both\nc readers").unwrap();
+        let plan = Plan::new(workload, &hosts, 7000).unwrap();
+        let shares = plan
+            .hosts
+            .iter()
+            .map(|host| host.load_processes.start)
+            .map(|process| {
+                (
+                    plan.list_log_readers(process),
+                    plan.list_process_share(process, 4).len(),
+                )
+            });
+        assert_eq!(
+            shares.collect::<Vec<_>>(),
+            [(vec![0, 1], 0), (vec![], 4), (vec![2], 0)]
+        );
     }
 
     #[test]

@@ -156,6 +156,7 @@ async fn wait_for_commit(
             submit_time_s + latency.as_secs_f64(),
         ],
         first_validator: history.first_validator.unwrap_or(final_validator).into(),
+        load_process: context.process,
         is_rerouted: history.first_validator != Some(final_validator),
         copy_count: history.copy_count,
     };

@@ -30,7 +30,7 @@ pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
         rate: workload.traffic.lookups_per_second,
         end_rate: None,
     };
-    let share = 1.0 / context.plan.load_process_count as f64;
+    let share = context.pool.clients.len() as f64 / workload.clients as f64;
     let [arrival_generator, mut generator] = [Stream::LookupArrivals, Stream::Lookups]
         .map(|stream| create_generator(workload.seed, stream, context.process as u64));
     let accounts = ZipfIndex::new(workload.accounts, workload.traffic.payer_zipf);
@@ -148,8 +148,7 @@ pub async fn read_final_balances(context: &LoadContext) {
 /// Runs this process's log readers during the phases.
 pub async fn run_log_readers(context: Arc<LoadContext>) {
     sleep(context.clock.get_remaining(0.0)).await;
-    let indexes = (context.plan)
-        .list_process_share(context.process, context.plan.workload.traffic.log_readers);
+    let indexes = context.plan.list_log_readers(context.process);
     let mut readers: JoinSet<_> = indexes
         .into_iter()
         .map(|index| follow_log(context.clone(), index))

@@ -19,6 +19,7 @@ pub struct PaymentTrace {
     pub times_s: [f64; 5],
     /// The validator that got the first copy.
     pub first_validator: usize,
+    pub load_process: usize,
     /// Whether another validator delivered the receipt.
     pub is_rerouted: bool,
     pub copy_count: u32,
@@ -40,6 +41,7 @@ struct TraceSum {
     by_first_validator: Distribution,
     by_copy_count: Distribution,
     by_second: Distribution,
+    by_load_process: Distribution,
 }
 
 impl TraceSum {
@@ -53,6 +55,7 @@ impl TraceSum {
             (&mut self.by_first_validator, &other.by_first_validator),
             (&mut self.by_copy_count, &other.by_copy_count),
             (&mut self.by_second, &other.by_second),
+            (&mut self.by_load_process, &other.by_load_process),
         ] {
             for (&key, count) in source {
                 *target.entry(key).or_default() += count;
@@ -99,6 +102,7 @@ pub struct TailReport {
     pub by_copy_count: Distribution,
     /// By the second of the scheduled submit time.
     pub by_second: Distribution,
+    pub by_load_process: Distribution,
 }
 
 /// Sums of traces by latency bucket.
@@ -119,6 +123,7 @@ impl TailTraces {
             (&mut sum.by_first_validator, trace.first_validator),
             (&mut sum.by_copy_count, trace.copy_count as usize),
             (&mut sum.by_second, times_s[0] as usize),
+            (&mut sum.by_load_process, trace.load_process),
         ] {
             *distribution.entry(key).or_default() += 1;
         }
@@ -146,6 +151,7 @@ impl TailTraces {
             by_first_validator: tail.by_first_validator,
             by_copy_count: tail.by_copy_count,
             by_second: tail.by_second,
+            by_load_process: tail.by_load_process,
         }
     }
 }
@@ -161,6 +167,7 @@ mod tests {
                 times_s: [0.0, 0.001, failover_s, failover_s + 0.05, failover_s + 0.08]
                     .map(|time_s| 7.0 + time_s),
                 first_validator,
+                load_process: 0,
                 is_rerouted: first_validator == 3,
                 copy_count: 1 + u32::from(first_validator == 3),
             };

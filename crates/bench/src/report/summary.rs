@@ -49,10 +49,11 @@ impl Display for TailReport {
 impl TailReport {
     fn format_distributions(&self) -> String {
         let convert_to_percent = |count| 100.0 * count as f64 / self.payment_count.max(1) as f64;
-        let [validators, copies, seconds] = [
+        let [validators, copies, seconds, processes] = [
             &self.by_first_validator,
             &self.by_copy_count,
             &self.by_second,
+            &self.by_load_process,
         ]
         .map(|counts| {
             format_highest(
@@ -64,7 +65,7 @@ impl TailReport {
         });
         let rerouted_percent = convert_to_percent(self.rerouted_count);
         format!(
-            "ingress {validators}; copies {copies}; {rerouted_percent:.0}% rerouted; second {seconds}"
+            "ingress {validators}; copies {copies}; {rerouted_percent:.0}% rerouted; second {seconds}; load process {processes}"
         )
     }
 }
