@@ -165,7 +165,7 @@ async fn wait_for_commit(
         records.history.record_commit(planned.tag, height, hash);
         let statistics = &mut records.statistics;
         statistics.record_commit(planned.submit_time, latency, context.run_duration);
-        statistics.record_trace(&trace, context.run_duration);
+        statistics.record_trace(&trace);
         statistics
             .block_to_receipt
             .record_latency(context.clock.get_elapsed(block_time_s));

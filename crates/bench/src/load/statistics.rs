@@ -49,7 +49,8 @@ pub struct LoadStatistics {
     pub scheduling_lag: LatencyHistogram,
     /// The same for lookups.
     pub lookup_scheduling_lag: LatencyHistogram,
-    pub tail: TailTraces,
+    pub warm_up_tail: TailTraces,
+    pub steady_tail: TailTraces,
     /// From a block's timestamp to the verification of a commit receipt in it.
     pub block_to_receipt: LatencyHistogram,
     pub payment_lookup: LatencyHistogram,
@@ -94,10 +95,10 @@ impl LoadStatistics {
         }
     }
 
-    /// Records `trace`, unless it is from the warm-up of a run that lasts beyond it.
-    pub fn record_trace(&mut self, trace: &PaymentTrace, run_duration: Duration) {
-        if run_duration <= WARM_UP || trace.get_submit_time_s() >= WARM_UP.as_secs_f64() {
-            self.tail.record_trace(trace);
+    pub fn record_trace(&mut self, trace: &PaymentTrace) {
+        match trace.get_submit_time_s() < WARM_UP.as_secs_f64() {
+            true => self.warm_up_tail.record_trace(trace),
+            false => self.steady_tail.record_trace(trace),
         }
     }
 
@@ -139,7 +140,8 @@ impl LoadStatistics {
         self.scheduling_lag.merge_from(&other.scheduling_lag);
         self.lookup_scheduling_lag
             .merge_from(&other.lookup_scheduling_lag);
-        self.tail.merge_from(&other.tail);
+        self.warm_up_tail.merge_from(&other.warm_up_tail);
+        self.steady_tail.merge_from(&other.steady_tail);
         self.block_to_receipt.merge_from(&other.block_to_receipt);
         self.payment_lookup.merge_from(&other.payment_lookup);
         self.balance_lookup.merge_from(&other.balance_lookup);

@@ -87,7 +87,8 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         steady_commit_ms: steady.commit.get_percentiles(),
         steady_settle_ms: steady.settle.get_percentiles(),
         block_to_receipt_ms: load.statistics.block_to_receipt.get_percentiles(),
-        slowest_payments: load.statistics.tail.build_report(),
+        slowest_payments: load.statistics.steady_tail.build_report(),
+        slowest_warm_up_payments: load.statistics.warm_up_tail.build_report(),
         stages_ms: StageHistograms::compute_percentiles(
             honest
                 .iter()

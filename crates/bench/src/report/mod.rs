@@ -37,6 +37,7 @@ pub struct Report {
     pub steady_settle_ms: Percentiles,
     pub block_to_receipt_ms: Percentiles,
     pub slowest_payments: TailReport,
+    pub slowest_warm_up_payments: TailReport,
     /// Over the honest validators without slow bulk links, by their own measurement.
     pub stages_ms: BTreeMap<String, StagePercentiles>,
     pub block_bytes: BlockBytes,

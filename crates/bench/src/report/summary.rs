@@ -150,8 +150,15 @@ impl Display for Report {
         }
         write_row("commit p99", self.format_timeline())?;
         write_row("worst second", self.format_worst_second())?;
-        write_row("slowest 1%", self.slowest_payments.to_string())?;
-        write_row("", self.slowest_payments.format_distributions())?;
+        for (label, tail) in [
+            ("slowest 1%", &self.slowest_payments),
+            ("in first 5 s", &self.slowest_warm_up_payments),
+        ] {
+            if tail.payment_count > 0 {
+                write_row(label, tail.to_string())?;
+                write_row("", tail.format_distributions())?;
+            }
+        }
         write_row(
             "blocks",
             format!(

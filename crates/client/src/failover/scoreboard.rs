@@ -10,8 +10,10 @@ use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use tokio::time::Instant;
 use vatrena_types::ValidatorIndex;
 
-/// A validator is demoted when this fraction of its recent receipts was late.
-const MAX_LATE_FRACTION: f32 = 0.15;
+/// A validator is demoted when the late fraction of its recent receipts exceeds twice the median of the
+/// committee by the margin, or else the maximum. What delays all validators is no reason to leave one.
+const LATE_FRACTION_MARGIN: f32 = 0.15;
+const MAX_LATE_FRACTION: f32 = 0.45;
 /// The late fraction averages over this many receipts or this much time, whichever is longer. A busy
 /// validator delivers 32 receipts in a millisecond, and a stall of that length says nothing.
 const WINDOW_RECEIPT_COUNT: f32 = 32.0;
@@ -63,6 +65,10 @@ struct Score {
 impl Score {
     fn is_busy(&self, now: Instant) -> bool {
         self.busy_until.is_some_and(|until| now < until)
+    }
+
+    fn get_late_fraction(&self) -> f32 {
+        self.late_weight / self.total_weight.max(1.0)
     }
 
     fn promote_validator(&mut self, now: Instant) {
@@ -178,8 +184,12 @@ impl Scoreboard {
         if !is_late {
             score.last_timely_at = Some(now);
         }
+        let late_fraction = score.get_late_fraction();
         if is_late
-            && score.late_weight > MAX_LATE_FRACTION * score.total_weight
+            && late_fraction > LATE_FRACTION_MARGIN
+            && late_fraction
+                > (2.0 * self.get_median(Score::get_late_fraction) + LATE_FRACTION_MARGIN)
+                    .min(MAX_LATE_FRACTION)
             && !self.is_lateness_widespread()
         {
             self.record_fault(validator_index, now);
@@ -234,8 +244,8 @@ impl Scoreboard {
         now: Instant,
     ) {
         self.scores[usize::from(validator_index)].expected_delay = delay;
-        let is_slow =
-            delay > SLOW_DELAY_MARGIN && delay > 2 * self.get_median_delay() + SLOW_DELAY_MARGIN;
+        let is_slow = delay > SLOW_DELAY_MARGIN
+            && delay > 2 * self.get_median(|score| score.expected_delay) + SLOW_DELAY_MARGIN;
         if is_slow || self.get_health(validator_index) == ValidatorHealth::Unreachable {
             self.demote_validator(validator_index, ValidatorHealth::Suspect, now);
         }
@@ -284,14 +294,11 @@ impl Scoreboard {
             .count()
     }
 
-    fn get_median_delay(&self) -> Duration {
-        let mut delays: Vec<_> = self
-            .scores
-            .iter()
-            .map(|score| score.expected_delay)
-            .collect();
-        let median_index = (delays.len() - 1) / 2;
-        *delays.select_nth_unstable(median_index).1
+    fn get_median<T: Copy + PartialOrd>(&self, get_value: impl Fn(&Score) -> T) -> T {
+        let mut values: Vec<_> = self.scores.iter().map(get_value).collect();
+        let median_index = (values.len() - 1) / 2;
+        let compare = |left: &T, right: &T| left.partial_cmp(right).expect("no value is NaN");
+        *values.select_nth_unstable_by(median_index, compare).1
     }
 
     fn schedule_probe(&mut self, validator_index: ValidatorIndex, time: Instant) {

@@ -175,6 +175,17 @@ async fn validators_that_are_too_fast_for_a_hedge_but_slower_than_the_rest_are_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn loss_on_all_links_displaces_few_payments() {
+    let result = measure_fault("lossy", 8, |mock| {
+        (0..VALIDATOR_COUNT)
+            .for_each(|index| mock.set_behavior(index, Behavior::Lossy(Duration::from_millis(400))))
+    });
+    assert!(
+        result.await.statistics.shared_first_attempt_count <= 8 * PAYMENTS_PER_SECOND as u64 / 10
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn refused_reads_do_not_multiply() {
     let mock = start_network().await;
     (0..VALIDATOR_COUNT)

@@ -50,6 +50,8 @@ pub enum Behavior {
     AdvertiseSlowLinks,
     /// Delays each transaction and each item of the log, and does not advertise that.
     Slow(Duration),
+    /// Delays one transaction in eight by this time, as a lossy link does.
+    Lossy(Duration),
     OmitCertificates,
     ForgeCertificates,
     WithholdSettlements,

@@ -87,8 +87,11 @@ impl MockValidator {
         if admitted_at > Instant::now() {
             sleep_until(admitted_at).await;
         }
-        if let Behavior::Slow(delay) = behavior {
-            sleep(delay).await;
+        let lot = id.0[1] ^ self.index as u8;
+        match behavior {
+            Behavior::Slow(delay) => sleep(delay).await,
+            Behavior::Lossy(delay) if lot.is_multiple_of(8) => sleep(delay).await,
+            _ => {}
         }
         let mut commit = self
             .pipeline
