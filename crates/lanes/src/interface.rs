@@ -70,6 +70,8 @@ pub enum Input<L> {
         egress: f64,
         ingress: f64,
     },
+    /// The free space of the disk that stores the batches. Initially unlimited.
+    FreeDiskBytes(u64),
     /// Whether the send queue to the peer is too long to add served batches.
     Congested(PeerIndex, bool),
     Message(PeerIndex, Message),

@@ -36,6 +36,9 @@ const SMALL_BATCH_BYTES: u32 = 16 << 10;
 const SMALL_BATCH_LIMIT: RateLimit = RateLimit::per_second(1_000, 2_048);
 /// More ordered heights than this in one step mean that this node was away, and has no sizes for them.
 const MAX_STEP_HEIGHTS: u64 = 4_096;
+/// Once the log has taken this multiple of the space that is still free, the remainder is reserved
+/// for the lanes that have used less than an equal part of both.
+const DISK_RESERVE_RATIO: u64 = 9;
 const MAX_UNSPREAD_BLOCKS: usize = 4_096;
 
 #[derive(Debug, Clone)]
@@ -46,6 +49,8 @@ struct LaneWindow {
     used_bytes: u64,
     /// The lane's part of the recently spread bytes.
     recent_bytes: f64,
+    /// All that has spread since this node started.
+    total_bytes: u64,
     spread_height: u64,
     small_batches: RateLimiter,
 }
@@ -78,6 +83,8 @@ pub(crate) struct Windows {
     shared_bytes: f64,
     /// The recently spread bytes. Beyond `shared_bytes`, new bytes displace old ones proportionally.
     recent_bytes: f64,
+    /// The `total_bytes` from which the disk has no room for a lane.
+    max_lane_bytes: u64,
     link_bytes_per_second: f64,
     quorum: usize,
 }
@@ -93,6 +100,7 @@ impl Windows {
             sizes: BTreeMap::new(),
             used_bytes: 0,
             recent_bytes: 0.0,
+            total_bytes: 0,
             spread_height,
             small_batches: RateLimiter::new(SMALL_BATCH_LIMIT),
         };
@@ -108,9 +116,19 @@ impl Windows {
             unreported_limiter: create_limiter(UNREPORTED_LINK_SHARE),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
+            max_lane_bytes: u64::MAX,
             link_bytes_per_second,
             quorum,
         }
+    }
+
+    pub fn set_free_disk_bytes(&mut self, free_bytes: u64) {
+        let used_bytes: u64 = self.lanes.iter().map(|lane| lane.total_bytes).sum();
+        self.max_lane_bytes = if used_bytes / DISK_RESERVE_RATIO > free_bytes {
+            (used_bytes + free_bytes) / self.lanes.len() as u64
+        } else {
+            u64::MAX
+        };
     }
 
     pub fn record_report(&mut self, peer: PeerIndex, assembled_height: u64) {
@@ -156,6 +174,7 @@ impl Windows {
         let share = self.get_log_share(header.lane.into()) * self.shared_bytes;
         let lane = &mut self.lanes[usize::from(header.lane)];
         let is_admitted = (lane.used_bytes as f64) < equal_part.max(MAX_BATCH_BYTES as f64) + share
+            && lane.total_bytes < self.max_lane_bytes
             && (header.size_bytes >= SMALL_BATCH_BYTES
                 || lane.small_batches.try_consume_tokens(now, 1));
         if is_admitted {
@@ -232,6 +251,7 @@ impl Windows {
                 lane.used_bytes -= get_charge(size);
                 // An absent batch displaces the shares of others, but earns its lane nothing.
                 lane.recent_bytes += size.unwrap_or(0) as f64;
+                lane.total_bytes += size.unwrap_or(0);
                 charged_bytes += get_charge(size);
             }
         }

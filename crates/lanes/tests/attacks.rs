@@ -213,6 +213,33 @@ fn abandoned_branches_cannot_fill_the_disk() {
 }
 
 #[test]
+fn the_last_tenth_of_the_disk_is_reserved_for_lanes_that_used_little() {
+    let (mut cluster, mut tips) = (Cluster::new(3), [None; 3]);
+    let mut append_batch = |cluster: &mut Cluster, lane: usize| {
+        let (signed_header, bytes) = cluster.create_padded_batch(lane, tips[lane], MIB);
+        let id = signed_header.header.compute_id();
+        tips[lane] = Some(id);
+        cluster.push_bytes(lane, 1, bytes);
+        cluster.run_for_ms(1);
+        let is_held = cluster.count_holders(id) > 0;
+        if is_held {
+            cluster.finalize_tips(&[id]);
+            cluster.run_for_ms(500);
+        }
+        is_held
+    };
+    for free_mib in (1..=20).rev() {
+        cluster.deliver_input(1, Input::FreeDiskBytes(free_mib << 20));
+        assert_eq!(
+            append_batch(&mut cluster, 0),
+            free_mib > 2,
+            "{free_mib} MiB free"
+        );
+    }
+    assert!(append_batch(&mut cluster, 2));
+}
+
+#[test]
 fn all_owners_together_get_a_bounded_share_of_a_relay() {
     let mut cluster = Cluster::new(64);
     cluster.filter = Box::new(|_, _, _| None);

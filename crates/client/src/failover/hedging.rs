@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use vatrena_flow::{RateLimit, RateLimiter};
 
 use super::cohorts::Cohorts;
 
@@ -22,8 +23,7 @@ const OVERDUE_MARGIN: Duration = Duration::from_millis(20);
 /// Added to the block interval for the time that an overtaken request may still take.
 const GRACE_MARGIN: Duration = Duration::from_millis(15);
 /// Rate and burst of the hedges that need no evidence.
-const SPECULATIVE_HEDGES_PER_SECOND: f64 = 20.0;
-const MAX_SPECULATIVE_HEDGES: f64 = 32.0;
+const SPECULATIVE_HEDGE_LIMIT: RateLimit = RateLimit::per_second(20, 32);
 /// Each completed request pays for this many hedges of overtaken ones. A hedge that wins is refunded
 /// twice, so the budget limits only those that add load for nothing, as they do under overload.
 const HEDGES_PER_COMPLETION: f64 = 0.05;
@@ -80,8 +80,8 @@ pub(crate) struct HedgePolicy {
     cohorts: Cohorts,
     grace_period: Duration,
     earned_hedges: f64,
-    speculative_hedges: f64,
-    refilled_at: Instant,
+    speculative_hedges: RateLimiter,
+    created_at: Instant,
 }
 
 impl HedgeTimer {
@@ -115,8 +115,8 @@ impl HedgePolicy {
             cohorts: Cohorts::new(now),
             grace_period: block_interval + GRACE_MARGIN,
             earned_hedges: 0.0,
-            speculative_hedges: MAX_SPECULATIVE_HEDGES,
-            refilled_at: now,
+            speculative_hedges: RateLimiter::new(SPECULATIVE_HEDGE_LIMIT),
+            created_at: now,
         }
     }
 
@@ -231,26 +231,18 @@ impl HedgePolicy {
     }
 
     fn take_earned_hedges(&mut self, count: usize) -> bool {
-        take_tokens(&mut self.earned_hedges, count)
+        let is_sufficient = self.earned_hedges >= count as f64;
+        if is_sufficient {
+            self.earned_hedges -= count as f64;
+        }
+        is_sufficient
     }
 
     fn take_speculative_hedges(&mut self, count: usize, now: Instant) -> bool {
-        let refill = now
-            .saturating_duration_since(self.refilled_at)
-            .as_secs_f64()
-            * SPECULATIVE_HEDGES_PER_SECOND;
-        self.speculative_hedges = (self.speculative_hedges + refill).min(MAX_SPECULATIVE_HEDGES);
-        self.refilled_at = self.refilled_at.max(now);
-        take_tokens(&mut self.speculative_hedges, count)
+        let elapsed = now.saturating_duration_since(self.created_at);
+        self.speculative_hedges
+            .try_consume_tokens(elapsed, count as u64)
     }
-}
-
-fn take_tokens(available: &mut f64, count: usize) -> bool {
-    let is_sufficient = *available >= count as f64;
-    if is_sufficient {
-        *available -= count as f64;
-    }
-    is_sufficient
 }
 
 #[cfg(test)]

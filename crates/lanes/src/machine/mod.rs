@@ -155,6 +155,7 @@ impl<L: Copy> Lanes<L> {
                 self.disseminator.set_egress_rate(now, egress);
                 self.fetcher.pacer.set_ingress_rate(ingress);
             }
+            Input::FreeDiskBytes(free_bytes) => self.windows.set_free_disk_bytes(free_bytes),
             Input::Congested(peer, is_congested) => self.server.set_congested(peer, is_congested),
             Input::Message(peer, message) => self.handle_message(now, peer, message),
             Input::OwnBatch(signed_header, bytes) => {

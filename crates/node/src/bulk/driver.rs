@@ -293,6 +293,12 @@ impl Driver {
     }
 
     fn run_maintenance(&mut self, now: Duration) {
+        // The operator's thread reports a failure of this call.
+        if let Ok(disk) = rustix::fs::statvfs(self.context.directory.get_data_directory()) {
+            let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+            self.plane
+                .handle_input(now, Input::FreeDiskBytes(free_bytes));
+        }
         let status = &self.context.status;
         for peer in 0..self.mesh.get_peer_count() {
             let round_trip = self.mesh.get_round_trip(peer);

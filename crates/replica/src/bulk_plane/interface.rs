@@ -59,6 +59,8 @@ pub enum Input<L> {
         egress: f64,
         ingress: f64,
     },
+    /// The free space of the disk that stores the batches.
+    FreeDiskBytes(u64),
     Verified(BatchToken, Verdict),
     /// The batch is durable at this location.
     Synced(BatchToken, L),

@@ -118,6 +118,7 @@ impl<L: Copy> BulkPlane<L> {
             Input::PacedRates { egress, ingress } => {
                 Some(lanes::Input::PacedRates { egress, ingress })
             }
+            Input::FreeDiskBytes(free_bytes) => Some(lanes::Input::FreeDiskBytes(free_bytes)),
             Input::Verified(token, verdict) => self.in_flight.record_verdict(token, verdict),
             Input::Synced(token, location) => self.in_flight.record_sync(token, location),
             Input::Read(request, bytes) => Some(lanes::Input::Read(request, bytes)),

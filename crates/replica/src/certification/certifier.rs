@@ -57,7 +57,7 @@ pub struct Certifier {
     /// The blocks that follow `certified_blocks`.
     executed_blocks: VecDeque<PendingBlock<BlockResults>>,
     unsent_signatures: Vec<HeaderSignature>,
-    next_broadcast_at: Duration,
+    broadcast_limiter: RateLimiter,
     lacks_certificate: bool,
     signature_list_limiters: Vec<RateLimiter>,
     actions: VecDeque<Action>,
@@ -71,6 +71,8 @@ impl Certifier {
             None => (0, FOLLOWER_RETRY_DELAY),
         };
         let sources: Vec<_> = config.peers.iter().map(|peer| peer.is_source).collect();
+        let block_interval = Duration::from_millis(config.parameters.block_interval_ms);
+        let signature_interval = (block_interval / 8).min(SIGNATURE_INTERVAL);
         Self {
             fetcher: Fetcher::new(&sources, rotation, retry_delay),
             result_rounds: Rounds::new(config.committee.clone()),
@@ -79,7 +81,7 @@ impl Certifier {
             certified_blocks: VecDeque::new(),
             executed_blocks: VecDeque::new(),
             unsent_signatures: Vec::new(),
-            next_broadcast_at: Duration::ZERO,
+            broadcast_limiter: RateLimiter::new(RateLimit::per_interval(signature_interval, 1)),
             lacks_certificate: false,
             signature_list_limiters: vec![
                 RateLimiter::new(SIGNATURE_LIST_LIMIT);
@@ -171,7 +173,7 @@ impl Certifier {
 
     pub fn get_next_deadline(&self, now: Duration) -> Duration {
         if !self.unsent_signatures.is_empty() {
-            self.next_broadcast_at
+            self.broadcast_limiter.get_ready_time(1)
         } else if self.lacks_certificate {
             now + FOLLOWER_RETRY_DELAY
         } else {
@@ -356,11 +358,10 @@ impl Certifier {
                 .retain(|signature| signature.height > self.complete_height);
         }
         let count = self.unsent_signatures.len().min(MAX_BROADCAST_SIGNATURES);
-        if count == 0 || now < self.next_broadcast_at {
+        if count == 0 || !self.broadcast_limiter.has_tokens(now) {
             return;
         }
-        let block_interval = Duration::from_millis(self.config.parameters.block_interval_ms);
-        self.next_broadcast_at = now + (block_interval / 8).min(SIGNATURE_INTERVAL) * count as u32;
+        self.broadcast_limiter.consume_tokens(now, count as u64);
         let payload = encode_message(self.unsent_signatures.drain(..count).as_slice());
         // A peer that misses the broadcast fetches the signature or the certificate.
         self.actions

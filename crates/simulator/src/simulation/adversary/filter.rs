@@ -294,7 +294,7 @@ impl World {
         peer: ValidatorIndex,
         mut message: vatrena_lanes::Message,
     ) -> Option<vatrena_lanes::Message> {
-        use vatrena_lanes::Message::{Batch, Fetched, Missing, Tip};
+        use vatrena_lanes::Message::{Batch, Delegated, Fetched, Missing, Tip};
         if self.scenario.has_behavior(Behavior::WithholdBody) {
             match &mut message {
                 Batch { relay_targets, .. } if self.adversary.body_holders.contains(peer) => {
@@ -304,12 +304,12 @@ impl World {
                     let signed = SignedBatchHeader::decode_prefix(bytes).ok()?;
                     return Some(Missing(signed.header.compute_id()));
                 }
-                Batch { .. } | Fetched { .. } => return None,
+                Batch { .. } | Fetched { .. } | Delegated { .. } => return None,
                 Tip(tip) => *tip = None,
                 _ => {}
             }
         }
-        if let Batch { bytes, .. } | Fetched { bytes } = &mut message
+        if let Batch { bytes, .. } | Fetched { bytes } | Delegated { bytes, .. } = &mut message
             && self.scenario.has_behavior(Behavior::VaryBody)
             && self.random.draw_percent(15)
         {
