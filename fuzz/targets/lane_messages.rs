@@ -38,7 +38,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
         },
         Message::Fetch {
             ranges: vec![range],
-            is_urgent: true,
+            demand: vatrena_lanes::Demand::Urgent,
         },
         Message::Tip(Some(Box::new(*BATCHES[0].get_signed_header()))),
     ];

@@ -14,6 +14,17 @@ pub struct BatchRange {
     pub first_height: u64,
 }
 
+/// Why a peer wants batches, from most to least pressing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Demand {
+    /// A recent block orders them.
+    Urgent,
+    CatchUp,
+    /// No block is known to order them.
+    Ancestor,
+    Subscription,
+}
+
 impl From<BatchId> for BatchRange {
     fn from(tip: BatchId) -> Self {
         Self {
@@ -34,7 +45,7 @@ pub enum Message {
     /// Asks for each range, tip first, so that every batch matches an already known digest.
     Fetch {
         ranges: Vec<BatchRange>,
-        is_urgent: bool,
+        demand: Demand,
     },
     /// One batch of a requested range.
     Fetched {

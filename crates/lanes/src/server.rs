@@ -8,7 +8,7 @@ use std::{
 use vatrena_flow::{FairScheduler, ServingBudget};
 use vatrena_types::{BatchId, ValidatorIndex};
 
-use crate::{BatchRange, PeerIndex};
+use crate::{BatchRange, Demand, PeerIndex};
 
 /// The ranges that one peer may have queued, about 500 kB of memory.
 const MAX_QUEUED_RANGES: usize = 4_096;
@@ -20,15 +20,9 @@ const MIN_READ_COST_BYTES: usize = 16 << 10;
 const MAX_URGENT_WAIT: Duration = Duration::from_secs(1);
 /// A delegate may be Byzantine, so a peer that keeps asking for a batch is served directly.
 const MAX_DELEGATIONS: usize = 2;
+/// While a peer waits for ordered batches, its ancestors get one of this many turns.
+const TURNS_PER_ANCESTOR: usize = 8;
 const DELEGATION_HISTORY_LENGTH: usize = 256;
-
-/// Why a peer is served, from most to least urgent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Demand {
-    Urgent,
-    CatchUp,
-    Subscription,
-}
 
 /// The lane and the first height of a range. Neither changes while the range is served.
 type RangeKey = (ValidatorIndex, u64);
@@ -52,7 +46,8 @@ struct Client {
     /// The batches that were last delegated to other peers, oldest first.
     delegated_ids: VecDeque<BatchId>,
     /// By [`Demand`].
-    queues: [VecDeque<RangeKey>; 3],
+    queues: [VecDeque<RangeKey>; 4],
+    turn_count: usize,
     /// The cost of the peer's next turn, since the size of a batch is known only once it is read.
     last_read_bytes: usize,
     is_congested: bool,
@@ -60,6 +55,14 @@ struct Client {
 }
 
 impl Client {
+    fn pop_key(&mut self) -> Option<RangeKey> {
+        self.turn_count += 1;
+        let is_ancestor_turn = self.turn_count.is_multiple_of(TURNS_PER_ANCESTOR);
+        (is_ancestor_turn.then(|| self.get_queue(Demand::Ancestor).pop_front()))
+            .flatten()
+            .or_else(|| self.queues.iter_mut().find_map(VecDeque::pop_front))
+    }
+
     fn start_read(&mut self, now: Duration, key: RangeKey) -> Option<(BatchRange, Demand)> {
         let queued = self.ranges.get_mut(&key)?;
         let waited = now - queued.waiting_since.take()?;
@@ -93,6 +96,7 @@ impl Server {
 
     /// Queues a range, unless the peer's queue is full or overlaps it. A peer repeats a request that
     /// times out; serving the repeats too would lengthen the queue until every request timed out.
+    /// A more pressing range replaces the waiting ones that it overlaps.
     pub fn add_range(
         &mut self,
         now: Duration,
@@ -103,8 +107,16 @@ impl Server {
         range.first_height = range.first_height.min(range.tip.height);
         let client = &mut self.clients[peer];
         let lower_keys = (range.tip.lane, 0)..=(range.tip.lane, range.tip.height);
-        let is_overlapping = (client.ranges.range(lower_keys).next_back())
-            .is_some_and(|(_, queued)| queued.range.tip.height >= range.first_height);
+        let mut is_overlapping = false;
+        while let Some((&key, queued)) = client.ranges.range(lower_keys.clone()).next_back()
+            && queued.range.tip.height >= range.first_height
+            && !is_overlapping
+        {
+            is_overlapping = queued.demand <= demand || queued.waiting_since.is_none();
+            if !is_overlapping {
+                client.ranges.remove(&key);
+            }
+        }
         if !is_overlapping && client.get_queue(demand).len() < MAX_QUEUED_RANGES {
             let waiting_since = Some(now);
             client.ranges.insert(
@@ -147,7 +159,7 @@ impl Server {
             let client = &mut self.clients[peer];
             client.is_scheduled = false;
             if !client.is_congested
-                && let Some(key) = client.queues.iter_mut().find_map(VecDeque::pop_front)
+                && let Some(key) = client.pop_key()
             {
                 let read = client.start_read(now, key);
                 self.schedule_client(peer);
@@ -176,7 +188,11 @@ impl Server {
         if let (Some(mut queued), Some(tip)) = (client.ranges.remove(&key), next_tip) {
             (queued.range.tip, queued.waiting_since) = (tip, Some(now));
             client.ranges.insert(key, queued);
-            client.get_queue(queued.demand).push_front(key);
+            // Ancestors take turns, so that a long gap in one lane does not delay the others.
+            match queued.demand {
+                Demand::Ancestor => client.get_queue(Demand::Ancestor).push_back(key),
+                demand => client.get_queue(demand).push_front(key),
+            }
             self.schedule_client(peer);
         }
     }
@@ -261,5 +277,18 @@ mod tests {
             server.finish_read(now, peer, range, 0, next_tip);
         }
         assert_eq!(read_heights, [5, 4, 3, 2, 1]);
+    }
+
+    #[test]
+    fn ordered_batches_overtake_ancestors_without_starving_them() {
+        let (mut server, now) = (Server::new(1), Duration::ZERO);
+        let budget = ServingBudget::new(&[true], 1e9);
+        for (heights, demand) in [(1..=100, Demand::Ancestor), (85..=100, Demand::CatchUp)] {
+            heights
+                .for_each(|height| server.add_range(now, 0, build_range(height, height), demand));
+        }
+        let reads = std::iter::from_fn(|| server.start_read(now, &budget));
+        let heights: Vec<_> = reads.take(10).map(|read| read.1.tip.height).collect();
+        assert_eq!(heights, [85, 86, 87, 88, 89, 90, 91, 1, 92, 93]);
     }
 }

@@ -309,7 +309,7 @@ fn a_validator_that_requests_without_pause_gets_a_small_share_of_the_uplink() {
     for _ in 0..2_000 {
         let fetch = Message::Fetch {
             ranges: ranges.clone(),
-            is_urgent: true,
+            demand: vatrena_lanes::Demand::Urgent,
         };
         cluster.deliver_input(1, Input::Message(3, fetch));
         cluster.run_for_ms(1);

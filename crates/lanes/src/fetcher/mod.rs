@@ -17,7 +17,7 @@ use vatrena_types::{BatchId, ValidatorIndex};
 
 use self::{pacing::Pacer, selection::LaneSources};
 use crate::{
-    BatchRange, Message, PeerIndex,
+    BatchRange, Demand, Message, PeerIndex,
     message::MAX_LIST_LENGTH,
     need::{Need, Purpose},
 };
@@ -60,8 +60,10 @@ struct Request {
 #[derive(Debug, Clone, Default)]
 struct Source {
     answered_at: Duration,
-    /// The ranges not yet sent: for catch-up, and urgent.
-    outbox: [Vec<BatchRange>; 2],
+    /// When it last said that it lacks a batch.
+    denied_at: Duration,
+    /// The ranges not yet sent.
+    outbox: BTreeMap<Demand, Vec<BatchRange>>,
 }
 
 #[derive(Debug)]
@@ -226,6 +228,7 @@ impl Fetcher {
             (environment.peers).record_outcome(environment.now, peer, Outcome::Incomplete);
         }
         self.lanes[usize::from(id.lane)].record_missing(peer);
+        self.sources[peer].denied_at = environment.now;
         if self.is_lightly_loaded() || !self.is_in_window(request.need) {
             self.ask_sources(environment, id, request);
         } else {
@@ -288,11 +291,10 @@ impl Fetcher {
 
         let mut messages = Vec::new();
         for (peer, source) in self.sources.iter_mut().enumerate() {
-            for (ranges, is_urgent) in source.outbox.iter_mut().zip([false, true]) {
+            for (demand, ranges) in std::mem::take(&mut source.outbox) {
                 for ranges in ranges.chunks(MAX_LIST_LENGTH).map(<[_]>::to_vec) {
-                    messages.push((peer, Message::Fetch { ranges, is_urgent }));
+                    messages.push((peer, Message::Fetch { ranges, demand }));
                 }
-                ranges.clear();
             }
         }
         messages
@@ -324,13 +326,19 @@ impl Fetcher {
             request.pending_peers.retain(|&pending| pending != peer);
             let deadline = get_deadline(environment, &request, peer);
             let is_delivering = now - self.sources[peer].answered_at < deadline - now;
+            // An honest source is late under load, and serves ancestors last.
+            let is_at_fault = if request.need.is_ordered() {
+                !is_delivering || self.is_lightly_loaded()
+            } else {
+                !is_delivering && now - self.sources[peer].denied_at >= deadline - now
+            };
             if is_delivering
                 && self.pacer.is_saturated(now)
                 && request.timeout_restart_count < MAX_TIMEOUT_RESTARTS
             {
                 request.timeout_restart_count += 1;
                 self.add_pending_peer(id, &mut request, peer, deadline);
-            } else if !is_delivering || self.is_lightly_loaded() {
+            } else if is_at_fault {
                 (environment.peers).record_outcome(now, peer, Outcome::TimedOut);
             }
             self.put_request(id, request);
@@ -340,6 +348,11 @@ impl Fetcher {
     /// Sends the request to the cheapest sources, or pauses it after as many failures as there are sources.
     fn ask_sources(&mut self, environment: &Environment, id: BatchId, mut request: Request) {
         let is_urgent = !request.need.is_catch_up();
+        let demand = match request.need.purpose {
+            Purpose::Ancestor if self.separates_ancestors => Demand::Ancestor,
+            _ if is_urgent => Demand::Urgent,
+            _ => Demand::CatchUp,
+        };
         let is_hedged = is_urgent
             && !request.ask_counts.is_empty()
             && (self.is_lightly_loaded() || !self.is_in_window(request.need));
@@ -353,10 +366,14 @@ impl Fetcher {
             };
             *request.ask_counts.entry(peer).or_default() += 1;
             request.asks_since_pause += 1;
-            self.sources[peer].outbox[usize::from(is_urgent)].push(BatchRange {
-                tip: id,
-                first_height: request.requested_height,
-            });
+            self.sources[peer]
+                .outbox
+                .entry(demand)
+                .or_default()
+                .push(BatchRange {
+                    tip: id,
+                    first_height: request.requested_height,
+                });
             let deadline = get_deadline(environment, &request, peer);
             self.add_pending_peer(id, &mut request, peer, deadline);
             if selection::has_reported(environment, peer, request.need) {

@@ -19,7 +19,7 @@ use crate::{
     interface::RemovedRule,
     lane::{Entry, Lane},
     resumption::Resumption,
-    server::{Demand, Server},
+    server::Server,
     window::Windows,
 };
 
@@ -251,12 +251,7 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         match message {
-            Message::Fetch { ranges, is_urgent } => {
-                let demand = if is_urgent {
-                    Demand::Urgent
-                } else {
-                    Demand::CatchUp
-                };
+            Message::Fetch { ranges, demand } => {
                 for range in ranges
                     .into_iter()
                     .filter(|range| usize::from(range.tip.lane) < self.lanes.len())

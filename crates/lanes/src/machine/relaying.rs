@@ -9,8 +9,8 @@ use vatrena_types::{BatchId, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
 use crate::{
-    Action, BatchRange, Message, PeerIndex, Priority, dissemination::DELIVERY_REPORT_INTERVAL,
-    server::Demand,
+    Action, BatchRange, Demand, Message, PeerIndex, Priority,
+    dissemination::DELIVERY_REPORT_INTERVAL,
 };
 
 /// The share of the uplink that all owners together can make this validator spend on relaying.

@@ -7,8 +7,7 @@ use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
-    server::Demand,
+    Action, Demand, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
 };
 
 /// Added to four median round trips to give the time after which an unfinalized tip is sent again.
@@ -152,7 +151,7 @@ impl<L: Copy> Lanes<L> {
         while let Some((peer, range, demand)) = self.server.start_read(now, &self.budget) {
             let priority = match demand {
                 Demand::CatchUp => Priority::CatchUp,
-                Demand::Urgent | Demand::Subscription => Priority::Repair,
+                Demand::Urgent | Demand::Ancestor | Demand::Subscription => Priority::Repair,
             };
             let lane = &self.lanes[usize::from(range.tip.lane)];
             let request = ReadRequest {

@@ -144,7 +144,7 @@ impl Strategy<BulkMessage> for BulkFlood {
         });
         let fetch = LanesMessage::Fetch {
             ranges: ranges.collect(),
-            is_urgent: true,
+            demand: vatrena_lanes::Demand::Urgent,
         };
         outbox.send_lie("flood_history_requests", outsiders.clone(), fetch);
         let request = Request {
