@@ -32,7 +32,8 @@ read side; that gain was not measured.
 than is free" is exhausted by 13 members in turn. A full pool now takes a lease from its largest holder, found in a sample.
 
 **600 concurrent lookups closed a connection.** The h2 library budgets unread DATA frames below 256 bytes at half of the connection
-window. The window was 256 KiB, which is 512 small requests. It is now derived from the stream limit.
+window. The window was 256 KiB, which is 512 small requests. It is now derived from the stream limit; with the old value, the test of 1,024
+lookups fails.
 
 **Reads** run on their own threads under a budget of CPU time. A lower priority was rejected, since reads take the ledger's lock and
 would hold it while preempted.

@@ -63,6 +63,26 @@ fn followers_feed_each_other_and_survive_the_loss_of_an_upstream() {
         .assert_exit(1)
         .assert_contains("accept no transactions");
 
+    cluster
+        .run_command("credential issue reader --scope read-own")
+        .assert_exit(0);
+    let config = std::fs::read_to_string(cluster.get_path("child.toml")).unwrap();
+    std::fs::write(
+        cluster.get_path("reader.toml"),
+        format!("credential = \"reader.pem\"\n{config}"),
+    )
+    .unwrap();
+    let read_balance =
+        |account| cluster.run_command(&format!("balance {account} --config reader.toml"));
+    read_balance("alice").assert_exit(0);
+    read_balance("bob").assert_contains("cannot read account bob");
+    cluster
+        .run_command("credential revoke reader")
+        .assert_exit(0);
+    wait_until("the revocation reaches the follower", || {
+        read_balance("alice").stderr.contains("has revoked")
+    });
+
     cluster.stop_node("validator-0", Signal::KILL);
     cluster.stop_node("parent", Signal::KILL);
     cluster.send_payments(100);
