@@ -22,6 +22,8 @@ use crate::PeerIndex;
 const WINDOW_TIME: Duration = Duration::from_secs(1);
 /// A quorum's round trip, twice, extends the shares by at most this much.
 const MAX_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
+/// An equal part is at least the largest batch, unless the link takes longer than this for one.
+const MAX_BATCH_TIME: Duration = Duration::from_millis(250);
 /// A block has spread when all but this share of the validators have reported it.
 const LAGGING_SHARE: f64 = 0.125;
 /// Blocks that only a quorum has reported count as spread at this share of the link rate. Byzantine
@@ -44,9 +46,10 @@ const MAX_UNSPREAD_BLOCKS: usize = 4_096;
 #[derive(Debug, Clone)]
 struct LaneWindow {
     /// By height, the held or ordered bytes that have not spread. `None` for an ordered batch that
-    /// this node lacks, which counts as the largest possible.
+    /// this node lacks, which counts as `largest_batch_bytes`.
     sizes: BTreeMap<u64, Option<u64>>,
     used_bytes: u64,
+    largest_batch_bytes: u64,
     /// The lane's part of the recently spread bytes.
     recent_bytes: f64,
     /// All that has spread since this node started.
@@ -55,16 +58,13 @@ struct LaneWindow {
     small_batches: RateLimiter,
 }
 
-fn get_charge(size: Option<u64>) -> u64 {
-    size.unwrap_or(MAX_BATCH_BYTES as u64)
-}
-
 fn get_size(header: &BatchHeader) -> u64 {
     u64::from(header.size_bytes) + BATCH_OVERHEAD_BYTES
 }
 
 impl LaneWindow {
     fn set_size(&mut self, height: u64, size: Option<u64>) {
+        let get_charge = |size: Option<u64>| size.unwrap_or(self.largest_batch_bytes);
         self.used_bytes += get_charge(size);
         self.used_bytes -= self.sizes.insert(height, size).map_or(0, get_charge);
     }
@@ -96,9 +96,12 @@ impl Windows {
         quorum: usize,
         link_bytes_per_second: f64,
     ) -> Self {
+        let largest_batch_bytes = (MAX_BATCH_BYTES as u64)
+            .min((MAX_BATCH_TIME.as_secs_f64() * link_bytes_per_second) as u64);
         let create_window = |&spread_height| LaneWindow {
             sizes: BTreeMap::new(),
             used_bytes: 0,
+            largest_batch_bytes,
             recent_bytes: 0.0,
             total_bytes: 0,
             spread_height,
@@ -173,7 +176,8 @@ impl Windows {
             WINDOW_TIME.as_secs_f64() * self.link_bytes_per_second / self.lanes.len() as f64;
         let share = self.get_log_share(header.lane.into()) * self.shared_bytes;
         let lane = &mut self.lanes[usize::from(header.lane)];
-        let is_admitted = (lane.used_bytes as f64) < equal_part.max(MAX_BATCH_BYTES as f64) + share
+        let is_admitted = (lane.used_bytes as f64)
+            < equal_part.max(lane.largest_batch_bytes as f64) + share
             && lane.total_bytes < self.max_lane_bytes
             && (header.size_bytes >= SMALL_BATCH_BYTES
                 || lane.small_batches.try_consume_tokens(now, 1));
@@ -248,11 +252,12 @@ impl Windows {
         for (lane, height) in self.lanes.iter_mut().zip(lane_heights) {
             lane.spread_height = height;
             for (_, size) in lane.sizes.extract_if(..=height, |_, _| true) {
-                lane.used_bytes -= get_charge(size);
+                let charge = size.unwrap_or(lane.largest_batch_bytes);
+                lane.used_bytes -= charge;
                 // An absent batch displaces the shares of others, but earns its lane nothing.
                 lane.recent_bytes += size.unwrap_or(0) as f64;
                 lane.total_bytes += size.unwrap_or(0);
-                charged_bytes += get_charge(size);
+                charged_bytes += charge;
             }
         }
         let recent_bytes = self.recent_bytes + charged_bytes as f64;
