@@ -59,3 +59,21 @@ Pinning saves about 12% of the CPU time, but had the worst tail: a descheduled t
 No host may command another, yet a validator must stay up while clients retry and peers catch up. A fixed wait long enough for the worst case costs minutes on every run. Each validator host instead exits once no transaction has been ordered and no history served for 4 s plus the longest bulk delay.
 
 **Defect.** A host that lagged kept measuring while the others exited, and one 13 s run on 64 hosts reported a view change at 17.0 s. The merge step knows when the last receipt arrived, and now discards later view changes and control delays.
+
+## Checks that could not fail
+
+The P4 check was skipped after any breach of Δ, and every run on 64 hosts has some. A late message shows only that one of its two ends
+was untimely, so the report now covers the late links with as few validators as a greedy choice finds, and checks each view change
+against that set. An exact minimum could be smaller, but any cover is a valid explanation, so the greedy one causes no false report.
+Sparing the leader in every case was rejected: a stalled leader sends nothing, so only part of its links show the stall.
+
+The timeouts are now shorter than Δ, so a leader can lose its view without any breach. It is excused if enough of its links had a
+message over 80 ms. On hosts where that is common, the check is therefore weak. A slow disk at the leader is not seen at all.
+
+The replay skipped a repeated serial whatever its content. It now keeps a checksum per serial, which costs about 20 bytes per payment.
+
+## How many load hosts
+
+Six hosts with 8 cores have the CPU time for 150,000 payments a second, at 55% busy. Yet the slowest 1% spent 507 ms between the
+block's timestamp and the receipt, while the validators' finality had a p99 of 77 ms, and lookups took 36 to 120 ms on average per host.
+The first guess was the log readers on those hosts, but the worst host had none. The likely limit is the packet rate of each host's tunnel.

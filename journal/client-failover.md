@@ -25,6 +25,20 @@ virtual time; `docs/api.md` has the current ones. The real runs below are single
 | A liar could refuse as overloaded just before each hedge, forever, with no penalty | By reading | A refusal after half a typical latency counts as late | Virtual time, 31 such liars: p99 154 ms after 1 s |
 | Hedges that *win* are refunded, and under overload they often win, because queues are uneven | 16 hosts, power cut at 150,000/s: 1.1 million hedges and 636,000 lookups | Under overload a hedge waits 1.5 s; see `admission-control.md` | Not rerun on hosts |
 
+## Slow validators, and where a hedge goes
+
+Virtual time, 64 validators, 1,000 payments a second, healthy commit p99 154 ms.
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| With 31 censors, half of the first hedges went to another censor | A hedge prefers validators that have committed a later payment | p99 593 ms in the first second, longest 645 | 392 and 415 |
+| A validator on a starved host is too fast for a hedge, so it was never demoted | A commit far slower than the mean of the copies sent in the same 25 ms counts as late | Not run; by construction 6 such validators keep the p99 near that of the first second | p99 203 ms in the first second, then 153 |
+| On 64 hosts, congestion at the load hosts displaced 40% of the payments, and 54% with the rule above | The late fraction is compared with the committee's median | One copy in eight delayed everywhere: 1,957 of 8,000 displaced | None |
+| The first guess of the typical latency was 3Δ, or 1.5 s at Δ = 500 ms | A constant | | Not measured apart |
+
+Not built: hedging every copy at a validator the moment it is demoted. The first payments of a fault set the p99, and they are what
+causes the demotion.
+
 ## Open
 
 - Absence has no proof, so "not found" costs f + 1 calls. A state tree ordered by name would fix that for accounts.
