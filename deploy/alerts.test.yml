@@ -1,30 +1,26 @@
+# The timing of the rules. crates/cli/tests/monitoring evaluates them on the metrics of real nodes.
 rule_files: [alerts.yml]
-evaluation_interval: 30s
+evaluation_interval: 15s
 tests:
-  - interval: 1m
+  - name: a restart raises no alert
+    interval: 15s
     input_series:
-      - { series: 'vatrena_delta_seconds{instance="a"}', values: 0.05x10 }
-      - { series: 'vatrena_quorum{instance="a"}', values: 2x10 }
-      - { series: 'vatrena_finality_age_seconds{instance="a"}', values: 0 0 0 60+60x7 }
-      - { series: 'vatrena_assembly_lag_seconds{instance="a"}', values: 0 0 0 9x7 }
-      - { series: 'vatrena_disk_size_bytes{instance="a"}', values: 100x10 }
-      - { series: 'vatrena_disk_available_bytes{instance="a"}', values: 9x10 }
-      - { series: 'vatrena_control_connected{instance="a", validator="b"}', values: 1x10 }
-      - { series: 'vatrena_control_connected{instance="a", validator="c"}', values: 1 1 1 0x7 }
-      - { series: 'vatrena_delta_breaches_total{instance="a", validator="b"}', values: 0 0 0 0+1x7 }
-      - { series: 'vatrena_lane_lag_batches{instance="a", validator="b"}', values: 1x10 }
-      - { series: 'vatrena_equivocation_evidence{instance="a", validator="b"}', values: 0 0 0 1x7 }
+      - { series: 'up{job="vatrena", instance="a"}', values: 1x20 0 1x20 }
+      - { series: 'vatrena_finding{instance="a", code="starting"}', values: 0x20 _ 3 3 0x18 }
+      - { series: 'vatrena_finding{instance="a", code="abstaining"}', values: 0x20 _ 1 1 1 0x17 }
+      - { series: 'vatrena_validator_faulty{instance="b", validator="a"}', values: 0x20 1 1 1 1 0x17 }
     promql_expr_test:
-      - expr: ALERTS{alertstate="firing"}
-        eval_time: 2m
+      - expr: count_over_time(ALERTS{alertstate="firing"}[10m])
+        eval_time: 10m
         exp_samples: []
-      - expr: count by (alertname, validator) (ALERTS{alertstate="firing"})
-        eval_time: 8m
+  - name: an intermittent fault raises alerts
+    interval: 15s
+    input_series:
+      - { series: 'vatrena_finding{instance="a", code="validator_stall"}', values: 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 }
+      - { series: 'vatrena_validator_faulty{instance="a", validator="b"}', values: 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m15s
         exp_samples:
-          - { labels: '{alertname="VatrenaNoFinality"}', value: 1 }
-          - { labels: '{alertname="VatrenaQuorumAtRisk"}', value: 1 }
-          - { labels: '{alertname="VatrenaDiskSpace"}', value: 1 }
-          - { labels: '{alertname="VatrenaValidatorAbsent", validator="c"}', value: 1 }
-          - { labels: '{alertname="VatrenaDeltaBreach", validator="b"}', value: 1 }
-          - { labels: '{alertname="VatrenaLaneLagging", validator="b"}', value: 1 }
-          - { labels: '{alertname="VatrenaEquivocation", validator="b"}', value: 1 }
+          - { labels: '{alertname="VatrenaDegraded"}', value: 1 }
+          - { labels: '{alertname="VatrenaValidatorFaulty"}', value: 1 }

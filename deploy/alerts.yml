@@ -1,4 +1,6 @@
-# Prometheus alert rules for a node scraped under the job name "vatrena".
+# Prometheus alert rules for nodes scraped under the job name "vatrena".
+# The node makes the diagnosis, so these rules agree with its status page. The value of the finding
+# metric is its impact: 1 degraded, 2 safety at risk, 3 not serving, 4 payments stopped.
 # Test them with: promtool test rules deploy/alerts.test.yml
 groups:
   - name: vatrena
@@ -9,75 +11,68 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+          action: "Read `journalctl -u vatrena`. Exit status 5 means a fork; follow docs/monitoring.md"
 
-      - alert: VatrenaNoFinality
-        expr: vatrena_finality_age_seconds > 5 + 40 * vatrena_delta_seconds
+      - alert: VatrenaPaymentsStopped
+        expr: vatrena_finding == 4
+        for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} finalizes no blocks; run vatrena status"
+          summary: "Payments have stopped, as seen by {{ $labels.instance }}: {{ $labels.code }}"
+          action: &read_status "Open http://{{ $labels.instance }}/ or run `vatrena status` for the parties and the action"
 
-      - alert: VatrenaDeltaBreach
-        expr: increase(vatrena_delta_breaches_total[2m]) > 0
-        labels: { severity: warning }
+      - alert: VatrenaNodeNotServing
+        expr: vatrena_finding == 3
+        for: 1m
+        labels: { severity: critical }
         annotations:
-          summary: "Control messages from {{ $labels.validator }} exceeded the delay bound"
+          summary: "{{ $labels.instance }} cannot serve clients: {{ $labels.code }}"
+          action: *read_status
 
-      - alert: VatrenaQuorumAtRisk
-        expr: 1 + sum without (validator) (vatrena_control_connected) <= vatrena_quorum and min without (validator) (vatrena_control_connected) == 0
+      - alert: VatrenaSafetyAtRisk
+        expr: vatrena_finding == 2
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} reaches no more than a quorum of validators"
+          summary: "{{ $labels.instance }} sees the fault tolerance or a key at risk: {{ $labels.code }}"
+          action: *read_status
 
-      - alert: VatrenaValidatorAbsent
-        expr: vatrena_control_connected == 0
-        for: 2m
+      # A finding that is present half of the time counts, so that an intermittent one is not missed.
+      - alert: VatrenaDegraded
+        expr: quantile_over_time(0.5, vatrena_finding[4m]) == 1
         labels: { severity: warning }
+        for: 1m
         annotations:
-          summary: "{{ $labels.validator }} is not connected"
+          summary: "{{ $labels.instance }} needs attention: {{ $labels.code }}"
+          action: *read_status
 
-      - alert: VatrenaNotVoting
-        expr: vatrena_voting == 0
-        for: 5m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.instance }} does not vote"
-
-      - alert: VatrenaLeaderChurn
-        expr: delta(vatrena_view[10m]) > 5
-        labels: { severity: warning }
-        annotations:
-          summary: "The leader changed more than 5 times in 10 minutes"
-
-      - alert: VatrenaLaneLagging
-        expr: vatrena_lane_lag_batches > 0 and ignoring (validator) vatrena_assembly_lag_seconds > 2
+      - alert: VatrenaValidatorFaulty
+        expr: avg_over_time(vatrena_validator_faulty[4m]) > 0.5
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} lacks finalized batches of {{ $labels.validator }}"
+          summary: "{{ $labels.validator }} uses one of the tolerated faults, as seen by {{ $labels.instance }}"
+          action: *read_status
 
-      - alert: VatrenaExecutionLagging
-        expr: vatrena_execution_lag_seconds > 10
-        for: 1m
+      # Counters catch what is too short for a scrape to see.
+      - alert: VatrenaDeltaBreach
+        expr: increase(vatrena_delta_breaches_total[2m]) + increase(vatrena_message_gaps_total[2m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "Execution on {{ $labels.instance }} trails its log"
+          summary: "{{ $labels.validator }} missed the delay bound, as seen by {{ $labels.instance }}"
+          action: "Ask that member to check its link and CPU. If most validators are named, check this host's link"
 
-      - alert: VatrenaEquivocation
-        expr: vatrena_equivocation_evidence > 0
-        labels: { severity: critical }
+      - alert: VatrenaNodePaused
+        expr: increase(vatrena_control_stalls_total[2m]) > 0
+        labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.validator }} signed conflicting proposals; see data/evidence"
+          summary: "{{ $labels.instance }} did not run for longer than the delay bound"
+          action: "Check the host for a paused virtual machine, swapping, a CPU limit or CPU starvation"
 
-      - alert: VatrenaDuplicateKey
-        expr: increase(vatrena_duplicate_connections_total[5m]) > 10
-        labels: { severity: critical }
-        annotations:
-          summary: "Two processes use the key of {{ $labels.validator }}"
-
-      - alert: VatrenaDiskSpace
-        expr: vatrena_disk_available_bytes < 0.1 * vatrena_disk_size_bytes or predict_linear(vatrena_disk_available_bytes[30m], 6 * 3600) < 0
+      - alert: VatrenaDiskFillingUp
+        expr: vatrena_disk_available_bytes < 6 * 3600 * rate(vatrena_log_bytes_total[30m])
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The data disk of {{ $labels.instance }} is under 10% or full within 6 hours"
+          summary: "At the present load, the data disk of {{ $labels.instance }} is full within 6 hours"
+          action: "Move sealed segments away with `vatrena archive`, or enlarge the disk"

@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
+use futures_util::future::Either;
 use hyper::{Request, Response, body::Incoming, server::conn::http2, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::{
@@ -29,6 +30,7 @@ use crate::{
     buffers::ChargedBody,
     fair_pool::{Holder, Lease},
     service::LedgerService,
+    standard_services::{is_health_call, is_standard_call},
 };
 
 /// How long a connection may stay without a valid credential.
@@ -48,7 +50,7 @@ const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// Above the transaction limit, so that a slightly oversized one is refused and its stream survives.
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
-const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
+pub(crate) const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
 const METHODS: [&str; 7] = [
     "Submit",
     "GetCertificate",
@@ -113,7 +115,7 @@ pub(crate) async fn serve_connection(
         .map_or(Ok(()), close_connection)
 }
 
-/// Answers every call of a client without a valid credential with the reason, and never succeeds then.
+/// Answers every call but a health check of a client without a valid credential with the reason, and never succeeds then.
 async fn authenticate_client(
     api: &ApiState,
     stream: std::net::TcpStream,
@@ -142,9 +144,13 @@ async fn authenticate_client(
     };
     let metrics = api.context.metrics.clone();
     let reason = status.message().to_owned();
+    let routes = api.standard_services.routes.clone();
     let refuse_call = move |request: Request<Incoming>| {
+        if is_health_call(&request) {
+            return Either::Left(routes.clone().call(request));
+        }
         metrics.count_call(find_method(&request), status.code());
-        std::future::ready(Ok::<_, Infallible>(status.clone().into_http::<Body>()))
+        Either::Right(std::future::ready(Ok(status.clone().into_http::<Body>())))
     };
     http2::Builder::new(TokioExecutor::new())
         .initial_connection_window_size(u32::from(u16::MAX))
@@ -156,6 +162,9 @@ async fn authenticate_client(
 }
 
 fn find_method<B>(request: &Request<B>) -> &'static str {
+    if is_standard_call(request) {
+        return "standard";
+    }
     let name = request.uri().path().strip_prefix("/vatrena.v1.Ledger/");
     METHODS
         .into_iter()
@@ -171,6 +180,7 @@ async fn serve_calls(
 ) -> Result<Option<&'static str>> {
     let server = LedgerServer::new(LedgerService::new(api.clone(), connection.clone()));
     let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
+    let routes = api.standard_services.routes.clone();
     let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
         let method = find_method(&request);
         let limit_bytes = if method == "Submit" {
@@ -181,10 +191,11 @@ async fn serve_calls(
         caller.lease.record_activity();
         let validity = caller.principal.check_validity();
         let call = validity.map(|()| {
-            server
-                .clone()
-                .max_decoding_message_size(limit_bytes)
-                .call(request)
+            if is_standard_call(&request) {
+                return Either::Left(routes.clone().call(request));
+            }
+            let mut server = server.clone().max_decoding_message_size(limit_bytes);
+            Either::Right(server.call(request))
         });
         let metrics = metrics.clone();
         async move {

@@ -33,6 +33,7 @@ mod screening;
 mod service;
 mod session;
 mod settlements;
+mod standard_services;
 mod submit_stream;
 mod tls;
 mod window;
@@ -40,6 +41,7 @@ mod window;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use vatrena_execution::Settlements;
 
 use self::{
@@ -56,6 +58,7 @@ use self::{
     read_pool::ReadPool,
     session::CertificateGroups,
     settlements::CommittedBatches,
+    standard_services::StandardServices,
     tls::TlsAcceptor,
 };
 pub use self::{
@@ -91,6 +94,7 @@ struct ApiState {
     sealed_batches: SealedBatches,
     committed_batches: CommittedBatches,
     log_permits: LogPermits,
+    standard_services: StandardServices,
     shards: Vec<tokio::runtime::Handle>,
 }
 
@@ -128,6 +132,8 @@ pub fn start_threads(
         sealed_batches: SealedBatches::default(),
         committed_batches: CommittedBatches::default(),
         log_permits: LogPermits::default(),
+        standard_services: (StandardServices::new().now_or_never())
+            .expect("nothing else holds the new reporter's lock")?,
         shards: runtimes
             .iter()
             .map(|runtime| runtime.handle().clone())

@@ -3,7 +3,7 @@
 use std::{
     hash::{BuildHasher, RandomState},
     io,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::Arc,
     time::Duration,
 };
@@ -11,16 +11,16 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::TcpListener,
     runtime::{Builder, Runtime},
     sync::Semaphore,
     time::{Instant, sleep, sleep_until},
 };
 use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_network::bind_tcp_listener;
 
 use crate::{ApiState, connection::serve_connection, fair_pool::FairPool};
 
-const LISTEN_BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Connections that have not presented a valid credential. The address with the most loses one first.
 const MAX_HANDSHAKES: usize = 4_096;
@@ -96,7 +96,8 @@ pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
     let address = context.config.api_listen;
     let listener = {
         let _guard = api.shards[0].enter();
-        bind_listener(address).with_context(|| format!("cannot listen on api_listen {address}"))?
+        (bind_tcp_listener(address).and_then(TcpListener::from_std))
+            .with_context(|| format!("cannot listen on api_listen {address}"))?
     };
     api.shards[0].spawn(api.buffer_budget.clone().enforce_limit());
     api.shards[0].spawn(accept_connections(api.clone(), listener));
@@ -111,17 +112,6 @@ pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
             })?;
     }
     Ok(())
-}
-
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()?
-    } else {
-        TcpSocket::new_v6()?
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
 
 async fn accept_connections(api: Arc<ApiState>, listener: TcpListener) {

@@ -104,7 +104,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let mut certified_height = api.settlements.subscribe_height();
     let state_height = api.settlements.subscribe_state_height();
     let mut has_caught_up = false;
-    let mut review_at = Instant::now();
+    let (mut review_at, mut was_serving) = (Instant::now(), false);
     while !api.context.supervisor.is_stopping() {
         // Read first, so that the ledger includes every revocation up to it.
         let height = *certified_height.borrow_and_update();
@@ -132,7 +132,10 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
             review_at = Instant::now() + REVIEW_INTERVAL;
             api.disk_shortage
                 .measure_free_space(&config.data_directory, config.min_free_disk_mib);
-            publish_report(api);
+            let is_serving = publish_report(api);
+            if std::mem::replace(&mut was_serving, is_serving) != is_serving {
+                runtime.block_on(api.standard_services.report_health(is_serving));
+            }
         }
         _ = runtime.block_on(async {
             tokio::time::timeout(STOP_CHECK_INTERVAL, certified_height.changed()).await
@@ -147,9 +150,12 @@ fn find_timestamp(api: &ApiState, height: u64) -> Option<u64> {
     Some(block.get_certificate().statement.timestamp_ms)
 }
 
-fn publish_report(api: &ApiState) {
+/// Returns whether the node serves reads, and submissions unless it is a follower.
+fn publish_report(api: &ApiState) -> bool {
     let submission_refusal = api.get_submission_refusal().map(|refusal| refusal.message);
     let read_refusal = api.freshness.check_node().err();
+    let is_serving = read_refusal.is_none()
+        && (submission_refusal.is_none() || !api.context.role.is_validator());
     let connection_count = api.connections.get_lease_count() as u64;
     let log_stream_count = api.log_permits.get_stream_count() as u64;
     api.context.metrics.update_report(|report| {
@@ -158,4 +164,5 @@ fn publish_report(api: &ApiState) {
         report.submission_refusal = submission_refusal;
         report.read_refusal = read_refusal.map(|status| status.message().to_owned());
     });
+    is_serving
 }

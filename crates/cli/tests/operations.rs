@@ -3,9 +3,8 @@
 mod harness;
 
 use std::path::Path;
-use std::time::Duration;
 
-use harness::{Devnet, PORTS_PER_NODE, Signal, reserve_ports, run_command, wait_until};
+use harness::{Devnet, PORTS_PER_NODE, reserve_ports, run_command};
 
 const DESCRIPTORS: &str = "bank-a/descriptor.toml bank-b/descriptor.toml";
 
@@ -61,56 +60,10 @@ fn probe_names_the_missing_member() {
 }
 
 #[test]
-fn status_names_the_validators_that_stall_the_network() {
-    let devnet = Devnet::start(3);
-    let run_status = || devnet.run_command("status --dir validator-0");
-    wait_until("validator 0 is ready", || run_status().exit_code == Some(0));
-    let report = devnet
-        .run_command("status --dir validator-0 --json")
-        .parse_json();
-    let get_name = |index: usize| report["members"][index]["name"].as_str().unwrap();
-
-    for index in [1, 2] {
-        devnet.signal_validator(index, Signal::STOP);
-    }
-    let expected = format!(
-        "these validators are down: {}, {}.",
-        get_name(1),
-        get_name(2)
-    );
-    wait_until("the stall is explained", || {
-        run_status().stdout.contains(&expected)
-    });
-    run_status().assert_exit(1);
-    for index in [1, 2] {
-        devnet.signal_validator(index, Signal::CONT);
-    }
-    wait_until("validator 0 is ready again", || {
-        run_status().exit_code == Some(0)
-    });
-}
-
-#[test]
 fn evidence_refuses_another_kind_of_file() {
     let devnet = Devnet::start(1);
     devnet
         .run_command("evidence --genesis genesis.toml client.toml")
         .assert_exit(1)
         .assert_contains("client.toml");
-}
-
-#[test]
-fn status_names_a_validator_that_pauses_without_disconnecting() {
-    let devnet = Devnet::start(3);
-    wait_until("a warning names the paused validator", || {
-        devnet.signal_validator(1, Signal::STOP);
-        std::thread::sleep(Duration::from_millis(300));
-        devnet.signal_validator(1, Signal::CONT);
-        std::thread::sleep(Duration::from_millis(300));
-        let status = devnet.run_command("status --dir validator-0").stdout;
-        status.contains("Paused or short of CPU: member-1")
-            || status
-                .lines()
-                .any(|line| line.contains("Late:") && line.contains("member-1"))
-    });
 }

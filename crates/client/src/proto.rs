@@ -9,6 +9,9 @@ use vatrena_types::{Claim, PaymentId};
 
 tonic::include_proto!("vatrena.v1");
 
+/// The encoded `FileDescriptorSet` of `ledger.proto`, for gRPC reflection.
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
 /// Metadata key of `Submit` that names the stream's certificate group.
 pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 

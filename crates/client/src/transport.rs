@@ -84,13 +84,22 @@ impl Endpoint {
 
     /// Opens a connection, which stays open until the client and all its calls are dropped.
     pub async fn connect(&self) -> Result<RpcClient, NodeError> {
+        let origin = http::Uri::from_static("https://vatrena");
+        Ok(LedgerClient::with_origin(
+            self.open_channel().await?,
+            origin,
+        ))
+    }
+
+    /// Like [`Self::connect`], for the node's other services, such as gRPC health.
+    pub async fn open_channel(&self) -> Result<Http2Channel, NodeError> {
         let result = tokio::time::timeout(CONNECT_TIMEOUT, self.perform_handshakes()).await;
         let result = result
             .unwrap_or_else(|_| Err(format!("no handshake within {CONNECT_TIMEOUT:?}").into()));
         result.map_err(|error| NodeError::Connection(format!("{}: {error}", self.address)))
     }
 
-    async fn perform_handshakes(&self) -> Result<RpcClient, Box<dyn Error + Send + Sync>> {
+    async fn perform_handshakes(&self) -> Result<Http2Channel, Box<dyn Error + Send + Sync>> {
         let stream = TcpStream::connect(&self.address).await?;
         configure_socket(&stream)?;
         let connector = self.connector.get_or_init(|| {
@@ -110,10 +119,7 @@ impl Endpoint {
             .await?;
         // A failure of the connection also fails every call on it, which reports the cause.
         tokio::spawn(connection);
-        Ok(LedgerClient::with_origin(
-            Http2Channel(sender),
-            http::Uri::from_static("https://vatrena"),
-        ))
+        Ok(Http2Channel(sender))
     }
 }
 

@@ -200,6 +200,8 @@ pub struct ConsensusStatus {
     /// The peers that have finished start-up and were heard within 3Δ.
     pub live_peers: ValidatorSet,
     pub timely_peers: ValidatorSet,
+    /// The peers whose last heartbeat said that they abstain in this view.
+    pub abstaining_peers: ValidatorSet,
     /// The leaders that this instance has seen equivocate.
     pub equivocators: ValidatorSet,
     /// The number of headers in memory.

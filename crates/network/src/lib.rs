@@ -28,6 +28,7 @@ mod frame;
 pub mod fuzzing;
 mod grant;
 mod hooks;
+mod listen;
 mod mesh;
 mod pacer;
 mod peer;
@@ -49,6 +50,7 @@ pub use config::{
 pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
+pub use listen::bind_tcp_listener;
 pub use mesh::{Event, Mesh, Waker};
 pub use peer::PeerStatistics;
 

@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 
 use crate::clock::Clock;
 
-pub(crate) const PROBE_BYTES: usize = 32;
+pub(crate) const PROBE_BYTES: usize = 40;
 
 /// The rate at which a minimum transit time rises, so that it follows the drift between two clocks.
 const MAX_DRIFT_PPM: i128 = 200;
 /// Probes that are answered at once, so that a new connection has an estimate after one round trip.
 const IMMEDIATE_REPLY_COUNT: u32 = 2;
 
-/// Four little-endian 64-bit fields.
+/// Five little-endian 64-bit fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Probe {
     sent_at_us: u64,
@@ -26,6 +26,8 @@ pub(crate) struct Probe {
     echo_received_at_us: u64,
     /// The bytes per second that the sender accepts from the receiver. 0 on the wire is no limit.
     pub(crate) grant: Option<NonZeroU64>,
+    /// The sender's [`Clock::read_origin_unix_us`]. For monitoring only.
+    origin_unix_us: u64,
 }
 
 impl Probe {
@@ -36,6 +38,7 @@ impl Probe {
             self.echo_sent_at_us,
             self.echo_received_at_us,
             grant,
+            self.origin_unix_us,
         ];
         std::array::from_fn(|index| fields[index / 8].to_le_bytes()[index % 8])
     }
@@ -47,6 +50,7 @@ impl Probe {
             echo_sent_at_us: get_field(1),
             echo_received_at_us: get_field(2),
             grant: NonZeroU64::new(get_field(3)),
+            origin_unix_us: get_field(4),
         }
     }
 }
@@ -92,6 +96,7 @@ pub(crate) struct Prober {
     unanswered: Option<(u64, u64)>,
     received_count: u32,
     estimate: Option<Estimate>,
+    peer_origin_unix_us: u64,
 }
 
 impl Prober {
@@ -116,12 +121,14 @@ impl Prober {
             echo_sent_at_us,
             echo_received_at_us,
             grant,
+            origin_unix_us: clock.read_origin_unix_us(),
         }
     }
 
     pub(crate) fn handle_probe(&mut self, probe: Probe, now: Instant, clock: Clock) {
         let now_us = clock.get_time_us(now);
         self.unanswered = Some((probe.sent_at_us, now_us));
+        self.peer_origin_unix_us = probe.origin_unix_us;
         self.received_count = self.received_count.saturating_add(1);
         if !(1..=now_us).contains(&probe.echo_sent_at_us)
             || probe.echo_received_at_us > probe.sent_at_us
@@ -178,6 +185,13 @@ impl Prober {
             outbound, inbound, ..
         } = self.estimate?;
         Some(((outbound.minimum_us - inbound.minimum_us) / 2) as i64)
+    }
+
+    /// Returns the peer's wall clock minus the own one.
+    pub(crate) fn get_wall_offset_ms(&self, clock: Clock) -> Option<i64> {
+        let origins_us =
+            i128::from(self.peer_origin_unix_us) - i128::from(clock.read_origin_unix_us());
+        Some(((origins_us + i128::from(self.get_offset_us()?)) / 1_000) as i64)
     }
 
     pub(crate) fn take_queueing_delay(&mut self) -> Option<QueueingDelay> {
@@ -238,9 +252,11 @@ mod tests {
                 echo_sent_at_us: 1,
                 echo_received_at_us,
                 grant: None,
+                origin_unix_us: sent_at_us,
             };
             prober.handle_probe(probe, now, Clock::new(now));
             assert_eq!(prober.get_round_trip(), Some(Duration::ZERO));
+            assert!(prober.get_wall_offset_ms(Clock::new(now)).is_some());
             assert!(prober.get_offset_us().is_some() && prober.take_queueing_delay().is_some());
         }
     }

@@ -13,10 +13,10 @@ use socket2::{Domain, SockRef, Type};
 use crate::config::{MeshConfig, Plane};
 use crate::error::ConnectionError;
 use crate::hooks::Link;
+use crate::listen::bind_with_options;
 use crate::socket_options::{check_buffer_sizes, configure_socket};
 
 pub(crate) const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
-const LISTEN_BACKLOG: i32 = 4096;
 
 /// The options precede the TCP handshake, which fixes the window scale and starts congestion control.
 fn create_socket(address: SocketAddr, config: &MeshConfig) -> io::Result<socket2::Socket> {
@@ -30,14 +30,14 @@ fn create_socket(address: SocketAddr, config: &MeshConfig) -> io::Result<socket2
 }
 
 pub(crate) fn bind_listener(address: SocketAddr, config: &MeshConfig) -> io::Result<TcpListener> {
-    let socket = create_socket(address, config)?;
-    if config.plane == Plane::Control {
-        check_buffer_sizes(&SockRef::from(&socket))?;
-    }
-    socket.set_reuse_address(true)?;
-    socket.bind(&address.into())?;
-    socket.listen(LISTEN_BACKLOG)?;
-    Ok(TcpListener::from_std(socket.into()))
+    let listener = bind_with_options(address, |socket, address| {
+        configure_socket(&SockRef::from(socket), address, config)?;
+        match config.plane {
+            Plane::Control => check_buffer_sizes(&SockRef::from(socket)),
+            Plane::Bulk => Ok(()),
+        }
+    })?;
+    Ok(TcpListener::from_std(listener))
 }
 
 /// Starts to connect. The stream becomes writable when the attempt has ended.

@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
+use tokio::signal::unix::{SignalKind, signal};
 use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, read_checksummed, write_checksummed};
@@ -135,10 +136,17 @@ pub fn run_node(directory: &Path, hooks: Hooks, handle_start: impl FnOnce(&Node)
         .enable_all()
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
+    let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let node = Node::start_threads(directory, hooks)?;
     handle_start(&node);
     runtime.block_on(async {
+        let ignore_hangups = async {
+            while hangups.recv().await.is_some() {
+                tracing::info!("ignoring SIGHUP; a change to node.toml needs a restart");
+            }
+        };
         tokio::select! {
+            () = ignore_hangups => {}
             () = signals.wait_for_signal() => tracing::info!("stopping on a signal"),
             () = node.supervisor.wait_for_stop() => {}
         }

@@ -1,6 +1,9 @@
 //! Gauges and counters that the threads of a node publish to operators. No thread acts on them.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use parking_lot::Mutex;
 pub use vatrena_runtime::Gauge;
@@ -17,6 +20,38 @@ pub struct LaneStatus {
     pub finalized_height: Gauge,
     pub assembled_height: Gauge,
     pub fork_count: Gauge,
+}
+
+/// The bulk connection to one peer, which may be a follower.
+#[derive(Debug, Clone, Default)]
+pub struct BulkLinkStatus {
+    pub is_connected: bool,
+    pub clock_offset_ms: Option<i64>,
+    pub last_error: Option<String>,
+}
+
+/// Transactions by the second of their block's timestamp, so that catch-up is not taken for load.
+#[derive(Debug, Default)]
+pub struct Throughput(Mutex<BTreeMap<u64, u64>>);
+
+impl Throughput {
+    const HISTORY_SECONDS: u64 = 60;
+
+    pub fn record_block(&self, timestamp_ms: u64, transaction_count: u64) {
+        let mut counts = self.0.lock();
+        *counts.entry(timestamp_ms / 1_000).or_default() += transaction_count;
+        if counts.len() as u64 > 2 * Self::HISTORY_SECONDS {
+            counts.pop_first();
+        }
+    }
+
+    /// Returns the counts of the whole seconds before `unix_time_ms`, oldest first.
+    pub fn list_rates(&self, unix_time_ms: u64) -> Vec<u64> {
+        let (counts, end) = (self.0.lock(), unix_time_ms / 1_000);
+        (end.saturating_sub(Self::HISTORY_SECONDS)..end)
+            .map(|second| counts.get(&second).copied().unwrap_or(0))
+            .collect()
+    }
 }
 
 /// Each field is written by the thread named in its section.
@@ -37,6 +72,9 @@ pub struct Status {
     /// Counted since the process started.
     pub assembled_transaction_count: Gauge,
     pub assembled_bytes: Gauge,
+    pub throughput: Throughput,
+    /// By peer index.
+    pub bulk_links: Mutex<Vec<BulkLinkStatus>>,
     pub bulk_bytes_sent: Gauge,
     pub bulk_bytes_received: Gauge,
 

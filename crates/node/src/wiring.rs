@@ -201,7 +201,7 @@ pub(crate) fn start_subsystems(
         secret_key: secret_key.clone(),
         role: role.clone(),
         log: log.clone(),
-        own_lane,
+        own_lane: own_lane.clone(),
         finalized_blocks,
         finalized_height,
         executed_height,
@@ -218,7 +218,9 @@ pub(crate) fn start_subsystems(
         genesis: genesis.clone(),
         committee: committee.clone(),
         role: role.clone(),
+        peers: peers.clone(),
         log: log.clone(),
+        own_lane,
         status: status.clone(),
     }))
 }

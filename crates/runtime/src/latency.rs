@@ -1,6 +1,6 @@
 //! Statistics of a duration: a histogram since start-up, and a short history by second.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +65,10 @@ impl LatencyStatistics {
         is_breach && second.breach_count == 1
     }
 
-    /// Merges the seconds of the history from `unix_time_s` on.
-    pub fn summarize_since(&self, unix_time_s: u64) -> LatencySecond {
-        let seconds = self
-            .history
-            .iter()
-            .filter(|second| second.unix_time_s >= unix_time_s);
+    /// Merges the seconds of the history that are in `range_s`.
+    pub fn summarize_seconds(&self, range_s: RangeInclusive<u64>) -> LatencySecond {
+        let unix_time_s = *range_s.start();
+        let seconds = (self.history.iter()).filter(|second| range_s.contains(&second.unix_time_s));
         seconds.fold(
             LatencySecond {
                 unix_time_s,
@@ -122,7 +120,7 @@ mod tests {
             breach_count: 1,
             max_us: 60_000,
         };
-        assert_eq!(statistics.summarize_since(2), expected);
+        assert_eq!(statistics.summarize_seconds(2..=9), expected);
     }
 
     #[test]

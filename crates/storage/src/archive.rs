@@ -3,6 +3,7 @@
 //! Readers follow the links, so the log stays complete for clients, peers and `audit`. Sealed
 //! segments are immutable and each link replaces its file atomically, so the node can keep running.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::symlink;
@@ -39,6 +40,19 @@ pub fn list_sealed_segments(directory: &Path, keep_count: usize) -> Result<Vec<S
         }
     }
     Ok(segments)
+}
+
+/// Lists the archive directories of the store in `directory` in which the newest archived segment
+/// cannot be found. It blocks for as long as an archive's file system does.
+pub fn list_unavailable_archives(directory: &Path) -> Result<Vec<PathBuf>> {
+    let files = RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files;
+    let targets = (files.list_numbers()?.into_iter())
+        .filter_map(|number| fs::read_link(files.get_path(number)).ok());
+    let mut newest_targets: BTreeMap<_, _> = targets
+        .filter_map(|target| Some((target.parent()?.to_owned(), target)))
+        .collect();
+    newest_targets.retain(|_, target| !target.exists());
+    Ok(newest_targets.into_keys().collect())
 }
 
 /// Copies `segment` into `archive_directory`, compares the copy, and replaces the segment with a

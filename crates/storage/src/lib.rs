@@ -40,7 +40,9 @@ pub mod sequence_index;
 pub mod snapshot_store;
 mod wal;
 
-pub use archive::{SealedSegment, archive_segment, list_sealed_segments};
+pub use archive::{
+    SealedSegment, archive_segment, list_sealed_segments, list_unavailable_archives,
+};
 pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};

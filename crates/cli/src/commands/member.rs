@@ -88,12 +88,14 @@ fn parse_host(text: &str) -> Result<Host> {
         Ok(IpAddr::V4(address)) if address.is_loopback() => (text.to_owned(), address.into()),
         Ok(IpAddr::V6(address)) if address.is_loopback() => (format!("[{text}]"), address.into()),
         Ok(IpAddr::V6(_)) => (format!("[{text}]"), Ipv6Addr::UNSPECIFIED.into()),
-        _ => {
+        Ok(IpAddr::V4(_)) => (text.to_owned(), Ipv4Addr::UNSPECIFIED.into()),
+        // A name may resolve to either family, and `[::]` accepts both.
+        Err(_) => {
             ensure!(
                 is_valid_host(text),
                 "expected a DNS name or an IP address without a port"
             );
-            (text.to_owned(), Ipv4Addr::UNSPECIFIED.into())
+            (text.to_owned(), Ipv6Addr::UNSPECIFIED.into())
         }
     };
     Ok(Host {

@@ -1,6 +1,7 @@
 //! `vatrena status`: says whether a node and its network are healthy, and if not, why.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::cmp::Reverse;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use vatrena_node::config::{NodeConfig, NodeDirectory};
 use vatrena_node::control::Phase;
 use vatrena_node::operator::{
-    RECENT_SECONDS, STATUS_VERSION, Severity, StatusReport, summarize_recent,
+    MemberReport, RECENT_SECONDS, STATUS_VERSION, StatusReport, format_milliseconds,
 };
 
 use crate::output::{Exit, print_line};
@@ -43,15 +44,15 @@ impl NodeSelection {
         };
         let address =
             NodeConfig::read_file(&NodeDirectory(directory).get_config_path())?.operator_listen;
-        Ok(match address {
-            _ if !address.ip().is_unspecified() => address,
-            SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
-            SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
+        // A listener on `[::]` accepts IPv4 too.
+        Ok(match address.ip().is_unspecified() {
+            true => (Ipv4Addr::LOCALHOST, address.port()).into(),
+            false => address,
         })
     }
 }
 
-/// Exits with an error if the node has a critical finding.
+/// Exits with an error if the node is not ready.
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let address = arguments.node.find_address()?;
     let report = fetch_report(address)
@@ -61,16 +62,12 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     } else {
         print_summary(&report)?;
         print_members(&report)?;
+        print_upstreams(&report)?;
         print_findings(&report)?;
     }
-    let is_critical = report
-        .findings
-        .iter()
-        .any(|finding| finding.severity == Severity::Critical);
-    Ok(if is_critical {
-        Exit::Error
-    } else {
-        Exit::Success
+    Ok(match report.verdict.is_ready() {
+        true => Exit::Success,
+        false => Exit::Error,
     })
 }
 
@@ -84,13 +81,13 @@ fn fetch_report(address: SocketAddr) -> Result<StatusReport> {
         .new_agent()
         .get(format!("http://{address}/status"))
         .call()?;
-    let report: StatusReport = serde_json::from_str(&response.body_mut().read_to_string()?)?;
-    let version = report.version;
+    let document: serde_json::Value = serde_json::from_str(&response.body_mut().read_to_string()?)?;
+    let version = &document["version"];
     ensure!(
-        version == STATUS_VERSION,
+        *version == STATUS_VERSION,
         "the report has version {version}, expected {STATUS_VERSION}"
     );
-    Ok(report)
+    Ok(serde_json::from_value(document)?)
 }
 
 fn print_summary(report: &StatusReport) -> Result<()> {
@@ -100,7 +97,7 @@ fn print_summary(report: &StatusReport) -> Result<()> {
             .get(usize::from(index))
             .map_or("?", |member| &member.name)
     };
-    let phase = match report.control.as_ref().map(|control| control.phase) {
+    let phase = match report.get_phase() {
         None => "following",
         Some(Phase::Starting) => "starting",
         Some(Phase::ChangingView) => "changing view",
@@ -112,72 +109,87 @@ fn print_summary(report: &StatusReport) -> Result<()> {
         "{own_name} of {:?} is {phase}",
         report.network_name
     ))?;
+    if let Some(leader_name) = report.get_leader_name() {
+        print_line(format_args!("view {}, led by {leader_name}", report.view))?;
+    }
     print_line(format_args!(
-        "view {}, led by {}",
-        report.view,
-        get_name(report.leader)
-    ))?;
-    print_line(format_args!(
-        "height {} finalized, {} stored, {} executed; {} transactions/s\n",
+        "height {} finalized, {} stored, {} executed, {} settled; {} transactions/s",
         report.finalized.height,
         report.assembled.height,
         report.executed.height,
+        report.certified_height,
         report.throughput_history.last().unwrap_or(&0)
-    ))
+    ))?;
+    if let Some(tolerance) = &report.tolerance {
+        print_line(format_args!(
+            "{} faulty, {} tolerated: {} down, {} untimely, {} proven Byzantine",
+            tolerance.count_faulty(),
+            tolerance.tolerated_count,
+            tolerance.down_count,
+            tolerance.untimely_count,
+            tolerance.byzantine_count
+        ))?;
+        print_line(format_args!(
+            "worst delay of the others in {RECENT_SECONDS} s: {}, against Δ = {} ms",
+            format_microseconds(tolerance.worst_timely_delay_us),
+            report.delta_ms
+        ))?;
+    }
+    print_line("")
 }
 
+/// Lists the other validators, worst first.
 fn print_members(report: &StatusReport) -> Result<()> {
-    let delay_heading = format!(
-        "worst delay of {RECENT_SECONDS} s (Δ = {} ms)",
-        report.delta_ms
-    );
+    let mut members: Vec<_> = (report.iter_control_links())
+        .filter_map(|(index, _)| report.members.get(index))
+        .collect();
+    members.sort_by_key(|member| {
+        Reverse((member.state, member.recent_gap_ms, member.recent_delay_us))
+    });
+    let format_row = |member: &MemberReport| {
+        [
+            member.name.clone(),
+            member.state.to_string(),
+            format_microseconds(member.recent_delay_us),
+            match member.recent_gap_ms {
+                0 => "-".to_owned(),
+                gap_ms => format_milliseconds(gap_ms),
+            },
+            (member.clock_offset_ms)
+                .map_or("-".to_owned(), |offset_ms| format!("{offset_ms:+} ms")),
+            format_microseconds(member.bulk_round_trip_us),
+            member.lane_lag.to_string(),
+        ]
+    };
     let headings = [
         "validator",
-        "control",
-        &delay_heading,
-        "breaches",
+        "state",
+        "worst delay",
+        "silence",
+        "clock",
         "bulk round trip",
         "lane lag",
     ];
-    let rows = report.iter_control_links().filter_map(|(index, link)| {
-        let (member, recent) = (
-            report.members.get(index)?,
-            summarize_recent(report, &link.delay),
-        );
-        Some([
-            member.name.clone(),
-            if link.is_connected { "up" } else { "down" }.to_owned(),
-            format_microseconds((recent.count > 0).then_some(recent.max_us)),
-            link.delay.breach_count.to_string(),
-            format_microseconds(
-                member
-                    .bulk_round_trip_us
-                    .filter(|_| member.is_bulk_connected),
-            ),
-            member.lane_lag.to_string(),
-        ])
-    });
-    print_table(headings, rows.collect())?;
-    for (index, link) in report
-        .iter_control_links()
-        .filter(|(_, link)| !link.is_connected)
-    {
-        if let (Some(member), Some(error)) = (report.members.get(index), &link.last_error) {
-            print_line(format_args!("{}: {error}", member.name))?;
-        }
-    }
-    Ok(())
+    print_table(headings, members.into_iter().map(format_row).collect())
 }
 
+fn print_upstreams(report: &StatusReport) -> Result<()> {
+    let rows = report.upstreams.iter().map(|upstream| {
+        let state = if upstream.is_connected {
+            "connected"
+        } else {
+            "down"
+        };
+        [&upstream.name, &upstream.address, state].map(str::to_owned)
+    });
+    print_table(["upstream", "address", "state"], rows.collect())
+}
+
+/// Comes last, where it stays visible below a long table.
 fn print_findings(report: &StatusReport) -> Result<()> {
-    if report.findings.is_empty() {
-        return print_line("\nhealthy");
-    }
-    report
-        .findings
-        .iter()
-        .try_for_each(|finding| match finding.severity {
-            Severity::Critical => print_line(format_args!("\ncritical: {finding}")),
-            Severity::Warning => print_line(format_args!("\nwarning: {finding}")),
-        })
+    print_line(format_args!(
+        "\n{}",
+        report.verdict.get_title().to_lowercase()
+    ))?;
+    (report.findings.iter()).try_for_each(|finding| print_line(format_args!("\n{finding}")))
 }

@@ -101,6 +101,10 @@ impl Process {
         fs::read_to_string(&self.output_path).unwrap()
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn is_running(&mut self) -> bool {
         self.child.try_wait().unwrap().is_none()
     }

@@ -245,6 +245,7 @@ impl Consensus {
             finalized_height: self.finality.tip.height,
             live_peers: self.peers.get_live(),
             timely_peers: self.peers.get_timely(),
+            abstaining_peers: self.view.abstaining_peers,
             equivocators: self.peers.equivocators,
             header_count: self.headers.get_header_count(),
         }

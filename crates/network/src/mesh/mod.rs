@@ -211,6 +211,12 @@ impl Mesh {
         ))
     }
 
+    /// Returns the wall clock that the peer reports, minus the own one.
+    pub fn get_clock_offset_ms(&self, peer: usize) -> Option<i64> {
+        let prober = &self.get_connection(peer)?.prober;
+        prober.get_wall_offset_ms(self.shared.clock)
+    }
+
     pub fn get_statistics(&self, peer: usize) -> PeerStatistics {
         self.peers[peer].get_statistics()
     }

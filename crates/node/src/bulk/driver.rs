@@ -28,7 +28,7 @@ use super::{
     verifier::has_valid_transactions,
     writer::{IndexedBlock, WriteJob},
 };
-use crate::chain::StoredHeaders;
+use crate::{chain::StoredHeaders, status::BulkLinkStatus};
 
 /// How often round trips, watches and gauges are refreshed.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -276,6 +276,10 @@ impl Driver {
                 .add(header.transaction_count.into());
             status.assembled_bytes.add(header.size_bytes.into());
         }
+        let counts = batches
+            .iter()
+            .map(|(signed, _)| u64::from(signed.header.transaction_count));
+        (status.throughput).record_block(header.timestamp_ms, counts.sum());
         status.assembled_height.set(header.height);
         status.assembled_timestamp_ms.set(header.timestamp_ms);
         status
@@ -321,6 +325,14 @@ impl Driver {
                 lane_status.finalized_height.set(progress.finalized_height);
                 lane_status.assembled_height.set(progress.assembled_height);
             }
+        }
+        let links = (0..self.mesh.get_peer_count()).map(|peer| BulkLinkStatus {
+            is_connected: self.mesh.is_connected(peer),
+            clock_offset_ms: self.mesh.get_clock_offset_ms(peer),
+            last_error: self.mesh.get_statistics(peer).last_error,
+        });
+        if let Some(mut slot) = status.bulk_links.try_lock() {
+            *slot = links.collect();
         }
         let connected_count = (0..status.lanes.len())
             .filter(|&peer| self.mesh.is_connected(peer))

@@ -22,7 +22,7 @@ use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
 use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
 
 use super::{
-    ControlContext, ControlReport, Phase,
+    BlameReport, ControlContext, ControlReport, Phase,
     links::Links,
     wal_thread::{WalCommand, WalHandle},
 };
@@ -51,7 +51,7 @@ struct Host {
     mesh_events: Vec<MeshEvent>,
     /// The first error of this iteration. It stops the node.
     failure: Option<anyhow::Error>,
-    stall_count: u64,
+    last_blame: Option<BlameReport>,
     finality: LatencyStatistics,
     wal_sync: LatencyStatistics,
 }
@@ -91,7 +91,7 @@ impl Driver {
             has_pending_inputs: false,
             mesh_events: Vec::new(),
             failure: None,
-            stall_count: 0,
+            last_blame: None,
             finality: LatencyStatistics::default(),
             wal_sync: LatencyStatistics::default(),
         };
@@ -153,13 +153,15 @@ impl Driver {
     fn publish_report(&mut self) {
         let (host, status) = (&self.host, self.plane.get_status());
         host.context.status.view.set(status.view);
-        let (links, bytes_sent, bytes_received) = host.links.build_reports();
+        let (links, bytes_sent, bytes_received) =
+            host.links.build_reports(&status, host.last_reading.1);
         let report = Arc::new(ControlReport {
             updated_at_ms: get_unix_time_ms(),
             phase: convert_phase(&status),
             bytes_sent,
             bytes_received,
-            stall_count: host.stall_count,
+            stalls: host.links.own_stalls.statistics.clone(),
+            last_blame: host.last_blame.clone(),
             finality: host.finality.clone(),
             wal_sync: host.wal_sync.clone(),
             bulk_egress_percent: self.bulk_shares.egress_percent,
@@ -203,7 +205,14 @@ impl Host {
                 info!(view, leader, "entered a view");
             }
             Event::ViewActivated { view } => info!(view, "the view is active"),
-            Event::Blamed { view, reason } => warn!(view, %reason, "blaming the leader"),
+            Event::Blamed { view, reason } => {
+                warn!(view, %reason, "blaming the leader");
+                self.last_blame = Some(BlameReport {
+                    view,
+                    leader: self.context.committee.get_leader(view),
+                    reason: reason.to_string(),
+                });
+            }
             Event::PeerMuted { .. } => {}
         }
     }
@@ -215,7 +224,11 @@ impl ControlIo for Host {
         let (previous, _) = std::mem::replace(&mut self.last_reading, (monotonic, Instant::now()));
         // A poll waits for at most Δ/2, which the kernel rounds up to whole milliseconds.
         if monotonic > previous + self.delta + Duration::from_millis(2) {
-            self.stall_count += 1;
+            (self.links.own_stalls).record_stall(
+                monotonic - previous,
+                self.last_reading.1,
+                get_unix_time_ms(),
+            );
             warn!(
                 stall_ms = (monotonic - previous).as_millis(),
                 "the control thread stalled"
@@ -246,10 +259,7 @@ impl ControlIo for Host {
         events.extend(self.mesh_events.drain(..).map(|event| match event {
             MeshEvent::Message(peer, frame) => ControlEvent::Frame(peer as ValidatorIndex, frame),
             MeshEvent::Connected(peer) => ControlEvent::Connected(peer as ValidatorIndex),
-            MeshEvent::Disconnected(peer) => {
-                self.links.handle_disconnection(peer);
-                ControlEvent::Disconnected(peer as ValidatorIndex)
-            }
+            MeshEvent::Disconnected(peer) => ControlEvent::Disconnected(peer as ValidatorIndex),
             MeshEvent::BarrierPassed(id) => ControlEvent::BarrierPassed(id),
             MeshEvent::InputInterrupted => ControlEvent::InputInterrupted,
         }));
@@ -371,9 +381,7 @@ impl ControlIo for Host {
 
     fn record_message(&mut self, peer: ValidatorIndex, timestamp_us: u64) {
         let ((_, now), unix_time_ms) = (self.last_reading, get_unix_time_ms());
-        self.links
-            .record_delay(peer.into(), timestamp_us, now, unix_time_ms);
-        self.links.record_gap(peer.into(), now, unix_time_ms);
+        (self.links).record_message(peer.into(), timestamp_us, now, unix_time_ms);
     }
 
     fn record_invalid_message(&mut self, peer: ValidatorIndex, error: &dyn Display) {

@@ -3,17 +3,20 @@
 use std::time::{Duration, Instant};
 
 use tracing::warn;
+use vatrena_consensus::ConsensusStatus;
 use vatrena_network::{Frame, Mesh, Priority, SendError};
 use vatrena_replica::control_plane::ControlFrame;
-use vatrena_types::ValidatorSet;
+use vatrena_types::{ValidatorIndex, ValidatorSet};
 
-use super::ControlLinkReport;
+use super::{ControlLinkReport, own_stalls::OwnStalls};
 
 pub(super) struct Links {
     pub mesh: Mesh,
     delta: Duration,
     reports: Vec<ControlLinkReport>,
-    /// When the last consensus message of each peer's current connection was handled.
+    pub own_stalls: OwnStalls,
+    created_at: Instant,
+    /// When the last consensus message of each peer was handled, on any connection.
     last_message_times: Vec<Option<Instant>>,
 }
 
@@ -24,6 +27,8 @@ impl Links {
             mesh,
             delta,
             reports: vec![ControlLinkReport::default(); peer_count],
+            own_stalls: OwnStalls::default(),
+            created_at: Instant::now(),
             last_message_times: vec![None; peer_count],
         }
     }
@@ -54,42 +59,37 @@ impl Links {
         }
     }
 
-    /// Records the delay of a message that is handled at `now`, and logs a breach of Δ.
-    pub fn record_delay(
+    /// Records the delay of a message that is handled at `now`, and the gap before it.
+    pub fn record_message(
         &mut self,
         peer: usize,
         timestamp_us: u64,
         now: Instant,
         unix_time_ms: u64,
     ) {
+        let (report, delta) = (&mut self.reports[peer], self.delta);
         if timestamp_us != 0
             && let Some(delay) = self.mesh.get_one_way_delay(peer, timestamp_us, now)
-            && self.reports[peer]
-                .delay
-                .record_sample(delay, self.delta, unix_time_ms)
         {
-            let (delay_ms, delta_ms) = (delay.as_micros().div_ceil(1_000), self.delta.as_millis());
-            warn!(
-                peer,
-                delay_ms, delta_ms, "a control message breached the delay bound"
-            );
+            report.delay.record_sample(delay, delta, unix_time_ms);
+            let delay = self.own_stalls.subtract_stalls(delay, now);
+            if (report.sender_delay).record_sample(delay, delta, unix_time_ms) {
+                let (delay_ms, delta_ms) = (delay.as_micros().div_ceil(1_000), delta.as_millis());
+                warn!(
+                    peer,
+                    delay_ms, delta_ms, "a control message breached the delay bound"
+                );
+            }
         }
-    }
-
-    /// Records a gap of over 2Δ since the previous message of `peer`. The messages of a stalled
-    /// sender show no delay, since it dates them when it runs again.
-    pub fn record_gap(&mut self, peer: usize, now: Instant, unix_time_ms: u64) {
-        let max_gap = 2 * self.delta;
+        // The messages of a stalled sender show no delay, since it dates them when it runs again. A
+        // sender whose clock is younger than the gap has restarted instead.
         if let Some(previous) = self.last_message_times[peer].replace(now)
-            && now - previous > max_gap
+            && Duration::from_micros(timestamp_us) > now - previous
+            && let gap = self.own_stalls.subtract_stalls(now - previous, now)
+            && gap > 2 * delta
         {
-            let gaps = &mut self.reports[peer].message_gaps;
-            gaps.record_sample(now - previous, max_gap, unix_time_ms);
+            (report.message_gaps).record_sample(gap, 2 * delta, unix_time_ms);
         }
-    }
-
-    pub fn handle_disconnection(&mut self, peer: usize) {
-        self.last_message_times[peer] = None;
     }
 
     /// Counts an invalid message. The log gets the 1st, 2nd, 4th, 8th... of each peer.
@@ -109,7 +109,11 @@ impl Links {
     }
 
     /// Returns the state of each link, and the total bytes sent and received.
-    pub fn build_reports(&self) -> (Vec<ControlLinkReport>, u64, u64) {
+    pub fn build_reports(
+        &self,
+        status: &ConsensusStatus,
+        now: Instant,
+    ) -> (Vec<ControlLinkReport>, u64, u64) {
         let (mut reports, mut sent_bytes, mut received_bytes) = (self.reports.clone(), 0, 0);
         for (peer, report) in reports.iter_mut().enumerate() {
             let statistics = self.mesh.get_statistics(peer);
@@ -118,6 +122,11 @@ impl Links {
                 .mesh
                 .get_round_trip(peer)
                 .map(|time| time.as_micros() as u64);
+            let silence = now - self.last_message_times[peer].unwrap_or(self.created_at);
+            report.silence_ms = self.own_stalls.subtract_stalls(silence, now).as_millis() as u64;
+            report.is_live = status.live_peers.contains(peer as ValidatorIndex);
+            report.is_abstaining = status.abstaining_peers.contains(peer as ValidatorIndex);
+            report.clock_offset_ms = self.mesh.get_clock_offset_ms(peer);
             report.duplicate_connection_count = statistics.duplicate_count;
             report.last_error = statistics.last_error;
             sent_bytes += statistics.sent_bytes;

@@ -7,6 +7,7 @@ mod context;
 mod driver;
 pub mod evidence;
 mod links;
+mod own_stalls;
 mod report;
 mod wal_thread;
 
@@ -19,7 +20,7 @@ use vatrena_replica::control_plane::ENVELOPE_BYTES;
 
 pub(crate) use self::context::{ControlContext, ControlQueues};
 use self::driver::Driver;
-pub use self::report::{ControlLinkReport, ControlReport, Phase};
+pub use self::report::{BlameReport, ControlLinkReport, ControlReport, Phase};
 
 /// The nice value of the control and write-ahead log threads.
 const THREAD_NICE_VALUE: i32 = -15;

@@ -1,6 +1,7 @@
 //! What the control thread publishes for operators.
 
 use serde::{Deserialize, Serialize};
+use vatrena_types::ValidatorIndex;
 
 use crate::latency::LatencyStatistics;
 
@@ -25,14 +26,31 @@ pub struct ControlLinkReport {
     pub round_trip_us: Option<u64>,
     /// The delay of the validator's consensus messages, from its decision to their handling here.
     pub delay: LatencyStatistics,
-    /// The gaps of over 2Δ between its consensus messages. A running validator sends one every Δ.
+    /// The same without what this node's own stalls explain.
+    pub sender_delay: LatencyStatistics,
+    /// The gaps of over 2Δ between its consensus messages, without what this node's own stalls
+    /// explain. A running validator sends one every Δ.
     pub message_gaps: LatencyStatistics,
+    /// The gap that is still open, measured in the same way.
+    pub silence_ms: u64,
+    /// Whether it has finished start-up, and consensus has accepted a recent message of it.
+    pub is_live: bool,
+    pub is_abstaining: bool,
+    /// The wall clock that it reports, minus this node's.
+    pub clock_offset_ms: Option<i64>,
     /// Messages that could not be decoded or verified.
     pub invalid_message_count: u64,
     /// Connections that were refused because another one already used the validator's key.
     pub duplicate_connection_count: u64,
     /// Why the last connection or dial attempt ended.
     pub last_error: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlameReport {
+    pub view: u64,
+    pub leader: ValidatorIndex,
+    pub reason: String,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +60,10 @@ pub struct ControlReport {
     pub phase: Phase,
     pub bytes_sent: u64,
     pub bytes_received: u64,
-    /// Times that the control thread did not run for long enough to restart its safety timers.
-    pub stall_count: u64,
+    /// The intervals of over Δ in which the control thread did not run.
+    pub stalls: LatencyStatistics,
+    /// The last leader that this validator blamed.
+    pub last_blame: Option<BlameReport>,
     /// From a block's timestamp to its finalization here. It includes the skew of the two clocks.
     pub finality: LatencyStatistics,
     pub wal_sync: LatencyStatistics,

@@ -1,4 +1,4 @@
-//! The [`StatusReport`] in the OpenMetrics text format. `deploy/alerts.yml` builds on these names.
+//! The [`StatusReport`] in the OpenMetrics text format. The files in `deploy/` build on these names.
 
 use std::fmt;
 
@@ -8,11 +8,10 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
-use vatrena_runtime::QueueStatistics;
 
 use super::{
-    diagnosis::{measure_lag, summarize_recent},
-    report::{MemberReport, StatusReport},
+    finding::{FindingCode, MemberState, Verdict},
+    report::{MemberReport, StatusReport, Tolerance},
 };
 use crate::control::{ControlLinkReport, ControlReport, Phase};
 use crate::latency::{BUCKET_BOUNDS_MS, LatencyStatistics};
@@ -77,8 +76,6 @@ type Metric<'a> = (&'static str, &'static str, Value<'a>);
 
 #[rustfmt::skip]
 fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
-    let lag_ms = measure_lag(report.assembled, report.finalized).1;
-    let execution_lag_ms = measure_lag(report.executed, report.assembled).1;
     vec![
         ("delta_seconds", "The delay bound of control messages", Value::from_milliseconds(report.delta_ms)),
         ("quorum", "Validators needed for a certificate", Value::from_integer(report.quorum as u64)),
@@ -89,8 +86,17 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("certified_height", "The block up to which results are certified", Value::from_integer(report.certified_height)),
         ("snapshot_height", "The block of the newest state snapshot", Value::from_integer(report.snapshot_height)),
         ("finality_age_seconds", "Time since a block was finalized", Value::from_milliseconds(report.finality_age_ms)),
-        ("assembly_lag_seconds", "How far stored data trails finality", Value::from_milliseconds(lag_ms)),
-        ("execution_lag_seconds", "How far execution trails stored data", Value::from_milliseconds(execution_lag_ms)),
+        ("assembly_lag_seconds", "How long a finalized block has waited for its data", Value::from_milliseconds(report.waits.assembly_ms)),
+        ("execution_lag_seconds", "How long a stored block has waited for execution", Value::from_milliseconds(report.waits.execution_ms)),
+        ("certification_lag_seconds", "How long an executed block has waited for its result certificate", Value::from_milliseconds(report.waits.certification_ms)),
+        ("own_stall_seconds", "Longest pause of this node in the last 10 s", Value::from_milliseconds(report.own_stall_ms)),
+        ("max_clock_skew_seconds", "How far validators' clocks may differ", Value::from_milliseconds(report.max_clock_skew_ms)),
+        ("ready", "1 while payments commit and settle through this node", Value::from_integer(report.verdict.is_ready())),
+        ("api_connections", "Authenticated client connections", Value::from_integer(report.api.connection_count)),
+        ("api_connection_limit", "The most client connections allowed", Value::from_integer(report.api.connection_limit)),
+        ("api_log_streams", "Open log streams", Value::from_integer(report.api.log_stream_count)),
+        ("api_submissions", "Transactions that clients submitted", Value::Counter(report.api.submitted_count)),
+        ("api_replays", "Submissions answered from the log", Value::Counter(report.api.replay_count)),
         ("transactions", "Ordered transactions stored", Value::Counter(report.assembled_transaction_count)),
         ("log_bytes", "Ordered bytes stored", Value::Counter(report.assembled_bytes)),
         ("bulk_sent_bytes", "Bytes sent on the bulk plane", Value::Counter(report.bulk_bytes_sent)),
@@ -106,7 +112,7 @@ fn list_control_metrics(control: &ControlReport) -> Vec<Metric<'_>> {
         ("voting", "1 while this validator votes", Value::from_integer(control.phase == Phase::Voting)),
         ("control_sent_bytes", "Bytes sent on the control plane", Value::Counter(control.bytes_sent)),
         ("control_received_bytes", "Bytes received on the control plane", Value::Counter(control.bytes_received)),
-        ("control_stalls", "Stalls that restarted the safety timers", Value::Counter(control.stall_count)),
+        ("control_stalls", "Intervals above the delay bound in which the control thread did not run", Value::Counter(control.stalls.count)),
         ("finality_seconds", "From a block's timestamp to its finalization", Value::Histogram(&control.finality)),
         ("wal_sync_seconds", "Duration of write-ahead log syncs", Value::Histogram(&control.wal_sync)),
         ("bulk_egress_ratio", "Share of the link allowed for bulk output", Value::Gauge(control.bulk_egress_percent as f64 / 100.0)),
@@ -115,160 +121,181 @@ fn list_control_metrics(control: &ControlReport) -> Vec<Metric<'_>> {
 }
 
 #[rustfmt::skip]
-fn list_member_metrics(member: &MemberReport, has_equivocated: bool) -> Vec<Metric<'static>> {
+fn list_tolerance_metrics(tolerance: &Tolerance) -> Vec<Metric<'_>> {
     vec![
+        ("tolerated_faults", "Faulty validators that the network tolerates", Value::from_integer(tolerance.tolerated_count as u64)),
+        ("validators_down", "Validators that are not connected", Value::from_integer(tolerance.down_count as u64)),
+        ("validators_untimely", "Validators that are late, stall, do not vote or have a wrong clock", Value::from_integer(tolerance.untimely_count as u64)),
+        ("validators_byzantine", "Validators with stored evidence of equivocation", Value::from_integer(tolerance.byzantine_count as u64)),
+        ("timely_delay_max_seconds", "Worst control delay of the other validators in the last 10 s", Value::from_microseconds(tolerance.worst_timely_delay_us)),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_member_metrics(member: &MemberReport) -> Vec<Metric<'static>> {
+    vec![
+        ("validator_faulty", "1 while the validator counts toward the tolerated faults", Value::from_integer(member.state.is_faulty())),
+        ("clock_offset_seconds", "The validator's wall clock minus this node's", Value::Gauge(member.clock_offset_ms.map_or(f64::NAN, |offset| offset as f64 / 1e3))),
+        ("ordering_lag_seconds", "How long a batch of the lane has waited to be ordered", Value::from_milliseconds(member.ordering_wait_ms)),
         ("bulk_connected", "1 while the bulk connection is up", Value::from_integer(member.is_bulk_connected)),
         ("bulk_round_trip_seconds", "Round trip of the bulk connection", Value::from_microseconds(member.bulk_round_trip_us)),
         ("lane_finalized_height", "The newest finalized batch", Value::from_integer(member.lane_finalized_height)),
         ("lane_lag_batches", "Finalized batches not stored yet", Value::from_integer(member.lane_lag)),
         ("lane_forks", "Conflicting batches seen", Value::Counter(member.lane_fork_count)),
-        ("equivocation_evidence", "1 if conflicting proposals are stored", Value::from_integer(has_equivocated)),
+        ("equivocation_evidence", "1 if conflicting proposals are stored", Value::from_integer(member.state == MemberState::Byzantine)),
     ]
 }
 
 #[rustfmt::skip]
-fn list_link_metrics<'a>(report: &StatusReport, link: &'a ControlLinkReport) -> Vec<Metric<'a>> {
-    let recent_max_us = Some(summarize_recent(report, &link.delay).max_us);
+fn list_link_metrics<'a>(member: &MemberReport, link: &'a ControlLinkReport) -> Vec<Metric<'a>> {
     vec![
         ("control_connected", "1 while the control connection is up", Value::from_integer(link.is_connected)),
         ("control_round_trip_seconds", "Round trip of the control connection", Value::from_microseconds(link.round_trip_us)),
         ("control_delay_seconds", "From the sender's decision to handling", Value::Histogram(&link.delay)),
-        ("control_delay_max_seconds", "Worst control delay of the last 10 s", Value::from_microseconds(recent_max_us)),
-        ("delta_breaches", "Control messages later than the delay bound", Value::Counter(link.delay.breach_count)),
+        ("control_delay_max_seconds", "Worst control delay of the last 10 s, without this node's stalls", Value::from_microseconds(member.recent_delay_us)),
+        ("delta_breaches", "Control messages later than the delay bound, without this node's stalls", Value::Counter(link.sender_delay.breach_count)),
+        ("message_gaps", "Silences of over twice the delay bound, without this node's stalls", Value::Counter(link.message_gaps.count)),
         ("invalid_messages", "Invalid control messages", Value::Counter(link.invalid_message_count)),
         ("duplicate_connections", "Refused second connections with one key", Value::Counter(link.duplicate_connection_count)),
     ]
 }
 
-/// Encodes `rows`, which list the same metrics for each validator, as labelled families. Validator
-/// names contain no character that needs escaping.
-fn encode_families(
-    encoder: &mut DescriptorEncoder<'_>,
-    rows: &[(&str, Vec<Metric<'_>>)],
-) -> fmt::Result {
-    let Some((_, first_row)) = rows.first() else {
-        return Ok(());
-    };
-    for (column, &(name, help, value)) in first_row.iter().enumerate() {
-        let mut family = encoder.encode_descriptor(name, help, None, value.get_type())?;
-        for (validator, row) in rows {
-            row[column]
-                .2
-                .encode_value(family.encode_family(&[("validator", *validator)])?)?;
-        }
-    }
-    Ok(())
-}
+/// Label values are identifiers and validator names, which contain no character that needs escaping.
+type Labels = Vec<(&'static str, String)>;
 
-type QueueMetric = (
-    &'static str,
-    &'static str,
-    fn(&QueueStatistics) -> Value<'static>,
-);
+/// The metrics with one set of labels.
+type Row<'a> = (Labels, Vec<Metric<'a>>);
 
+/// Returns tables whose rows all list the same metrics.
 #[rustfmt::skip]
-const QUEUE_METRICS: [QueueMetric; 3] = [
-    ("queue_bytes", "Memory of the items in a queue between threads", |queue| Value::from_integer(queue.queued_bytes)),
-    ("queue_capacity_bytes", "Bound of a queue between threads", |queue| Value::from_integer(queue.capacity_bytes)),
-    ("queue_dropped", "Items that a full queue dropped", |queue| Value::Counter(queue.dropped_count)),
-];
+fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
+    let label = |name, value: &dyn fmt::Display| vec![(name, value.to_string())];
+    let mut unlabelled = list_node_metrics(report);
+    unlabelled.extend(report.control.iter().flat_map(list_control_metrics));
+    unlabelled.extend(report.tolerance.iter().flat_map(list_tolerance_metrics));
+    let (api, members) = (&report.api, &report.members);
+    vec![
+        vec![(Vec::new(), unlabelled)],
+        Verdict::ALL.iter().map(|verdict| (label("verdict", verdict), vec![
+            ("verdict", "1 for the present verdict", Value::from_integer(*verdict == report.verdict)),
+        ])).collect(),
+        FindingCode::ALL.iter().map(|&code| (label("code", &code), vec![
+            ("finding", "The impact of a finding: 0 absent, 1 degraded, 2 at risk, 3 not serving, 4 stopped", Value::from_integer(report.get_finding(code).map_or(0, |finding| finding.impact as u64))),
+        ])).collect(),
+        members.iter().map(|member| (label("validator", &member.name), list_member_metrics(member))).collect(),
+        report.iter_control_links().map(|(index, link)| (label("validator", &members[index].name), list_link_metrics(&members[index], link))).collect(),
+        report.upstreams.iter().map(|upstream| (label("upstream", &upstream.name), vec![
+            ("upstream_connected", "1 while the follower is connected to the upstream", Value::from_integer(upstream.is_connected)),
+        ])).collect(),
+        report.stages.iter().map(|(stage, statistics)| (label("stage", stage), vec![
+            ("stage_seconds", "Latency of one stage of a payment's path", Value::Histogram(statistics)),
+        ])).collect(),
+        report.queues.iter().map(|queue| (label("queue", &queue.name), vec![
+            ("queue_bytes", "Bytes in a queue between two threads", Value::from_integer(queue.queued_bytes)),
+            ("queue_capacity_bytes", "The capacity of the queue", Value::from_integer(queue.capacity_bytes)),
+            ("queue_dropped", "Items that the full queue refused", Value::Counter(queue.dropped_count)),
+        ])).collect(),
+        api.closed_connection_counts.iter().map(|(cause, &count)| (label("cause", cause), vec![
+            ("api_closed_connections", "Client connections that the node closed", Value::Counter(count)),
+        ])).collect(),
+        api.refusal_counts.iter().map(|(cause, &count)| (label("cause", cause), vec![
+            ("api_refusals", "Refused submissions", Value::Counter(count)),
+        ])).collect(),
+        api.call_counts.iter().flat_map(|(method, counts)| counts.iter().map(move |(status, &count)| ([label("method", method), label("status", status)].concat(), vec![
+            ("api_calls", "Calls by method and initial gRPC status", Value::Counter(count)),
+        ]))).collect(),
+    ]
+}
 
 impl Collector for StatusReport {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let control_metrics = self.control.iter().flat_map(list_control_metrics);
-        for (name, help, value) in list_node_metrics(self).into_iter().chain(control_metrics) {
-            value.encode_value(encoder.encode_descriptor(name, help, None, value.get_type())?)?;
-        }
-        let help = "Latency of one stage of a payment's path";
-        let mut family =
-            encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
-        for (stage, statistics) in &self.stages {
-            Value::Histogram(statistics)
-                .encode_value(family.encode_family(&[("stage", stage.to_string())])?)?;
-        }
-        for (name, help, get_value) in QUEUE_METRICS {
-            let Some(first) = self.queues.first() else {
-                break;
-            };
-            let mut family =
-                encoder.encode_descriptor(name, help, None, get_value(first).get_type())?;
-            for queue in &self.queues {
-                get_value(queue)
-                    .encode_value(family.encode_family(&[("queue", queue.name.as_str())])?)?;
+        for rows in list_tables(self) {
+            let columns = rows.iter().take(1).flat_map(|(_, metrics)| metrics);
+            for (column, &(name, help, value)) in columns.enumerate() {
+                let mut family = encoder.encode_descriptor(name, help, None, value.get_type())?;
+                if rows[0].0.is_empty() {
+                    value.encode_value(family)?;
+                    continue;
+                }
+                for (labels, metrics) in &rows {
+                    let (.., value) = metrics[column];
+                    value.encode_value(family.encode_family(labels)?)?;
+                }
             }
         }
-        let member_rows = self.members.iter().enumerate().map(|(index, member)| {
-            let has_equivocated = self
-                .evidence
-                .iter()
-                .any(|entry| usize::from(entry.validator) == index);
-            (
-                member.name.as_str(),
-                list_member_metrics(member, has_equivocated),
-            )
-        });
-        encode_families(&mut encoder, &member_rows.collect::<Vec<_>>())?;
-        let link_rows = self.iter_control_links().map(|(index, link)| {
-            (
-                self.members[index].name.as_str(),
-                list_link_metrics(self, link),
-            )
-        });
-        encode_families(&mut encoder, &link_rows.collect::<Vec<_>>())
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use vatrena_runtime::Supervisor;
+
     use super::*;
-    use crate::operator::diagnosis::tests::{create_report, record_breach};
+    use crate::{
+        operator::diagnosis::{diagnose_status, tests::create_report},
+        stages::Stage,
+    };
+
+    /// Returns the metrics of a validator in whose report every table has a row.
+    fn encode_sample_metrics() -> String {
+        let (mut report, supervisor) = (create_report(5), Supervisor::default());
+        let link = &mut report.control.as_mut().unwrap().links[3];
+        for statistics in [&mut link.delay, &mut link.sender_delay] {
+            statistics.record_sample(Duration::from_millis(80), Duration::from_millis(50), 0);
+        }
+        report.members[3].recent_delay_us = Some(80_000);
+        let (sender, _receiver) = supervisor.create_queue("chain", 100);
+        sender.push_or_drop((), 101);
+        report.queues = supervisor.list_queue_statistics();
+        report.stages.entry(Stage::Sealing).or_default();
+        let api = &mut report.api;
+        api.closed_connection_counts.insert("limit".to_owned(), 2);
+        api.refusal_counts.insert("overloaded".to_owned(), 3);
+        api.call_counts
+            .insert("Submit".to_owned(), [("Ok".to_owned(), 4)].into());
+        diagnose_status(&mut report);
+        encode_metrics(report)
+    }
 
     #[test]
-    fn breach_appears_under_the_validator_name() {
-        let mut report = create_report();
-        record_breach(&mut report, 3, 0);
-        let text = encode_metrics(report);
+    fn measurements_appear_under_their_labels() {
+        let text = encode_sample_metrics();
         for expected_line in [
-            "vatrena_delta_breaches_total{validator=\"bank-3\"} 1",
-            "vatrena_control_delay_max_seconds{validator=\"bank-3\"} 0.08",
-            "vatrena_control_delay_seconds_bucket{le=\"+Inf\",validator=\"bank-3\"} 1",
-            "vatrena_finalized_height 100.0",
+            r#"vatrena_delta_breaches_total{validator="bank-3"} 1"#,
+            r#"vatrena_control_delay_max_seconds{validator="bank-3"} 0.08"#,
+            r#"vatrena_control_delay_seconds_bucket{le="+Inf",validator="bank-3"} 1"#,
+            r#"vatrena_finding{code="delta_breach"} 1.0"#,
+            r#"vatrena_finding{code="no_quorum"} 0.0"#,
+            r#"vatrena_verdict{verdict="at_risk"} 1.0"#,
+            r#"vatrena_queue_dropped_total{queue="chain"} 1"#,
+            r#"vatrena_api_calls_total{method="Submit",status="Ok"} 4"#,
+            "vatrena_validators_untimely 1.0",
             "# EOF",
         ] {
-            assert!(
-                text.lines().any(|line| line == expected_line),
-                "no {expected_line} in {text}"
-            );
+            let is_found = text.lines().any(|line| line == expected_line);
+            assert!(is_found, "no {expected_line} in {text}");
         }
     }
 
     #[test]
-    fn dropped_items_appear_under_the_queue_name() {
-        let supervisor = vatrena_runtime::Supervisor::default();
-        supervisor.create_queue("chain", 0).0.push_or_drop(0_u8, 0);
-        let text = encode_metrics(StatusReport {
-            queues: supervisor.list_queue_statistics(),
-            ..create_report()
-        });
-        assert!(
-            text.contains("\nvatrena_queue_dropped_total{queue=\"chain\"} 1\n"),
-            "{text}"
-        );
-    }
-
-    #[test]
-    fn alert_rules_use_only_exported_metrics() {
-        let text = encode_metrics(create_report());
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
-        let rules = std::fs::read_to_string(path).unwrap();
-        let words =
-            rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
-        for name in words.filter(|word| word.starts_with("vatrena_")) {
-            assert!(
-                text.lines()
-                    .any(|line| line.split(['{', ' ']).next() == Some(name)),
-                "{name} is not exported"
-            );
+    fn alert_rules_and_dashboard_use_only_exported_metrics() {
+        let text = encode_sample_metrics();
+        for file_name in ["alerts.yml", "grafana-dashboard.json"] {
+            let path = format!("{}/../../deploy/{file_name}", env!("CARGO_MANIFEST_DIR"));
+            let content = std::fs::read_to_string(path).unwrap();
+            let words = content
+                .split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+            let names: Vec<_> = words.filter(|word| word.starts_with("vatrena_")).collect();
+            assert!(!names.is_empty(), "{file_name} has no query");
+            for name in names {
+                let is_exported = text
+                    .lines()
+                    .any(|line| line.split(['{', ' ']).next() == Some(name));
+                assert!(is_exported, "{name} of {file_name} is not exported");
+            }
         }
     }
 }

@@ -3,13 +3,17 @@
 //! They are read-only and unauthenticated, and listen on loopback by default. `docs/monitoring.md`
 //! describes them.
 
+mod archive_check;
 mod collector;
 mod diagnosis;
+mod finding;
 pub mod logging;
 mod metrics;
 mod report;
+mod server;
+mod trends;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::{
@@ -19,21 +23,19 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodRouter, get},
 };
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::MissedTickBehavior;
 
 pub(crate) use self::collector::OperatorContext;
+use self::{collector::StatusCollector, trends::SAMPLE_INTERVAL};
 pub use self::{
-    collector::StatusCollector,
-    diagnosis::{RECENT_SECONDS, summarize_recent},
+    diagnosis::format_milliseconds,
+    finding::{Finding, FindingCode, MemberState, Party, Verdict},
     report::{
-        BlockReport, EvidenceReport, Finding, LogPosition, MemberReport, STATUS_VERSION, Severity,
-        StatusReport,
+        BlockReport, EvidenceReport, LogPosition, MemberReport, RECENT_SECONDS, RecentCounts,
+        STATUS_VERSION, StatusReport, Tolerance, UpstreamReport, Waits,
     },
 };
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The age of the control thread's report at which the process counts as hung.
-const MAX_CONTROL_SILENCE_MS: u64 = 10_000;
 /// Allows only the page's own files, so that text from the network can never run as a script.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; frame-ancestors 'none'";
 
@@ -42,22 +44,19 @@ type HandlerResult<T> = Result<T, (StatusCode, String)>;
 /// Binds `operator_listen` and starts the thread that serves it.
 pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
     let address = context.config.operator_listen;
-    let listener = std::net::TcpListener::bind(address)
+    let listener = vatrena_network::bind_tcp_listener(address)
         .with_context(|| format!("cannot listen on operator_listen {address}"))?;
-    listener.set_nonblocking(true)?;
-    let context = context.clone();
+    let collector = Arc::new(StatusCollector::new(context.clone())?);
     context
         .supervisor
-        .clone()
         .spawn_thread("operator", move |supervisor| {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()?;
             runtime.block_on(async {
-                let collector = Arc::new(StatusCollector::new(context.clone()));
                 let listener = tokio::net::TcpListener::from_std(listener)?;
                 tokio::select! {
-                    result = axum::serve(listener, build_router(collector.clone())) => result?,
+                    () = server::serve_connections(listener, build_router(collector.clone())) => {}
                     () = sample_periodically(&collector) => {}
                     () = supervisor.wait_for_stop() => {}
                 }
@@ -67,11 +66,11 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
 }
 
 async fn sample_periodically(collector: &StatusCollector) {
-    let mut interval = tokio::time::interval_at(Instant::now() + SAMPLE_INTERVAL, SAMPLE_INTERVAL);
+    let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
-        collector.sample_throughput();
+        collector.sample_status();
     }
 }
 
@@ -129,35 +128,23 @@ async fn get_metrics(collector: State<Arc<StatusCollector>>) -> HandlerResult<Re
 }
 
 /// Fails only if a restart of this process would help.
-async fn get_health(collector: State<Arc<StatusCollector>>) -> HandlerResult<&'static str> {
-    let Json(report) = get_status(collector).await?;
-    let get_silence_ms = |updated_at_ms| report.unix_time_ms.saturating_sub(updated_at_ms);
-    match report
-        .control
-        .as_ref()
-        .map(|control| get_silence_ms(control.updated_at_ms))
+async fn get_health(State(collector): State<Arc<StatusCollector>>) -> HandlerResult<&'static str> {
+    match collector
+        .diagnose_memory()
+        .get_finding(FindingCode::ControlHung)
     {
-        Some(silence_ms) if silence_ms > MAX_CONTROL_SILENCE_MS => {
-            let message = format!("the control thread has not run for {silence_ms} ms\n");
-            Err((StatusCode::SERVICE_UNAVAILABLE, message))
-        }
-        _ => Ok("healthy\n"),
+        Some(finding) => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{finding}\n"))),
+        None => Ok("healthy\n"),
     }
 }
 
-/// Fails while the node cannot serve current data.
+/// Fails while payments do not commit and settle through this node.
 async fn get_readiness(collector: State<Arc<StatusCollector>>) -> HandlerResult<&'static str> {
     let Json(report) = get_status(collector).await?;
-    match report
-        .findings
-        .iter()
-        .find(|finding| finding.severity == Severity::Critical)
-    {
-        Some(finding) => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{finding}\n"))),
-        None if report.finalized.timestamp_ms == 0 => Err((
-            StatusCode::SERVICE_UNAVAILABLE,
-            "no block was finalized since start-up\n".to_owned(),
-        )),
-        None => Ok("ready\n"),
+    match report.findings.first() {
+        Some(finding) if !finding.impact.is_ready() => {
+            Err((StatusCode::SERVICE_UNAVAILABLE, format!("{finding}\n")))
+        }
+        _ => Ok("ready\n"),
     }
 }

@@ -3,22 +3,31 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use vatrena_api::ApiReport;
 use vatrena_runtime::QueueStatistics;
 use vatrena_types::{Digest, ValidatorIndex};
 
+use super::finding::{Finding, FindingCode, MemberState, Party, Verdict};
 use crate::{
-    control::{ControlLinkReport, ControlReport},
-    latency::LatencyStatistics,
+    control::{ControlLinkReport, ControlReport, Phase},
+    latency::{LatencySecond, LatencyStatistics},
     stages::Stage,
 };
 
 /// Raised when a field is removed or changes its meaning.
-pub const STATUS_VERSION: u32 = 1;
+pub const STATUS_VERSION: u32 = 2;
+/// How far back a field or a finding about recent events looks.
+pub const RECENT_SECONDS: u64 = 10;
 
 /// One node's own view of the network. Nothing in it is proven.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct StatusReport {
     pub version: u32,
+    pub verdict: Verdict,
+    /// Worst first. Empty if the node is healthy.
+    pub findings: Vec<Finding>,
+    /// `None` on a follower, which cannot observe the validators.
+    pub tolerance: Option<Tolerance>,
     pub network_name: String,
     pub chain_id: Digest,
     /// `None` on a follower.
@@ -29,6 +38,7 @@ pub struct StatusReport {
     pub block_interval_ms: u64,
     pub max_clock_skew_ms: u64,
     pub quorum: usize,
+    /// On a follower, that of the newest block.
     pub view: u64,
     pub leader: ValidatorIndex,
     /// The newest block with a commit certificate.
@@ -40,31 +50,43 @@ pub struct StatusReport {
     pub certified_height: u64,
     /// The height after which execution would resume on a restart.
     pub snapshot_height: u64,
-    /// The time since the finalized height last rose, to within a second.
+    /// Whether the node has learned of a finalized block since it started.
+    pub has_finalized: bool,
+    /// The time since the finalized height last rose, or since the node started.
     pub finality_age_ms: u64,
+    /// The time since a batch of any lane was last ordered, or since the node started.
+    pub ordering_age_ms: u64,
+    pub waits: Waits,
+    /// The longest recent interval in which the process or its control thread did not run.
+    pub own_stall_ms: u64,
+    /// How long the process has run without a report from its control thread.
+    pub control_silence_ms: u64,
+    pub recent_counts: RecentCounts,
     /// Counted since the process started.
     pub assembled_transaction_count: u64,
     pub assembled_bytes: u64,
-    /// Assembled transactions per second over the last minute, oldest first.
+    /// Ordered transactions in each second of the last minute, by block timestamp, oldest first.
     pub throughput_history: Vec<u64>,
     pub bulk_bytes_sent: u64,
     pub bulk_bytes_received: u64,
     pub disk_available_bytes: u64,
     pub disk_total_bytes: u64,
+    /// The available space below which it is reported.
+    pub disk_warning_bytes: u64,
+    pub unavailable_archives: Vec<Party>,
+    pub api: ApiReport,
+    pub queues: Vec<QueueStatistics>,
     /// Counted since the process started. A stage without samples has no entry.
     pub stages: BTreeMap<Stage, LatencyStatistics>,
-    /// The queues between the threads.
-    #[serde(default)]
-    pub queues: Vec<QueueStatistics>,
     /// `None` on a follower.
     pub control: Option<ControlReport>,
     /// By validator index.
     pub members: Vec<MemberReport>,
+    /// Empty on a validator.
+    pub upstreams: Vec<UpstreamReport>,
     /// Newest first.
     pub recent_blocks: Vec<BlockReport>,
     pub evidence: Vec<EvidenceReport>,
-    /// Why the node or the network is slow or stalled, most severe first. Empty if it is healthy.
-    pub findings: Vec<Finding>,
 }
 
 impl StatusReport {
@@ -75,6 +97,37 @@ impl StatusReport {
             .iter()
             .flat_map(|control| control.links.iter().enumerate());
         links.filter(|(index, _)| !self.is_own_index(*index))
+    }
+
+    /// Returns `None` on a follower without a block, which knows of no view.
+    pub fn get_leader_name(&self) -> Option<&str> {
+        let is_known = self.control.is_some() || !self.recent_blocks.is_empty();
+        let leader = self
+            .members
+            .get(usize::from(self.leader))
+            .filter(|_| is_known)?;
+        Some(&leader.name)
+    }
+
+    /// Returns `None` on a follower.
+    pub fn get_phase(&self) -> Option<Phase> {
+        self.control.as_ref().map(|control| control.phase)
+    }
+
+    pub fn get_finding(&self, code: FindingCode) -> Option<&Finding> {
+        self.findings.iter().find(|finding| finding.code == code)
+    }
+
+    /// Returns how long a payment may wait at one stage. It covers the replacement of a leader: an
+    /// idle one proposes every second, and is blamed after 1 s + 14Δ without finality.
+    pub fn get_progress_timeout_ms(&self) -> u64 {
+        3_000 + self.block_interval_ms + 20 * self.delta_ms
+    }
+
+    /// Merges the last [`RECENT_SECONDS`] of `statistics`.
+    pub fn summarize_recent(&self, statistics: &LatencyStatistics) -> LatencySecond {
+        let now_s = self.unix_time_ms / 1_000;
+        statistics.summarize_seconds(now_s.saturating_sub(RECENT_SECONDS)..=now_s)
     }
 
     pub fn is_own_index(&self, index: usize) -> bool {
@@ -98,10 +151,70 @@ pub struct LogPosition {
     pub timestamp_ms: u64,
 }
 
-/// A validator's lane and bulk connection.
+/// The validators that count toward f, this one included. Each is counted once.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tolerance {
+    /// f.
+    pub tolerated_count: usize,
+    pub down_count: usize,
+    /// Late, stalling, not voting, or with a wrong clock.
+    pub untimely_count: usize,
+    pub byzantine_count: usize,
+    /// The worst recent control delay of the other validators, on which safety now rests.
+    pub worst_timely_delay_us: Option<u64>,
+}
+
+impl Tolerance {
+    pub fn count_faulty(&self) -> usize {
+        self.down_count + self.untimely_count + self.byzantine_count
+    }
+}
+
+/// How long the oldest block has waited for each stage after its finalization; 0 if none waits.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    pub assembly_ms: u64,
+    pub execution_ms: u64,
+    pub certification_ms: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentCounts {
+    /// Over the last minute. A run of views that finalize nothing counts once.
+    pub view_changes: u64,
+    /// Client connections that were closed for lack of capacity.
+    pub dropped_connections: u64,
+    pub unauthenticated_calls: u64,
+    pub overload_refusals: u64,
+    pub dropped_queue_items: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpstreamReport {
+    /// A validator's name, or a follower's key.
+    pub name: String,
+    pub address: String,
+    pub is_connected: bool,
+    pub last_error: Option<String>,
+}
+
+/// What this node knows about one validator and its lane.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberReport {
     pub name: String,
+    pub state: MemberState,
+    /// The worst recent control delay, without what this node's own stalls explain.
+    pub recent_delay_us: Option<u64>,
+    /// The longest recent or open gap of over 2Δ between its control messages; 0 if there was none.
+    pub recent_gap_ms: u64,
+    pub recent_duplicate_count: u64,
+    pub recent_invalid_count: u64,
+    /// The wall clock that it reports, minus this node's.
+    pub clock_offset_ms: Option<i64>,
+    /// Why its control connection is down, or else its bulk connection.
+    pub last_error: Option<String>,
+    /// How long the oldest batch of its lane here has waited to be ordered.
+    pub ordering_wait_ms: u64,
     pub is_bulk_connected: bool,
     pub bulk_round_trip_us: Option<u64>,
     pub lane_held_height: u64,
@@ -126,36 +239,4 @@ pub struct EvidenceReport {
     pub validator: ValidatorIndex,
     /// The name of the file in `data/evidence`.
     pub file_name: String,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Severity {
-    /// The node cannot serve current data.
-    Critical,
-    Warning,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Finding {
-    pub severity: Severity,
-    /// A stable identifier, such as `no_quorum`.
-    pub code: String,
-    pub message: String,
-    /// The names of the validators concerned.
-    pub validators: Vec<String>,
-}
-
-impl std::fmt::Display for Finding {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.validators.is_empty() {
-            true => write!(formatter, "{}.", self.message),
-            false => write!(
-                formatter,
-                "{}: {}.",
-                self.message,
-                self.validators.join(", ")
-            ),
-        }
-    }
 }

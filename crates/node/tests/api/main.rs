@@ -7,4 +7,5 @@ mod freshness;
 mod harness;
 mod limits;
 mod quotas;
+mod standard_services;
 mod submissions;

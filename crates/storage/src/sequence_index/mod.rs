@@ -197,11 +197,12 @@ impl SequenceIndex {
         let mut candidates = Vec::new();
         for entry in fs::read_dir(&directory).map_err(IndexError::wrap_io(&directory))? {
             let path = entry.map_err(IndexError::wrap_io(&directory))?.path();
-            if path
-                .extension()
-                .is_none_or(|extension| extension != RUN_EXTENSION)
-            {
+            let extension = path.extension().unwrap_or_default();
+            if extension == "tmp" {
                 remove_file(&path)?;
+            }
+            // Other entries, such as `lost+found`, belong to the file system.
+            if extension != RUN_EXTENSION {
                 continue;
             }
             match Run::open(path) {

@@ -1,10 +1,47 @@
 // Renders /status once a second. All values enter the document as text nodes, never as markup.
+// Every judgment is the node's; this file only presents it.
 "use strict";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
-const RECENT_SECONDS = 10;
-const VERDICTS = { healthy: "Healthy", warning: "Degraded", critical: "Not ready" };
+const STATUS_VERSION = 2;
+const MAX_LISTED_PARTIES = 8;
+const VERDICTS = {
+  healthy: { style: "good", title: "Healthy" },
+  degraded: { style: "warning", title: "Degraded" },
+  at_risk: { style: "critical", title: "Safety at risk" },
+  not_serving: { style: "critical", title: "This node is not serving" },
+  stopped: { style: "critical", title: "Payments have stopped" },
+};
+// Mildest first.
+const STATE_STYLES = {
+  unknown: "",
+  timely: "good",
+  abstaining: "warning",
+  clock_offset: "warning",
+  late: "critical",
+  stalling: "critical",
+  not_voting: "critical",
+  down: "critical",
+  byzantine: "critical",
+};
+const MEMBER_COLUMNS = [
+  { heading: "Validator", getKey: (member) => member.name, createContent: createName },
+  { heading: "State", getKey: (member) => Object.keys(STATE_STYLES).indexOf(member.state), createContent: createState },
+  { heading: "Worst delay against Δ", getKey: (member) => member.recent_delay_us, createContent: createDelay },
+  defineNumberColumn("Silence", (member) => member.recent_gap_ms || null, formatDuration),
+  {
+    ...defineNumberColumn("Clock", (member) => member.clock_offset_ms, formatOffset),
+    getKey: (member) => Math.abs(member.clock_offset_ms),
+  },
+  defineNumberColumn("Bulk round trip", (member) => member.bulk_round_trip_us, formatMicroseconds),
+  defineNumberColumn("Unordered for", (member) => member.ordering_wait_ms || null, formatDuration),
+  defineNumberColumn("Lane lag", (member) => member.lane_lag, formatCount),
+];
+
+const sortOrder = { columnIndex: 1, isDescending: true };
+let lastReport = null;
+let lastUpdateTime = null;
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -13,8 +50,15 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
+// Leaves an element as it is while text in it is selected, so that the text can be copied.
 function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  const element = document.getElementById(id);
+  const selection = document.getSelection();
+  const isHeld = id !== "verdict" && !selection.isCollapsed && selection.containsNode(element, true);
+  element.classList.toggle("held", isHeld);
+  const replacement = element.cloneNode();
+  replacement.append(...children);
+  if (!isHeld && !replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
 }
 
 function formatCount(count) {
@@ -22,38 +66,109 @@ function formatCount(count) {
 }
 
 function formatMicroseconds(microseconds) {
-  return microseconds === null ? "–" : `${(microseconds / 1000).toFixed(1)} ms`;
+  return microseconds === null ? "–" : `${(microseconds / 1000).toFixed(1)}\u00a0ms`;
 }
 
-function getRecentMaxUs(report, statistics) {
-  const firstSecond = Math.floor(report.unix_time_ms / 1000) - RECENT_SECONDS;
-  const seconds = (statistics?.history ?? []).filter((second) => second.unix_time_s >= firstSecond);
-  return seconds.length === 0 ? null : Math.max(...seconds.map((second) => second.max_us));
+function formatDuration(milliseconds) {
+  if (milliseconds < 2000) return `${milliseconds} ms`;
+  return milliseconds < 120000 ? `${(milliseconds / 1000).toFixed(1)} s` : `${Math.floor(milliseconds / 60000)} min`;
 }
 
-function renderVerdict(severity, text) {
-  document.getElementById("verdict").className = severity;
-  setContent("verdict", text);
+function formatOffset(milliseconds) {
+  return `${milliseconds < 0 ? "−" : "+"}${formatDuration(Math.abs(milliseconds))}`;
+}
+
+function formatTime(unixTimeMs) {
+  return new Date(unixTimeMs).toISOString().replace("T", " ").slice(0, -1);
+}
+
+function defineNumberColumn(heading, getKey, formatValue) {
+  const createContent = (member) => [getKey(member) === null ? "–" : formatValue(getKey(member))];
+  return { heading, getKey, createContent };
+}
+
+function getOwnName(report) {
+  return report.members[report.own_index]?.name ?? `Follower at ${location.host}`;
+}
+
+function createTrack(delayUs, report) {
+  const ratio = delayUs / (1000 * report.delta_ms);
+  const bar = createElement("div", ratio > 1 ? "critical" : ratio > 0.75 ? "warning" : "good");
+  bar.style.width = `${Math.min(100, 50 * ratio)}%`;
+  return createElement("div", "track", bar);
+}
+
+function createName(member, report) {
+  const suffix = member === report.members[report.own_index] ? " (this node)" : "";
+  return [createElement("div", "name", member.name + suffix)];
+}
+
+function createState(member) {
+  const label = createElement("span", STATE_STYLES[member.state], member.state.replace("_", " "));
+  return [label, createElement("div", "error", member.last_error ?? "")];
+}
+
+function createDelay({ recent_delay_us: delayUs }, report) {
+  return delayUs === null ? ["–"] : [formatMicroseconds(delayUs), createTrack(delayUs, report)];
+}
+
+function renderVerdict({ style, title }) {
+  document.getElementById("verdict").className = style;
+  setContent("verdict", title);
+  document.title = `${title} · ${lastReport ? getOwnName(lastReport) : location.host} · Vatrena`;
 }
 
 function renderFindings(report) {
-  const severity = report.findings[0]?.severity ?? "healthy";
-  renderVerdict(severity, VERDICTS[severity]);
-  const createItem = ({ severity, message, validators }) =>
-    createElement("li", severity, message, validators.length ? `: ${validators.join(", ")}.` : ".");
-  setContent("findings", ...report.findings.map(createItem));
+  const createParty = ({ name, detail }) => createElement("li", "", createElement("b", "", name), detail && `: ${detail}`);
+  const createParties = (parties) => {
+    const omitted = parties.slice(MAX_LISTED_PARTIES).map(({ name }) => name);
+    const rest = omitted.length ? [createElement("li", "", `and ${omitted.length} more: ${omitted.join(", ")}`)] : [];
+    return createElement("ul", "", ...parties.slice(0, MAX_LISTED_PARTIES).map(createParty), ...rest);
+  };
+  // A finding about payments repeats the parties and the action of its cause, which then needs no entry.
+  const isRepeated = (finding, index) =>
+    report.findings.slice(0, index).some(({ message }) => message.endsWith(finding.message));
+  const createItem = ({ code, impact, message, parties, action }) =>
+    createElement(
+      "li",
+      VERDICTS[impact].style,
+      createElement("strong", "", message),
+      " ",
+      createElement("code", "", code),
+      createParties(parties),
+      createElement("p", "", createElement("b", "", "Action: "), action),
+    );
+  setContent("findings", ...report.findings.filter((finding, index) => !isRepeated(finding, index)).map(createItem));
+}
+
+function renderSafety(report) {
+  document.getElementById("safety").hidden = !report.tolerance;
+  if (!report.tolerance) return;
+  const { tolerated_count, down_count, untimely_count, byzantine_count, worst_timely_delay_us: delayUs } = report.tolerance;
+  const styles = [...Array(byzantine_count + down_count).fill("critical"), ...Array(untimely_count).fill("warning")];
+  setContent("faults", `${styles.length} faulty, ${tolerated_count} tolerated`);
+  setContent("fault-detail", `${down_count} down · ${untimely_count} untimely · ${byzantine_count} proven Byzantine`);
+  while (styles.length < tolerated_count) styles.push("free");
+  setContent("fault-meter", ...styles.map((style) => createElement("div", style)));
+  setContent("margin", delayUs === null ? "–" : `${Math.round(delayUs / (10 * report.delta_ms))}% of Δ`);
+  setContent("margin-meter", createTrack(delayUs, report));
+  setContent("margin-detail", `${formatMicroseconds(delayUs)} against Δ = ${report.delta_ms} ms`);
 }
 
 function renderFigures(report) {
-  const ownName = report.members[report.own_index]?.name ?? "A follower";
   const phase = report.control?.phase.replace("_", " ") ?? "following";
-  setContent("network", report.network_name);
-  setContent("identity", `${ownName}, ${phase} · chain ${report.chain_id.slice(0, 16)}`);
+  setContent("identity", getOwnName(report));
+  setContent("network", `${report.network_name} · ${phase} · chain ${report.chain_id.slice(0, 16)}`);
   setContent("height", formatCount(report.finalized.height));
-  setContent("height-detail", `Executed to ${formatCount(report.executed.height)}`);
-  setContent("finality", formatMicroseconds(getRecentMaxUs(report, report.control?.finality)));
-  setContent("leader", report.members[report.leader].name);
-  setContent("leader-detail", `View ${report.view} · quorum ${report.quorum} of ${report.members.length}`);
+  setContent("height-detail", `Settled to ${formatCount(report.certified_height)}`);
+  setContent("finality", report.has_finalized ? `${(report.finality_age_ms / 1000).toFixed(1)} s ago` : "None since start");
+  const finalityUs = report.control?.finality.history.at(-1)?.max_us;
+  setContent("finality-detail", finalityUs === undefined ? "" : `Finalized in ${formatMicroseconds(finalityUs)}`);
+  // A follower knows only the view of its newest block.
+  const isLeaderKnown = report.control || report.recent_blocks.length > 0;
+  const view = `View ${report.view}${report.control ? "" : ", of the last block"} · quorum ${report.quorum} of ${report.members.length}`;
+  setContent("leader", isLeaderKnown ? report.members[report.leader].name : "Unknown");
+  setContent("leader-detail", isLeaderKnown ? view : "");
   setContent("throughput", formatCount(report.throughput_history.at(-1) ?? 0));
   const peak = Math.max(1, ...report.throughput_history);
   const createBar = (rate) => {
@@ -64,42 +179,53 @@ function renderFigures(report) {
   setContent("history", ...report.throughput_history.map(createBar));
 }
 
-// Returns the style and the label of a member's state.
-function describeMember(report, member, link, isLate) {
-  const isNamed = (code) =>
-    report.findings.some((finding) => finding.code === code && finding.validators.includes(member.name));
-  if (isNamed("equivocation")) return ["critical", "equivocated"];
-  if (!link) return ["", report.control ? "this node" : "–"];
-  if (!link.is_connected) return ["critical", "disconnected"];
-  if (isLate) return ["critical", "late"];
-  if (isNamed("validator_stall")) return ["critical", "stalling"];
-  if (!member.is_bulk_connected) return ["warning", "no bulk link"];
-  if (isNamed("slow_bulk")) return ["warning", "slow bulk link"];
-  return ["healthy", "timely"];
+function getColumnClass(columnIndex) {
+  return columnIndex < 2 ? "" : "number";
 }
 
-function createMemberRow(report, member, index) {
-  const link = index === report.own_index ? null : report.control?.links[index];
-  const delayUs = getRecentMaxUs(report, link?.delay);
-  const deltaRatio = delayUs / (1000 * report.delta_ms);
-  const [style, label] = describeMember(report, member, link, deltaRatio > 1);
-  const bar = createElement("div", deltaRatio > 1 ? "critical" : deltaRatio > 0.5 ? "warning" : "healthy");
-  bar.style.width = `${Math.min(100, 50 * deltaRatio)}%`;
-  const stateCell = createElement("td", style, label);
-  stateCell.title = link?.last_error ?? "";
-  const numbers = [
-    link ? formatCount(link.delay.breach_count) : "–",
-    formatMicroseconds(member.bulk_round_trip_us),
-    formatCount(member.lane_finalized_height),
-    formatCount(member.lane_lag),
-  ];
+function renderMemberHeadings() {
+  const createHeading = ({ heading }, columnIndex) => {
+    const button = createElement("button", "", heading);
+    button.onclick = () => {
+      sortOrder.isDescending = sortOrder.columnIndex === columnIndex ? !sortOrder.isDescending : columnIndex > 0;
+      sortOrder.columnIndex = columnIndex;
+      document.getSelection().empty();
+      if (lastReport) renderMembers(lastReport);
+    };
+    return createElement("th", getColumnClass(columnIndex), button);
+  };
+  setContent("member-headings", ...MEMBER_COLUMNS.map(createHeading));
+}
+
+function renderMembers(report) {
+  const { columnIndex, isDescending } = sortOrder;
+  for (const heading of document.getElementById("member-headings").cells) {
+    heading.ariaSort = heading.cellIndex !== columnIndex ? null : isDescending ? "descending" : "ascending";
+  }
+  const { getKey } = MEMBER_COLUMNS[columnIndex];
+  const compareKeys = (left, right) =>
+    typeof left === "string" ? left.localeCompare(right, "en", { numeric: true }) : (left ?? -1) - (right ?? -1);
+  // Faulty validators in one state are listed slowest first. The others keep their order between refreshes.
+  const getFaultMs = (member) =>
+    member.state === "timely" ? 0 : Math.max(member.recent_gap_ms, member.recent_delay_us / 1000);
+  const members = report.members.toSorted(
+    (left, right) => (isDescending ? -1 : 1) * compareKeys(getKey(left), getKey(right)) || getFaultMs(right) - getFaultMs(left),
+  );
+  const createRow = (member) => {
+    const createCell = ({ createContent }, index) => createElement("td", getColumnClass(index), ...createContent(member, report));
+    return createElement("tr", "", ...MEMBER_COLUMNS.map(createCell));
+  };
+  setContent("members", ...members.map(createRow));
+}
+
+function createUpstreamRow({ name, address, is_connected, last_error }) {
+  const label = is_connected ? createElement("span", "good", "connected") : createElement("span", "critical", "down");
   return createElement(
     "tr",
     "",
-    createElement("td", "", member.name),
-    stateCell,
-    createElement("td", "", link ? createElement("div", "track", bar) : ""),
-    ...[formatMicroseconds(delayUs), ...numbers].map((text) => createElement("td", "number", text)),
+    createElement("td", "", createElement("div", "name", name)),
+    createElement("td", "", label, createElement("div", "error", last_error ?? "")),
+    createElement("td", "", address),
   );
 }
 
@@ -109,34 +235,70 @@ function createBlockRow(block) {
     "",
     createElement("td", "", formatCount(block.height)),
     createElement("td", "hash", block.hash.slice(0, 32)),
-    createElement("td", "", new Date(block.timestamp_ms).toISOString().replace("T", " ").slice(0, -1)),
+    createElement("td", "", formatTime(block.timestamp_ms)),
     createElement("td", "number", formatCount(block.view)),
     createElement("td", "number", formatCount(block.batch_count)),
   );
 }
 
+function renderResources({ api, queues, disk_available_bytes, disk_total_bytes, uptime_ms }) {
+  const listCounts = (entries) =>
+    entries.filter(([, count]) => count > 0).map(([name, count]) => `${name} ${formatCount(count)}`).join(", ") || "none";
+  const formatGibibytes = (bytes) => `${(bytes / 2 ** 30).toFixed(1)} GiB`;
+  const entries = {
+    "Running for": formatDuration(uptime_ms),
+    "Data disk": `${formatGibibytes(disk_available_bytes)} free of ${formatGibibytes(disk_total_bytes)}`,
+    "Client connections": `${formatCount(api.connection_count)} of ${formatCount(api.connection_limit)}`,
+    "Submitted payments": formatCount(api.submitted_count),
+    "Refused payments": listCounts(Object.entries(api.refusal_counts)),
+    "Dropped queue items": listCounts(queues.map(({ name, dropped_count }) => [name, dropped_count])),
+  };
+  const createEntry = ([term, text]) => [createElement("dt", "", term), createElement("dd", "", text)];
+  setContent("resources", ...Object.entries(entries).flatMap(createEntry));
+}
+
 function renderReport(report) {
+  renderVerdict(VERDICTS[report.verdict]);
   renderFindings(report);
+  renderSafety(report);
   renderFigures(report);
-  setContent("delay-heading", `Control delay, worst of ${RECENT_SECONDS} s, against Δ = ${report.delta_ms} ms`);
-  setContent("members", ...report.members.map((member, index) => createMemberRow(report, member, index)));
+  renderMembers(report);
+  renderResources(report);
+  document.getElementById("member-section").hidden = !report.control;
+  document.getElementById("upstream-section").hidden = report.upstreams.length === 0;
+  setContent("upstreams", ...report.upstreams.map(createUpstreamRow));
   setContent("blocks", ...report.recent_blocks.map(createBlockRow));
-  const createItem = ({ validator, file_name }) =>
-    createElement("li", "critical", `${report.members[validator]?.name}: data/evidence/${file_name}`);
-  setContent("evidence", ...(report.evidence.length ? report.evidence.map(createItem) : [createElement("li", "", "None")]));
+}
+
+// Returns the report, or a sentence that says why there is none.
+async function fetchReport() {
+  try {
+    const response = await fetch("status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (!response.ok) return `The node cannot report its status: ${(await response.text()).trim()}.`;
+    const report = await response.json();
+    return report.version === STATUS_VERSION ? report : "The node runs another version now. Reload this page.";
+  } catch {
+    return "The node does not answer. Check that it runs, and that this device can reach it.";
+  }
 }
 
 async function refreshPage() {
-  try {
-    const response = await fetch("status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(await response.text());
-    renderReport(await response.json());
-    document.body.className = "";
-  } catch (error) {
-    document.body.className = "stale";
-    renderVerdict("critical", `No status: ${error.message}`);
-  }
+  const result = await fetchReport();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  const isStale = typeof result === "string";
+  document.body.classList.toggle("stale", isStale);
+  if (isStale) {
+    renderVerdict({ style: "critical", title: "No status" });
+    const age = lastReport ? ` The data below is ${formatDuration(Date.now() - lastUpdateTime)} old.` : "";
+    setContent("failure", result + age);
+    return;
+  }
+  [lastReport, lastUpdateTime] = [result, Date.now()];
+  setContent("failure");
+  renderReport(result);
+  const note = document.querySelector(".held") ? ", except the selection" : "";
+  setContent("updated", `Updated ${formatTime(lastUpdateTime).slice(0, 19)} UTC${note}`);
 }
 
+renderMemberHeadings();
 refreshPage();

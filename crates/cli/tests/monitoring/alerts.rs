@@ -1,0 +1,174 @@
+//! The rules of `deploy/alerts.yml`, evaluated by `promtool` on what real nodes export.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use vatrena_node::operator::{FindingCode as Code, RECENT_SECONDS};
+
+use crate::faults::HungThread;
+use crate::harness::cluster::Cluster;
+use crate::harness::{Output, Signal, wait_until};
+use crate::network::DELTA_MS;
+
+const RULES: &str = include_str!("../../../../deploy/alerts.yml");
+const NODE: &str = "validator-0";
+const SCRAPE_INTERVAL_S: u64 = 15;
+/// Longer than any rule waits.
+const SCRAPE_COUNT: u64 = 40;
+
+struct Scrape {
+    time: Instant,
+    values: BTreeMap<String, f64>,
+}
+
+/// Returns the series that the rules use, with the `up` that Prometheus would add.
+fn scrape_node(cluster: &Cluster, name: &str) -> Scrape {
+    let response = cluster.fetch_path(name, "/metrics");
+    let mut values = BTreeMap::from([(
+        r#"up{job="vatrena"}"#.to_owned(),
+        f64::from(response.is_some()),
+    )]);
+    for line in response.iter().flat_map(|(_, text)| text.lines()) {
+        if let Some((series, value)) = line.rsplit_once(' ')
+            && line.starts_with("vatrena_")
+            && RULES.contains(series.split('{').next().unwrap())
+        {
+            values.insert(series.to_owned(), value.parse().unwrap());
+        }
+    }
+    Scrape {
+        time: Instant::now(),
+        values,
+    }
+}
+
+/// Evaluates the rules as if the gauges stayed as in `last`, and the counters kept their rate since
+/// `first`. Asserts that the `expected` alerts fire; if there are none, that no alert fires.
+#[track_caller]
+fn assert_alerts(cluster: &Cluster, first: &Scrape, last: &Scrape, expected: &[&str]) {
+    let interval_count = (last.time - first.time).as_secs_f64() / SCRAPE_INTERVAL_S as f64;
+    let input_series = last.values.iter().map(|(series, value)| {
+        let step = match series.contains("_total") {
+            true => (value - first.values[series]) / interval_count,
+            false => 0.0,
+        };
+        json!({ "series": series, "values": format!("{value}+{step}x{SCRAPE_COUNT}") })
+    });
+    let pattern = if expected.is_empty() {
+        ".+".to_owned()
+    } else {
+        expected.join("|")
+    };
+    let samples = (expected.iter())
+        .map(|name| json!({ "labels": format!("{{alertname=\"{name}\"}}"), "value": 1 }));
+    let specification = json!({
+        "rule_files": ["alerts.yml"],
+        "tests": [{
+            "interval": format!("{SCRAPE_INTERVAL_S}s"),
+            "input_series": input_series.collect::<Vec<_>>(),
+            "promql_expr_test": [{
+                "expr": format!("group by (alertname) (ALERTS{{alertstate=\"firing\", alertname=~\"{pattern}\"}})"),
+                "eval_time": format!("{}s", SCRAPE_COUNT * SCRAPE_INTERVAL_S),
+                "exp_samples": samples.collect::<Vec<_>>(),
+            }],
+        }],
+    });
+    fs::write(cluster.get_path("alerts.yml"), RULES).unwrap();
+    fs::write(
+        cluster.get_path("alerts.test.yml"),
+        specification.to_string(),
+    )
+    .unwrap();
+    let mut command = Command::new("promtool");
+    command
+        .args(["test", "rules", "alerts.test.yml"])
+        .current_dir(cluster.get_path("."));
+    Output::capture_command(&mut command).assert_exit(0);
+}
+
+#[test]
+#[ignore = "needs promtool and a user namespace"]
+fn every_alert_fires_on_its_fault_and_none_on_a_healthy_network() {
+    let mut cluster = Cluster::create_monitored(3, DELTA_MS);
+    let mut wrapper = Command::new("unshare");
+    let script = "mkdir validator-0/data && mount -t tmpfs -o size=512m tmpfs validator-0/data && exec \"$@\"";
+    wrapper.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]);
+    cluster.edit_config(NODE, |config| config.min_free_disk_mib = None);
+    cluster.start_wrapped(NODE, wrapper);
+    cluster.start_node("validator-1");
+    cluster.start_node("validator-2");
+
+    // No finding at the second scrape means that nothing went wrong since the first.
+    cluster.wait_until_healthy();
+    let mut scrapes = Vec::new();
+    wait_until("two close scrapes have no finding", || {
+        std::thread::sleep(Duration::from_secs(1));
+        scrapes.push(scrape_node(&cluster, NODE));
+        let [.., first, last] = &scrapes[..] else {
+            return false;
+        };
+        let mut findings = last
+            .values
+            .iter()
+            .filter(|(series, _)| series.starts_with("vatrena_finding"));
+        findings.all(|(_, &impact)| impact == 0.0)
+            && (last.time - first.time).as_secs() < RECENT_SECONDS / 2
+    });
+    let [.., first, last] = &scrapes[..] else {
+        unreachable!()
+    };
+    assert_alerts(&cluster, first, last, &[]);
+
+    let mut fired_names = BTreeSet::new();
+    let mut assert_fired =
+        |cluster: &Cluster, name: &str, first: &Scrape, expected: &[&'static str]| {
+            assert_alerts(cluster, first, &scrape_node(cluster, name), expected);
+            fired_names.extend(expected.iter().copied());
+        };
+    let first = scrape_node(&cluster, NODE);
+    cluster.send_payments(500);
+    assert_fired(&cluster, NODE, &first, &["VatrenaDiskFillingUp"]);
+
+    let peer_first = scrape_node(&cluster, "validator-1");
+    let executor = HungThread::stop_thread(&cluster.processes["validator-2"], "executor");
+    cluster.pause_node("validator-1", Duration::from_millis(5 * DELTA_MS));
+    cluster.wait_for_report(NODE, "a gap", |report| {
+        report.control.as_ref().unwrap().links[1].message_gaps.count > 0
+    });
+    assert_fired(&cluster, NODE, &first, &["VatrenaDeltaBreach"]);
+    assert_fired(&cluster, "validator-1", &peer_first, &["VatrenaNodePaused"]);
+    let peer_first = scrape_node(&cluster, "validator-2");
+    cluster.wait_for_finding("validator-2", Code::ExecutionLag, &[]);
+    assert_fired(
+        &cluster,
+        "validator-2",
+        &peer_first,
+        &["VatrenaNodeNotServing"],
+    );
+    drop(executor);
+
+    cluster.stop_node("validator-2", Signal::TERM);
+    cluster.wait_for_finding(NODE, Code::ValidatorsAbsent, &[2]);
+    assert_fired(
+        &cluster,
+        NODE,
+        &first,
+        &[
+            "VatrenaDegraded",
+            "VatrenaSafetyAtRisk",
+            "VatrenaValidatorFaulty",
+        ],
+    );
+    assert_fired(&cluster, "validator-2", &peer_first, &["VatrenaNodeDown"]);
+    cluster.stop_node("validator-1", Signal::TERM);
+    cluster.wait_for_finding(NODE, Code::NoQuorum, &[1, 2]);
+    assert_fired(&cluster, NODE, &first, &["VatrenaPaymentsStopped"]);
+
+    let rule_names = RULES
+        .lines()
+        .filter_map(|line| line.trim().strip_prefix("- alert: "));
+    assert_eq!(fired_names, rule_names.collect());
+}

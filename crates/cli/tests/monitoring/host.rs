@@ -1,0 +1,184 @@
+//! A node's own host: its disks, clients, signals, descriptors and address families.
+
+use std::fs;
+use std::net::{Ipv6Addr, TcpListener, TcpStream};
+use std::process::Command;
+
+use vatrena_client::transport::Endpoint;
+use vatrena_node::operator::{FindingCode as Code, Verdict};
+
+use crate::faults::HungThread;
+use crate::harness::cluster::Cluster;
+use crate::harness::{Signal, wait_until};
+use crate::network::DELTA_MS;
+
+const NODE: &str = "validator-0";
+
+#[test]
+fn disk_faults_are_reported() {
+    let mut cluster = Cluster::start_healthy(1);
+    cluster.send_payments(300);
+    (cluster.run_command("archive --dir validator-0 --to archive --keep 0")).assert_exit(0);
+    cluster.wait_until_healthy();
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    let report = cluster.wait_for_finding(NODE, Code::ArchiveUnavailable, &[]);
+    assert!(
+        report
+            .get_finding(Code::ArchiveUnavailable)
+            .unwrap()
+            .parties[0]
+            .name
+            .ends_with("/archive")
+    );
+    fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
+    cluster.wait_until_healthy();
+
+    let wal_thread = HungThread::stop_thread(&cluster.processes[NODE], "wal");
+    wal_thread.advance_to_sync();
+    cluster.wait_for_finding(NODE, Code::NoFinality, &[]);
+    drop(wal_thread);
+    cluster.wait_for_finding(NODE, Code::SlowDisk, &[]);
+
+    cluster.stop_node(NODE, Signal::TERM);
+    cluster.edit_config(NODE, |config| config.min_free_disk_mib = Some(1 << 40));
+    cluster.start_node(NODE);
+    cluster.wait_for_finding(NODE, Code::DiskSpace, &[]);
+    cluster.wait_for_finding(NODE, Code::ApiRefusing, &[]);
+    cluster.wait_for_report(NODE, "a full disk", |report| {
+        report.verdict == Verdict::NotServing && report.findings[0].message.contains("nearly full")
+    });
+}
+
+#[test]
+fn full_api_and_refused_clients_are_reported() {
+    let mut cluster = Cluster::create_monitored(1, DELTA_MS);
+    cluster.edit_config(NODE, |config| config.max_api_connections = 2);
+    cluster.start_validators();
+    cluster.wait_until_healthy();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let endpoint = Endpoint::new(
+        cluster.read_key(NODE),
+        &cluster.read_config(NODE).api_listen.to_string(),
+    );
+    let _connections = [(); 2].map(|()| runtime.block_on(endpoint.connect()).unwrap());
+    cluster.wait_for_finding(NODE, Code::ApiFull, &[]);
+    let (_, metrics) = cluster.fetch_path(NODE, "/metrics").unwrap();
+    assert!(
+        metrics.contains("\nvatrena_api_connections 2.0\n"),
+        "{metrics}"
+    );
+
+    cluster.stop_node(NODE, Signal::TERM);
+    cluster.edit_config(NODE, |config| config.anonymous_access = false);
+    cluster.start_node(NODE);
+    cluster.wait_until_healthy();
+    fs::write(
+        cluster.get_path("stranger.toml"),
+        "key_directory = \"none\"",
+    )
+    .unwrap();
+    cluster
+        .run_command("balance --config stranger.toml bob")
+        .assert_exit(1);
+    cluster.wait_for_finding(NODE, Code::ClientsRefused, &[]);
+}
+
+#[test]
+fn node_survives_sighup_and_idle_operator_connections() {
+    const DESCRIPTOR_LIMIT: usize = 200;
+    let mut cluster = Cluster::create_monitored(1, DELTA_MS);
+    let mut wrapper = Command::new("sh");
+    wrapper.args([
+        "-c",
+        &format!("ulimit -n {DESCRIPTOR_LIMIT} && exec \"$@\""),
+        "sh",
+    ]);
+    cluster.start_wrapped(NODE, wrapper);
+    cluster.wait_until_healthy();
+
+    cluster.processes[NODE].send_signal(Signal::HUP);
+    wait_until("the signal is logged", || {
+        cluster.processes[NODE]
+            .read_output()
+            .contains("ignoring SIGHUP")
+    });
+    let address = cluster.read_config(NODE).operator_listen;
+    let _idle_connections: Vec<_> = (0..2 * DESCRIPTOR_LIMIT)
+        .map(|_| TcpStream::connect(address).unwrap())
+        .collect();
+    assert_eq!(cluster.fetch_status_code(NODE, "/status"), 200);
+    // Sealing segments opens new files.
+    cluster.send_payments(300);
+    assert!(
+        !cluster
+            .stop_node(NODE, Signal::TERM)
+            .contains("Too many open files")
+    );
+}
+
+#[test]
+fn generated_settings_work_on_fresh_volumes_with_either_address_family() {
+    let mut cluster = Cluster::create_monitored(3, DELTA_MS);
+    fs::create_dir_all(cluster.get_path("bank/lost+found")).unwrap();
+    (cluster
+        .run_command("member init --dir bank --name bank --host bank.example --bulk-mbit-s 100"))
+    .assert_exit(0);
+    let listen_address = cluster.read_config("bank").control_listen.ip();
+    assert_eq!(listen_address, Ipv6Addr::UNSPECIFIED);
+
+    // Validator 0 is dialed over IPv4, and validator 1 over IPv6 if this host has it.
+    if TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok() {
+        cluster.edit_genesis(|genesis| {
+            let validator = &mut genesis.validators[1];
+            for address in [
+                &mut validator.control_address,
+                &mut validator.bulk_address,
+                &mut validator.api_address,
+            ] {
+                *address = address.replace("127.0.0.1", "[::1]");
+            }
+        });
+    }
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| {
+            config.anonymous_access = false;
+            for address in [
+                &mut config.control_listen,
+                &mut config.bulk_listen,
+                &mut config.api_listen,
+            ] {
+                address.set_ip(listen_address);
+            }
+        });
+    }
+    cluster.start_validators();
+    cluster.wait_until_healthy();
+    assert!(cluster.start_payment(1).wait_for_exit().success());
+
+    // Any directory of a node can be the root of a volume.
+    cluster.stop_node(NODE, Signal::TERM);
+    let mut directories = vec![cluster.get_path(NODE)];
+    let mut index = 0;
+    while let Some(directory) = directories.get(index) {
+        let paths = fs::read_dir(directory)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        directories.extend(paths.filter(|path| path.is_dir()));
+        index += 1;
+    }
+    fs::remove_dir_all(cluster.get_path(NODE).join("data")).unwrap();
+    for directory in &directories {
+        for name in ["lost+found", ".snapshot"] {
+            fs::create_dir_all(directory.join(name)).unwrap();
+        }
+        fs::write(directory.join("aquota.user"), "").unwrap();
+    }
+    cluster.start_node(NODE);
+    cluster.wait_until_healthy();
+    assert!(
+        directories
+            .iter()
+            .all(|directory| directory.join("aquota.user").exists())
+    );
+    cluster.assert_passes_audit(NODE);
+}

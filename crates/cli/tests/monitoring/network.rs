@@ -1,0 +1,190 @@
+//! A cluster, seen through its operator ports.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use vatrena_node::config::read_genesis;
+use vatrena_node::operator::{FindingCode, StatusReport, Verdict};
+use vatrena_types::{Genesis, Parameters};
+
+use crate::harness::cluster::Cluster;
+use crate::harness::{Process, Signal, reserve_ports, wait_until};
+
+/// Large enough for a loaded machine to stay within it.
+pub const DELTA_MS: u64 = 200;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn get_node_name(index: usize) -> String {
+    format!("validator-{index}")
+}
+
+pub fn create_agent() -> ureq::Agent {
+    let builder = ureq::Agent::config_builder()
+        .proxy(None)
+        .http_status_as_error(false);
+    builder
+        .timeout_global(Some(REQUEST_TIMEOUT))
+        .build()
+        .new_agent()
+}
+
+/// Prints the last report if a wait fails.
+struct LastReport(Option<StatusReport>);
+
+impl Drop for LastReport {
+    fn drop(&mut self) {
+        if let Some(report) = self.0.as_ref().filter(|_| std::thread::panicking()) {
+            eprintln!("last findings: {:#?}", report.findings);
+        }
+    }
+}
+
+impl Cluster {
+    /// Creates a stopped network without data, whose disk is sufficient however full it is.
+    pub fn create_monitored(validator_count: u16, delta_ms: u64) -> Self {
+        let cluster = Self::create_stopped(validator_count);
+        cluster.edit_genesis(|genesis| {
+            genesis.parameters = Parameters::recommend_values(delta_ms, validator_count.into());
+        });
+        for name in cluster.list_validators() {
+            fs::remove_dir_all(cluster.get_path(&name).join("data")).unwrap();
+            cluster.edit_config(&name, |config| config.min_free_disk_mib = Some(1));
+        }
+        cluster
+    }
+
+    pub fn start_healthy(validator_count: u16) -> Self {
+        let mut cluster = Self::create_monitored(validator_count, DELTA_MS);
+        cluster.start_validators();
+        cluster.wait_until_healthy();
+        cluster
+    }
+
+    pub fn read_genesis(&self) -> Genesis {
+        read_genesis(&self.get_path("genesis.toml")).unwrap()
+    }
+
+    pub fn edit_genesis(&self, edit: impl FnOnce(&mut Genesis)) {
+        let mut genesis = self.read_genesis();
+        edit(&mut genesis);
+        for directory in self.list_validators().into_iter().chain([".".to_owned()]) {
+            fs::write(
+                self.get_path(directory).join("genesis.toml"),
+                genesis.format_toml(),
+            )
+            .unwrap();
+        }
+    }
+
+    /// Creates a follower of the validators at `indexes`, which do not admit it yet.
+    pub fn create_follower(&self, name: &str, indexes: &[usize]) {
+        let upstreams: String = indexes
+            .iter()
+            .map(|index| format!(" --upstream member-{index}"))
+            .collect();
+        let port = reserve_ports(4);
+        self.run_command(&format!(
+            "follower init --dir {name} --genesis genesis.toml --base-port {port}{upstreams}"
+        ))
+        .assert_exit(0);
+        self.edit_config(name, |config| config.min_free_disk_mib = Some(1));
+    }
+
+    /// Starts a node as the last arguments of `wrapper`, which must replace itself with it.
+    pub fn start_wrapped(&mut self, name: &str, mut wrapper: Command) {
+        let directory = self.get_path(".");
+        wrapper
+            .arg(env!("CARGO_BIN_EXE_vatrena"))
+            .args(["node", "--dir", name])
+            .current_dir(&directory);
+        self.processes.insert(
+            name.to_owned(),
+            Process::spawn_prepared(&directory, wrapper),
+        );
+    }
+
+    /// Starts a payment through the validator at `index`, without waiting for it.
+    pub fn start_payment(&self, index: usize) -> Process {
+        let config_name = format!("through-{index}.toml");
+        let config = format!("timeout_s = 100\npreferred_validator = \"member-{index}\"");
+        fs::write(self.get_path(&config_name), config).unwrap();
+        let arguments = format!("pay --config {config_name} --from bob --to alice --amount 1");
+        Process::spawn_command(&self.get_path("."), &arguments)
+    }
+
+    pub fn pause_node(&self, name: &str, duration: Duration) {
+        self.processes[name].send_signal(Signal::STOP);
+        std::thread::sleep(duration);
+        self.processes[name].send_signal(Signal::CONT);
+    }
+
+    /// Returns the status code and the body, or `None` if the node does not answer.
+    pub fn fetch_path(&self, name: &str, path: &str) -> Option<(u16, String)> {
+        let url = format!("http://{}{path}", self.read_config(name).operator_listen);
+        let mut response = create_agent().get(url).call().ok()?;
+        Some((
+            response.status().as_u16(),
+            response.body_mut().read_to_string().ok()?,
+        ))
+    }
+
+    pub fn fetch_status_code(&self, name: &str, path: &str) -> u16 {
+        self.fetch_path(name, path).unwrap().0
+    }
+
+    #[track_caller]
+    pub fn wait_for_report(
+        &self,
+        name: &str,
+        description: &str,
+        mut condition: impl FnMut(&StatusReport) -> bool,
+    ) -> StatusReport {
+        let mut last_report = LastReport(None);
+        wait_until(&format!("{name} reports {description}"), || {
+            last_report.0 = self.read_status(name);
+            last_report.0.as_ref().is_some_and(&mut condition)
+        });
+        last_report.0.take().unwrap()
+    }
+
+    /// Waits until every running node has reported no finding and readiness.
+    #[track_caller]
+    pub fn wait_until_healthy(&self) {
+        for name in self.processes.keys() {
+            let report = self.wait_for_report(name, "no finding", |report| {
+                report.findings.is_empty() && self.fetch_status_code(name, "/ready") == 200
+            });
+            assert_eq!(report.verdict, Verdict::Healthy);
+        }
+    }
+
+    /// Waits for a finding whose parties are exactly the validators at `indexes`.
+    #[track_caller]
+    pub fn wait_for_finding(
+        &self,
+        name: &str,
+        code: FindingCode,
+        indexes: &[usize],
+    ) -> StatusReport {
+        let mut expected: Vec<_> = indexes
+            .iter()
+            .map(|index| format!("member-{index}"))
+            .collect();
+        expected.sort();
+        let report = self.wait_for_report(name, &format!("{code} about {indexes:?}"), |report| {
+            report.get_finding(code).is_some_and(|finding| {
+                let mut names: Vec<_> = finding
+                    .parties
+                    .iter()
+                    .map(|party| party.name.clone())
+                    .collect();
+                names.retain(|name| name.starts_with("member-"));
+                names.sort();
+                names == expected
+            })
+        });
+        assert!(!report.get_finding(code).unwrap().action.is_empty());
+        report
+    }
+}

@@ -1,0 +1,122 @@
+//! The status page in a real browser.
+
+use vatrena_node::operator::{MemberState, Verdict};
+
+use crate::browser::Browser;
+use crate::harness::cluster::Cluster;
+use crate::harness::{Signal, wait_until};
+use crate::network::DELTA_MS;
+
+/// Gives the network and the validators of every later report long names that look like markup.
+const RENAMING_SCRIPT: &str = "(original => window.fetch = async (...parameters) => {
+    const report = await (await original(...parameters)).json();
+    report.network_name = '<b id=injected>' + 'N'.repeat(200);
+    for (const named of [...report.members, ...report.findings.flatMap(finding => finding.parties)]) {
+        named.name = '<b id=injected>' + 'W'.repeat(60) + named.name;
+    }
+    return Response.json(report);
+})(window.fetch) && null";
+
+fn wait_for_refresh(browser: &Browser) {
+    let previous = browser.read_text("#updated");
+    wait_until("the page is refreshed", || {
+        browser.read_text("#updated") != previous
+    });
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn page_tells_the_truth_on_a_desktop_and_on_a_phone() {
+    let mut cluster = Cluster::create_monitored(7, DELTA_MS);
+    cluster.create_follower("follower", &[1]);
+    cluster.start_validators();
+    let browser = Browser::start_session(&cluster.get_path("."));
+    let open_page = |cluster: &Cluster, name| {
+        browser.open_url(&format!(
+            "http://{}/",
+            cluster.read_config(name).operator_listen
+        ))
+    };
+    cluster.wait_until_healthy();
+    browser.set_viewport(1_140, 1_000);
+    open_page(&cluster, "validator-0");
+    wait_until("the title has the verdict and the node", || {
+        browser.evaluate_expression("document.title") == "Healthy · member-0 · Vatrena"
+    });
+    browser.save_screenshot("healthy");
+
+    let hash = browser.evaluate_expression(
+        "(getSelection().selectAllChildren(document.querySelector('#blocks .hash')), String(getSelection()))",
+    );
+    assert_eq!(hash.as_str().unwrap().len(), 32);
+    (0..2).for_each(|_| wait_for_refresh(&browser));
+    assert_eq!(browser.evaluate_expression("String(getSelection())"), hash);
+    browser.evaluate_expression("getSelection().empty()");
+
+    cluster.send_payments(100);
+    cluster.stop_node("validator-5", Signal::TERM);
+    cluster.pause_node(
+        "validator-3",
+        std::time::Duration::from_millis(4 * DELTA_MS),
+    );
+    browser.wait_for_text("#verdict", Verdict::AtRisk.get_title());
+    browser.wait_for_text("#members tr", "member-5");
+    browser.wait_for_text("#fault-detail", "1 down");
+    (0..2).for_each(|_| wait_for_refresh(&browser));
+    browser.save_screenshot("status-page");
+    let error = cluster.read_status("validator-0").unwrap().members[5]
+        .last_error
+        .clone();
+    browser.wait_for_text("#members tr", &error.unwrap());
+    browser.evaluate_expression("document.querySelector('#member-headings button').click()");
+    browser.wait_for_text("#members tr", "member-0 (this node)");
+
+    for name in ["validator-3", "validator-4", "validator-6"] {
+        cluster.stop_node(name, Signal::TERM);
+    }
+    cluster.wait_for_report("validator-0", "an outage", |report| {
+        report.members[6].state == MemberState::Down
+    });
+    browser.wait_for_text("#verdict", Verdict::Stopped.get_title());
+    browser.wait_for_text("#findings li", "No block was finalized");
+    browser.wait_for_text("#findings li", "Action: Ask these members");
+    browser.save_screenshot("stopped");
+    browser.set_viewport(375, 1_900);
+    browser.save_screenshot("phone");
+
+    browser.evaluate_expression(RENAMING_SCRIPT);
+    browser.wait_for_text("#members tr", "<b id=injected>WWW");
+    browser.evaluate_expression(
+        "document.querySelector('#members').closest('.scroller').scrollLeft = 9999",
+    );
+    browser.save_screenshot("phone-long-names");
+    for condition in [
+        "document.getElementById('injected') === null",
+        "document.documentElement.scrollWidth <= innerWidth",
+        "document.querySelector('#members').closest('.scroller').scrollLeft > 0",
+        "document.querySelector('#members td').getBoundingClientRect().left >= 0",
+        "document.querySelector('#members td').getBoundingClientRect().right < innerWidth / 2",
+    ] {
+        assert_eq!(browser.evaluate_expression(condition), true, "{condition}");
+    }
+
+    browser.set_viewport(1_140, 1_000);
+    open_page(&cluster, "validator-0");
+    browser.wait_for_text("#updated", "Updated");
+    cluster.stop_node("validator-0", Signal::TERM);
+    browser.wait_for_text("#failure", "The node does not answer");
+    browser.wait_for_text("#failure", "The data below is");
+    assert_eq!(
+        browser.evaluate_expression("document.title"),
+        "No status · member-0 · Vatrena"
+    );
+    browser.save_screenshot("stale");
+
+    cluster.start_node("follower");
+    cluster.wait_for_report("follower", "anything", |_| true);
+    open_page(&cluster, "follower");
+    browser.wait_for_text("#verdict", Verdict::NotServing.get_title());
+    browser.wait_for_text("#upstreams", "refused by the peer");
+    assert_eq!(browser.read_text("#leader"), "Unknown");
+    browser.save_screenshot("follower");
+}

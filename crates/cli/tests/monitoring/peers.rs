@@ -1,0 +1,119 @@
+//! Peers with slow links, and Byzantine peers. The observer is always a `vatrena node` process.
+
+use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+
+use vatrena_node::config::NodeConfig;
+use vatrena_node::operator::{FindingCode as Code, MemberState};
+use vatrena_node::setup::PortBlock;
+
+use crate::faults::{FaultyValidator, HungThread};
+use crate::harness::cluster::Cluster;
+use crate::harness::{Signal, reserve_ports};
+use crate::network::DELTA_MS;
+
+const OBSERVER: &str = "validator-0";
+
+/// Starts the observer, and validators 1 to 3 as the returned peers.
+fn start_with_peers(delta_ms: u64) -> (Cluster, [FaultyValidator; 3]) {
+    let mut cluster = Cluster::create_monitored(4, delta_ms);
+    cluster.start_node(OBSERVER);
+    let peers = [1, 2, 3].map(|index| FaultyValidator::start_node(&cluster, index));
+    cluster.wait_until_healthy();
+    (cluster, peers)
+}
+
+#[test]
+fn slow_links_are_named_before_and_after_they_breach_delta() {
+    // The margin is a quarter of Δ, which must exceed the jitter of a loaded machine.
+    let delta_ms = 2 * DELTA_MS;
+    let (cluster, peers) = start_with_peers(delta_ms);
+    peers[0]
+        .control
+        .delay_ms
+        .store(delta_ms * 76 / 100, Relaxed);
+    peers[1].bulk.delay_ms.store(11 * delta_ms, Relaxed);
+    peers[2].bulk.is_cut.store(true, Relaxed);
+    let report = cluster.wait_for_finding(OBSERVER, Code::DeltaMargin, &[1]);
+    assert!(report.tolerance.unwrap().worst_timely_delay_us > Some(750 * delta_ms));
+    cluster.wait_for_finding(OBSERVER, Code::BulkAbsent, &[3]);
+    cluster.wait_for_finding(OBSERVER, Code::SlowBulk, &[2]);
+
+    peers[0].control.delay_ms.store(delta_ms * 3 / 2, Relaxed);
+    let report = cluster.wait_for_finding(OBSERVER, Code::DeltaBreach, &[1]);
+    assert_eq!(report.members[1].state, MemberState::Late);
+
+    for peer in &peers {
+        peer.control.delay_ms.store(2 * delta_ms, Relaxed);
+    }
+    cluster.wait_for_finding(OBSERVER, Code::BulkBackoff, &[]);
+    cluster.wait_for_finding(OBSERVER, Code::OwnDeltaBreach, &[]);
+}
+
+#[test]
+fn byzantine_peers_are_named() {
+    let (mut cluster, peers) = start_with_peers(DELTA_MS);
+    peers[0]
+        .messages
+        .sends_invalid_messages
+        .store(true, Relaxed);
+    cluster.wait_for_finding(OBSERVER, Code::InvalidMessages, &[1]);
+    peers[0]
+        .messages
+        .sends_invalid_messages
+        .store(false, Relaxed);
+
+    peers[1].messages.forks_lane.store(true, Relaxed);
+    cluster.wait_for_report("validator-2", "readiness", |report| {
+        report.verdict.is_ready()
+    });
+    cluster.start_payment(2).wait_for_exit();
+    cluster.wait_for_finding(OBSERVER, Code::LaneFork, &[2]);
+
+    let certifier = HungThread::stop_thread(&cluster.processes[OBSERVER], "certifier");
+    peers[0].messages.floods_execution.store(true, Relaxed);
+    let report = cluster.wait_for_finding(OBSERVER, Code::QueueOverflow, &[]);
+    assert_eq!(
+        report.get_finding(Code::QueueOverflow).unwrap().parties[0].name,
+        "execution"
+    );
+    peers[0].messages.floods_execution.store(false, Relaxed);
+    drop(certifier);
+
+    fs::create_dir(cluster.get_path("twin")).unwrap();
+    for file_name in ["node.key", "node.toml", "genesis.toml", "accounts.csv"] {
+        let [source, target] =
+            ["validator-3", "twin"].map(|name| cluster.get_path(name).join(file_name));
+        fs::copy(source, target).unwrap();
+    }
+    let ports = PortBlock::select_block(reserve_ports(PortBlock::PORT_COUNT), 0).unwrap();
+    cluster.edit_config("twin", |config| {
+        *config = ports.create_config([127, 0, 0, 1].into(), NodeConfig::LOOPBACK_MBIT_S);
+    });
+    cluster.start_node("twin");
+    cluster.wait_for_finding(OBSERVER, Code::DuplicateKey, &[3]);
+    cluster.stop_node("twin", Signal::KILL);
+
+    if cluster.read_status(OBSERVER).unwrap().leader == 0 {
+        cluster.stop_node(OBSERVER, Signal::TERM);
+        cluster.start_node(OBSERVER);
+    }
+    let report = cluster.wait_for_report(OBSERVER, "another leader", |report| {
+        report.leader != 0 && report.verdict.is_ready()
+    });
+    let leader = usize::from(report.leader);
+    peers[leader - 1].messages.equivocates.store(true, Relaxed);
+    let report = cluster.wait_for_finding(OBSERVER, Code::Equivocation, &[leader]);
+    assert_eq!(report.tolerance.unwrap().byzantine_count, 1);
+    let path = &report.get_finding(Code::Equivocation).unwrap().parties[0].detail;
+    (cluster.run_command(&format!(
+        "evidence --genesis genesis.toml {OBSERVER}/{path}"
+    )))
+    .assert_exit(0)
+    .assert_contains(&format!("member-{leader}"));
+    cluster.edit_genesis(|genesis| genesis.name = "another".to_owned());
+    (cluster.run_command(&format!(
+        "evidence --genesis genesis.toml {OBSERVER}/{path}"
+    )))
+    .assert_exit(1);
+}

@@ -1,0 +1,150 @@
+//! Paused processes and wrong clocks.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use vatrena_node::operator::{FindingCode as Code, MemberState};
+
+use crate::faults::HungThread;
+use crate::harness::Signal;
+use crate::harness::cluster::Cluster;
+use crate::network::{DELTA_MS, get_node_name};
+
+/// Longer than the idle timeout of 20Δ, so that the connections are closed.
+const LONG_PAUSE: Duration = Duration::from_millis(25 * DELTA_MS);
+
+#[test]
+fn pause_is_charged_to_the_paused_validator_by_itself_and_by_its_peers() {
+    let cluster = Cluster::start_healthy(4);
+    cluster.pause_node("validator-0", LONG_PAUSE);
+    cluster.wait_for_finding("validator-0", Code::OwnStall, &[]);
+    cluster.wait_for_report("validator-0", "timely peers", |report| {
+        let max_ms = LONG_PAUSE.as_millis() as u64 / 2;
+        for member in &report.members[1..] {
+            assert!(member.recent_gap_ms < max_ms, "{member:?}");
+            assert!(member.recent_delay_us < Some(1_000 * max_ms), "{member:?}");
+        }
+        report.members[1..]
+            .iter()
+            .all(|member| member.state == MemberState::Timely)
+    });
+
+    // The validator is named while it is paused, disconnected, reconnecting and running.
+    std::thread::scope(|scope| {
+        cluster.processes["validator-0"].send_signal(Signal::STOP);
+        cluster.wait_for_finding("validator-1", Code::ValidatorStall, &[0]);
+        let pauses = scope.spawn(|| {
+            for _ in 0..2 {
+                cluster.pause_node("validator-0", LONG_PAUSE);
+                std::thread::sleep(Duration::from_secs(1));
+            }
+        });
+        cluster.wait_for_report("validator-1", "the paused validator throughout", |report| {
+            assert!(
+                report.members[0].state.is_faulty(),
+                "{:?}",
+                report.members[0]
+            );
+            pauses.is_finished()
+        });
+    });
+}
+
+#[test]
+fn leader_churn_and_a_hung_control_thread_are_reported() {
+    let cluster = Cluster::start_healthy(3);
+    while cluster
+        .read_status("validator-0")
+        .unwrap()
+        .get_finding(Code::LeaderChurn)
+        .is_none()
+    {
+        let report = cluster.wait_for_report("validator-0", "three voters", |report| {
+            report.get_finding(Code::Abstaining).is_none() && report.verdict.is_ready()
+        });
+        let leader = usize::from(report.leader);
+        let (process, observer) = (
+            &cluster.processes[&get_node_name(leader)],
+            get_node_name((leader + 1) % 3),
+        );
+        process.send_signal(Signal::STOP);
+        let has_progressed = |new: &vatrena_node::operator::StatusReport| {
+            new.recent_blocks
+                .first()
+                .is_some_and(|block| block.view > report.view)
+        };
+        cluster.wait_for_report(&observer, "a block of a later view", has_progressed);
+        process.send_signal(Signal::CONT);
+        cluster.wait_for_report("validator-0", "a block of a later view", has_progressed);
+        assert!(report.view < 30, "no churn is reported");
+    }
+    let blame = cluster
+        .read_status("validator-0")
+        .unwrap()
+        .control
+        .unwrap()
+        .last_blame
+        .unwrap();
+    cluster.wait_for_finding("validator-0", Code::LeaderChurn, &[blame.leader.into()]);
+
+    let hung_thread = HungThread::stop_thread(&cluster.processes["validator-0"], "control");
+    cluster.wait_for_finding("validator-0", Code::ControlHung, &[]);
+    assert_eq!(cluster.fetch_status_code("validator-0", "/health"), 503);
+    drop(hung_thread);
+    cluster.wait_for_report("validator-0", "no hang", |report| {
+        report.get_finding(Code::ControlHung).is_none()
+    });
+    assert_eq!(cluster.fetch_status_code("validator-0", "/health"), 200);
+}
+
+/// Makes the wall clock of one validator `offset_s` fast.
+fn set_clock_offset(cluster: &Cluster, index: usize, offset_s: u64) {
+    let path = cluster.get_path(format!("clock-{index}"));
+    fs::write(path.with_extension("tmp"), format!("+{offset_s}\n")).unwrap();
+    fs::rename(path.with_extension("tmp"), path).unwrap();
+}
+
+#[test]
+#[ignore = "needs faketime"]
+fn wrong_clocks_are_named_and_fail_no_health_check() {
+    let output = Command::new("faketime")
+        .args(["-m", "now", "printenv", "LD_PRELOAD"])
+        .output();
+    let library = String::from_utf8(output.unwrap().stdout).unwrap();
+    let mut cluster = Cluster::create_monitored(4, DELTA_MS);
+    for index in 0..4 {
+        set_clock_offset(&cluster, index, 0);
+        let mut wrapper = Command::new("env");
+        wrapper
+            .arg(format!("LD_PRELOAD={}", library.trim()))
+            .arg(format!("FAKETIME_TIMESTAMP_FILE=clock-{index}"))
+            .args([
+                "FAKETIME_CACHE_DURATION=1",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            ]);
+        cluster.start_wrapped(&get_node_name(index), wrapper);
+    }
+    cluster.wait_until_healthy();
+
+    set_clock_offset(&cluster, 3, 3);
+    let report = cluster.wait_for_finding("validator-0", Code::ClockOffset, &[3]);
+    assert!(report.members[3].state.is_faulty());
+    let report = cluster.wait_for_finding("validator-3", Code::OwnClockOffset, &[]);
+    assert_eq!(report.get_finding(Code::ClockOffset), None);
+
+    set_clock_offset(&cluster, 2, 3);
+    cluster.wait_for_finding("validator-0", Code::ClockOffset, &[2, 3]);
+    cluster.wait_for_finding("validator-2", Code::ClockOffset, &[0, 1]);
+
+    set_clock_offset(&cluster, 2, 0);
+    set_clock_offset(&cluster, 3, 3_600);
+    cluster.wait_for_report(
+        "validator-3",
+        "that its clock keeps it from serving",
+        |report| {
+            assert_eq!(cluster.fetch_status_code("validator-3", "/health"), 200);
+            !report.verdict.is_ready() && report.findings[0].message.contains("This node's clock")
+        },
+    );
+}

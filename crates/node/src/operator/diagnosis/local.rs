@@ -1,0 +1,111 @@
+//! Faults of this node's own threads, disks and client API.
+
+use super::{Diagnosis, format_milliseconds};
+use crate::operator::{
+    finding::{Finding, FindingCode as Code, Party, Verdict},
+    report::RECENT_SECONDS,
+};
+
+const MAX_CONTROL_SILENCE_MS: u64 = 10_000;
+
+impl Diagnosis<'_> {
+    pub(super) fn check_local_resources(&mut self) {
+        if self.report.control_silence_ms > MAX_CONTROL_SILENCE_MS {
+            let duration = format_milliseconds(self.report.control_silence_ms);
+            self.add_finding(Finding::new(
+                Code::ControlHung,
+                Verdict::NotServing,
+                format!(
+                    "The control thread has not run for {duration}, although the process runs."
+                ),
+                "Restart this node, and report the fault with its log.",
+            ));
+        }
+        self.check_queues();
+        self.check_disks();
+        self.check_clients();
+    }
+
+    fn check_queues(&mut self) {
+        let recent_count = self.report.recent_counts.dropped_queue_items;
+        let queues = (self.report.queues.iter())
+            .filter(|queue| recent_count > 0 && queue.dropped_count > 0)
+            .map(|queue| Party {
+                name: queue.name.clone(),
+                detail: format!("{} since start-up", queue.dropped_count),
+            });
+        let finding = Finding::new_degraded(
+            Code::QueueOverflow,
+            format!(
+                "Full queues between this node's threads dropped {recent_count} items in the last {RECENT_SECONDS} s, which must be fetched or sent again."
+            ),
+            "Give this node more CPU or a faster disk.",
+        );
+        self.add_about(queues.collect(), finding);
+    }
+
+    fn check_disks(&mut self) {
+        let sync = (self.report.control.as_ref())
+            .map(|control| self.report.summarize_recent(&control.wal_sync))
+            .filter(|sync| {
+                sync.breach_count > 0 && sync.max_us / 1_000 > 2 * self.report.own_stall_ms
+            });
+        if let Some(sync) = sync {
+            let duration = format_milliseconds(sync.max_us / 1_000);
+            self.add_finding(Finding::new_degraded(
+                Code::SlowDisk,
+                format!(
+                    "A sync of this node's write-ahead log took {duration}, which delays its votes."
+                ),
+                "Move data/wal to a disk of its own, or remove other load from this disk.",
+            ));
+        }
+        if self.report.disk_available_bytes < self.report.disk_warning_bytes {
+            self.add_finding(Finding::new_degraded(
+                Code::DiskSpace,
+                format!(
+                    "The data disk has {} MiB left. A nearly full node refuses payments.",
+                    self.report.disk_available_bytes >> 20
+                ),
+                "Move sealed segments away with `vatrena archive`, or enlarge the disk.",
+            ));
+        }
+        let finding = Finding::new_degraded(
+            Code::ArchiveUnavailable,
+            "Archived segments cannot be found, so this node cannot serve the old part of the log.",
+            "Mount the archive at this path again. The node needs no restart.",
+        );
+        self.add_about(self.report.unavailable_archives.clone(), finding);
+    }
+
+    fn check_clients(&mut self) {
+        let (api, recent) = (&self.report.api, self.report.recent_counts);
+        if recent.dropped_connections > 0 || api.connection_count >= api.connection_limit.max(1) {
+            self.add_finding(Finding::new_degraded(
+                Code::ApiFull,
+                format!(
+                    "The API has {} of at most {} connections, and closed {} in the last {RECENT_SECONDS} s for lack of capacity.",
+                    api.connection_count, api.connection_limit, recent.dropped_connections
+                ),
+                "Find the client that holds them, or raise max_api_connections, api_buffer_mib and the limit on open files.",
+            ));
+        }
+        let (overload_count, denial_count) =
+            (recent.overload_refusals, recent.unauthenticated_calls);
+        if overload_count + denial_count > 0 {
+            let action = match overload_count > denial_count {
+                true => {
+                    "Spread clients over more validators, lower their rate, or check member_quota_mib_s."
+                }
+                false => {
+                    "Check the clients for a missing, expired or revoked credential. With RUST_LOG=vatrena_api=debug, the log has their addresses."
+                }
+            };
+            let message = format!(
+                "In the last {RECENT_SECONDS} s the API refused {overload_count} payments for overload or quota, \
+                 and {denial_count} calls without a valid credential."
+            );
+            self.add_finding(Finding::new_degraded(Code::ClientsRefused, message, action));
+        }
+    }
+}

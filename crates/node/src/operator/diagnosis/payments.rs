@@ -1,0 +1,228 @@
+//! Whether payments commit and settle in time. It runs last, and takes its causes from the other findings.
+
+use super::{Diagnosis, format_milliseconds};
+use crate::{
+    control::Phase,
+    operator::{
+        finding::{Finding, FindingCode as Code, MemberState, Party, Verdict},
+        report::Waits,
+    },
+};
+
+/// The findings that can explain a lack of finality, most decisive first.
+const FINALITY_CAUSES: [Code; 9] = [
+    Code::ControlHung,
+    Code::NoQuorum,
+    Code::UpstreamsAbsent,
+    Code::OwnStall,
+    Code::OwnClockOffset,
+    Code::ClockOffset,
+    Code::OwnDeltaBreach,
+    Code::ToleranceExceeded,
+    Code::SlowDisk,
+];
+/// Ordering needs bulk links to a quorum, and polls whose timestamps a quorum accepts.
+const ORDERING_CAUSES: [Code; 5] = [
+    Code::BulkAbsent,
+    Code::OwnClockOffset,
+    Code::ClockOffset,
+    Code::SlowBulk,
+    Code::BulkBackoff,
+];
+
+impl Diagnosis<'_> {
+    pub(super) fn check_payments(&mut self) {
+        if self.report.finality_age_ms > self.report.get_progress_timeout_ms() {
+            self.report_no_finality();
+        } else if self.report.get_phase() == Some(Phase::Starting) || !self.report.has_finalized {
+            let mut finding = Finding::new(
+                Code::Starting,
+                Verdict::NotServing,
+                "This node is starting, and waits for its peers.",
+                "Wait. This ends by itself once enough peers are reachable.",
+            );
+            self.attach_cause(&mut finding, &[Code::NoQuorum, Code::UpstreamsAbsent]);
+            self.add_finding(finding);
+        } else {
+            self.check_ordering();
+        }
+        self.check_settlement();
+        self.check_refusals();
+    }
+
+    /// Adds the first of `causes` that was found to the message of `finding`, with its action.
+    fn attach_cause(&self, finding: &mut Finding, causes: &[Code]) -> Option<Code> {
+        let is_sufficient = |cause: &&Finding| match cause.code {
+            Code::OwnStall => 2 * self.report.own_stall_ms > self.report.finality_age_ms,
+            Code::UpstreamsAbsent => !cause.impact.is_ready(),
+            _ => true,
+        };
+        let cause = (causes.iter())
+            .find_map(|&code| self.report.get_finding(code).filter(is_sufficient))?;
+        finding.message = format!("{} {}", finding.message, cause.message);
+        (finding.parties, finding.action) = (cause.parties.clone(), cause.action.clone());
+        Some(cause.code)
+    }
+
+    fn report_no_finality(&mut self) {
+        let report = &*self.report;
+        let mut finding = Finding::new(
+            Code::NoFinality,
+            Verdict::Stopped,
+            format!(
+                "No block was finalized after height {} for {}.",
+                report.finalized.height,
+                format_milliseconds(report.finality_age_ms)
+            ),
+            "Compare with the status of other members' validators, and check their disks. A faulty leader is replaced automatically.",
+        );
+        match self.attach_cause(&mut finding, &FINALITY_CAUSES) {
+            // The rest of the network may be finalizing.
+            Some(
+                Code::ControlHung | Code::OwnStall | Code::OwnClockOffset | Code::UpstreamsAbsent,
+            ) => {
+                finding.impact = Verdict::NotServing;
+            }
+            Some(_) => {}
+            None if report.control.is_none() => {
+                finding.message += " The connected upstreams deliver none.";
+                finding.action =
+                    "Read the status of these upstreams, or ask their members for it.".to_owned();
+                let connected = report
+                    .upstreams
+                    .iter()
+                    .filter(|upstream| upstream.is_connected);
+                finding.parties.extend(connected.map(|upstream| Party {
+                    name: upstream.name.clone(),
+                    detail: upstream.address.clone(),
+                }));
+            }
+            None => finding.message += " This node sees no fault that explains it.",
+        }
+        self.add_finding(finding);
+    }
+
+    /// One Byzantine owner can leave its batches unordered. So payments count as stopped only if this
+    /// validator's own lane is stuck, or more lanes than faulty validators can own.
+    fn check_ordering(&mut self) {
+        let (report, timeout_ms) = (&*self.report, self.report.get_progress_timeout_ms());
+        let (Some(own_index), Some(tolerance)) = (report.own_index, report.tolerance) else {
+            return;
+        };
+        let stuck = self.select_members(|_, member| {
+            let wait_ms = member.ordering_wait_ms;
+            (wait_ms > timeout_ms && member.state != MemberState::Down).then(|| {
+                (
+                    wait_ms,
+                    format!("its lane has waited {}", format_milliseconds(wait_ms)),
+                )
+            })
+        });
+        let own_wait_ms = report.members[usize::from(own_index)].ordering_wait_ms;
+        if own_wait_ms <= timeout_ms && stuck.len() <= tolerance.tolerated_count {
+            let finding = Finding::new_degraded(
+                Code::LaneStuck,
+                "This node holds payments of these validators that are not being ordered.",
+                "Ask these members for their status: their batches must reach the disks of a quorum.",
+            );
+            return self.add_about(stuck, finding);
+        }
+        // The fault is local if others' payments were ordered meanwhile, or this node stores nothing.
+        let is_local = stuck.len() <= tolerance.tolerated_count
+            && (report.ordering_age_ms + timeout_ms / 2 < own_wait_ms
+                || report.waits.assembly_ms > timeout_ms);
+        let waits_ms = report.members.iter().map(|member| member.ordering_wait_ms);
+        let (impact, subject, wait_ms, action) = match is_local {
+            true => (
+                Verdict::NotServing,
+                "Other payments are ordered, but those submitted here",
+                own_wait_ms,
+                "Check this node's disk and bulk link.",
+            ),
+            false => (
+                Verdict::Stopped,
+                "Blocks are finalized, but payments",
+                waits_ms.max().unwrap_or(0),
+                "Check this node's disk and bulk link, and ask the other members to check theirs: a batch is ordered once a quorum has stored it.",
+            ),
+        };
+        let message = format!(
+            "{subject} have waited {} to be ordered.",
+            format_milliseconds(wait_ms)
+        );
+        let mut finding = Finding::new(Code::PaymentsNotOrdered, impact, message, action);
+        self.attach_cause(&mut finding, &ORDERING_CAUSES);
+        self.add_finding(finding);
+    }
+
+    fn check_settlement(&mut self) {
+        let timeout_ms = self.report.get_progress_timeout_ms();
+        let Waits {
+            assembly_ms,
+            execution_ms,
+            certification_ms,
+        } = self.report.waits;
+        if assembly_ms > timeout_ms {
+            let mut finding = Finding::new(
+                Code::LaneLag,
+                Verdict::NotServing,
+                format!(
+                    "This node has lacked the data of a finalized block for {}.",
+                    format_milliseconds(assembly_ms)
+                ),
+                "Wait if the stored height is gaining on the finalized one. Otherwise check this node's disk and bulk link.",
+            );
+            // A quorum holds every ordered batch, so the owner of a missing one is not at fault.
+            self.attach_cause(
+                &mut finding,
+                &[Code::BulkAbsent, Code::SlowBulk, Code::BulkBackoff],
+            );
+            self.add_finding(finding);
+        }
+        if execution_ms > timeout_ms {
+            self.add_finding(Finding::new(
+                Code::ExecutionLag,
+                Verdict::NotServing,
+                format!("A stored block has waited {} for execution on this node.", format_milliseconds(execution_ms)),
+                "Wait if the executed height is gaining on the stored one. Otherwise give this node more CPU or a faster disk.",
+            ));
+        }
+        // Without a quorum, or while this node is behind, missing certificates say nothing new.
+        if certification_ms > timeout_ms && self.is_ready_so_far() {
+            self.add_finding(Finding::new(
+                Code::PaymentsNotSettled,
+                Verdict::Stopped,
+                format!(
+                    "Payments commit, but a block that this node executed has had no result certificate for {}.",
+                    format_milliseconds(certification_ms)
+                ),
+                "Ask the members whose validators report execution_lag or lane_lag to fix them: a certificate needs the same results from a majority.",
+            ));
+        }
+    }
+
+    /// Reports a refusal of the API that no other finding explains.
+    fn check_refusals(&mut self) {
+        let api = &self.report.api;
+        let submission_refusal = (api.submission_refusal.as_ref())
+            .filter(|_| self.report.own_index.is_some())
+            .map(|reason| format!("The API refuses every payment: {reason}."));
+        let read_refusal =
+            (api.read_refusal.as_ref()).map(|reason| format!("The API refuses reads: {reason}."));
+        if let Some(message) = submission_refusal.or(read_refusal)
+            && self.is_ready_so_far()
+        {
+            let action = "Send clients to another node. If this lasts, act on the other findings.";
+            let mut finding = Finding::new(Code::ApiRefusing, Verdict::NotServing, message, action);
+            self.attach_cause(&mut finding, &[Code::OwnClockOffset, Code::OwnStall]);
+            self.add_finding(finding);
+        }
+    }
+
+    fn is_ready_so_far(&self) -> bool {
+        self.report
+            .findings
+            .iter()
+            .all(|finding| finding.impact.is_ready())
+    }
+}

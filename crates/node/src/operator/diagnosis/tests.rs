@@ -1,0 +1,163 @@
+//! Attribution at sizes and in combinations that `crates/cli/tests/monitoring` cannot afford.
+
+use super::*;
+use crate::{
+    control::{ControlLinkReport, ControlReport, Phase},
+    operator::{EvidenceReport, Tolerance},
+};
+
+/// Returns the measurements of healthy validator 0.
+pub(in crate::operator) fn create_report(validator_count: usize) -> StatusReport {
+    let create_member = |index| MemberReport {
+        name: format!("bank-{index}"),
+        is_bulk_connected: true,
+        recent_delay_us: (index > 0).then_some(5_000),
+        clock_offset_ms: (index > 0).then_some(0),
+        ..MemberReport::default()
+    };
+    let link = ControlLinkReport {
+        is_connected: true,
+        is_live: true,
+        ..ControlLinkReport::default()
+    };
+    StatusReport {
+        own_index: Some(0),
+        delta_ms: 50,
+        max_clock_skew_ms: 1_000,
+        quorum: validator_count / 2 + 1,
+        has_finalized: true,
+        control: Some(ControlReport {
+            phase: Phase::Voting,
+            bulk_egress_percent: 85,
+            bulk_ingress_percent: 85,
+            links: vec![link; validator_count],
+            ..ControlReport::default()
+        }),
+        members: (0..validator_count).map(create_member).collect(),
+        ..StatusReport::default()
+    }
+}
+
+fn disconnect_peer(report: &mut StatusReport, index: usize) {
+    report.control.as_mut().unwrap().links[index] = ControlLinkReport {
+        silence_ms: 9_000,
+        ..ControlLinkReport::default()
+    };
+}
+
+fn list_findings(report: &mut StatusReport) -> Vec<String> {
+    diagnose_status(report);
+    let describe_finding = |finding: &Finding| {
+        let names = finding
+            .parties
+            .iter()
+            .map(|party| format!(" {}", party.name));
+        format!("{}{}", finding.code, names.collect::<String>())
+    };
+    report.findings.iter().map(describe_finding).collect()
+}
+
+#[test]
+fn tolerance_of_64_validators_is_reported_from_half_and_counts_each_once() {
+    for (down_count, expected) in [
+        (13, None),
+        (14, Some(FindingCode::ToleranceLow)),
+        (29, Some(FindingCode::ToleranceLow)),
+        (30, Some(FindingCode::ToleranceExceeded)),
+    ] {
+        let mut report = create_report(64);
+        (1..=down_count).for_each(|index| disconnect_peer(&mut report, index));
+        (62..64).for_each(|index| report.members[index].recent_delay_us = Some(80_000));
+        report.evidence.push(EvidenceReport {
+            validator: 63,
+            file_name: String::new(),
+        });
+        diagnose_status(&mut report);
+        let mut codes = [FindingCode::ToleranceLow, FindingCode::ToleranceExceeded].into_iter();
+        assert_eq!(
+            codes.find(|&code| report.get_finding(code).is_some()),
+            expected
+        );
+        let expected = Tolerance {
+            tolerated_count: 31,
+            down_count,
+            untimely_count: 1,
+            byzantine_count: 1,
+            worst_timely_delay_us: Some(5_000),
+        };
+        assert_eq!(report.tolerance, Some(expected));
+    }
+}
+
+#[test]
+fn slowest_of_32_validators_is_first_or_alone() {
+    for (late_count, expected_start) in [
+        (23, "delta_breach bank-17 bank-23 bank-22"),
+        (31, "delta_breach bank-17"),
+    ] {
+        let mut report = create_report(32);
+        for index in 1..=late_count {
+            report.members[index].recent_delay_us = Some(100_000 + 1_000 * index as u64);
+        }
+        report.members[17].recent_delay_us = Some(614_000);
+        let findings = list_findings(&mut report);
+        let last = findings.last().unwrap();
+        assert!(last.starts_with(expected_start), "{findings:?}");
+        assert_eq!(
+            last == expected_start,
+            findings.contains(&"own_delta_breach".to_owned())
+        );
+    }
+}
+
+#[test]
+fn clocks_are_judged_against_a_majority_if_there_is_one() {
+    for (offsets_ms, expected) in [
+        ([0, 0, 400], &[][..]),
+        ([0, 0, 700], &["clock_offset bank-3"]),
+        ([-700, -710, -690], &["own_clock_offset"]),
+        ([0, 700, 800], &["clock_offset bank-3 bank-2"]),
+        ([0, 0, i64::MIN], &["tolerance_low", "clock_offset bank-3"]),
+    ] {
+        let mut report = create_report(4);
+        for (member, offset_ms) in report.members[1..].iter_mut().zip(offsets_ms) {
+            member.clock_offset_ms = Some(offset_ms);
+        }
+        assert_eq!(list_findings(&mut report), expected);
+    }
+}
+
+#[test]
+fn faulty_lanes_alone_cannot_make_a_node_unready() {
+    for (lanes, expected) in [
+        (1..3, Verdict::Degraded),
+        (1..4, Verdict::Stopped),
+        (0..1, Verdict::Stopped),
+    ] {
+        let mut report = create_report(5);
+        report.ordering_age_ms = 60_000;
+        lanes.for_each(|index| report.members[index].ordering_wait_ms = 60_000);
+        diagnose_status(&mut report);
+        assert_eq!(report.verdict, expected);
+    }
+}
+
+#[test]
+fn own_lane_that_is_stuck_while_others_advance_is_a_local_fault() {
+    let mut report = create_report(5);
+    (report.members[0].ordering_wait_ms, report.ordering_age_ms) = (60_000, 100);
+    assert_eq!(list_findings(&mut report), ["payments_not_ordered"]);
+    assert_eq!(report.verdict, Verdict::NotServing);
+}
+
+#[test]
+fn manual_has_a_row_for_every_finding() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md");
+    let manual = std::fs::read_to_string(path).unwrap();
+    for code in FindingCode::ALL {
+        assert!(
+            manual.contains(&format!("\n| `{code}` |")),
+            "no row for {code}"
+        );
+    }
+}

@@ -1,0 +1,46 @@
+# Monitoring that is right during an incident
+
+## The problem
+
+The first status page was right on a healthy network and wrong under faults. Trials in a browser and at the command line found twelve cases,
+of three kinds:
+
+1. **The verdict watched a proxy.** It asked whether blocks were finalized, so it said "healthy" while only empty blocks were, while the API
+   refused everyone, and while the archive was gone.
+2. **Blame went to whoever was at hand.** Any halt named the leader. A pause of the observer named its six healthy peers.
+3. **Values had the wrong time base or origin.** `/health` compared two wall-clock readings, the rate counted catch-up, and the height began
+   at 0 with each process.
+
+## Options
+
+**The verdict.** A synthetic payment each second would test the whole path, but needs a funded key on every validator, and fills a log that
+is kept for ever. Instead the operator thread samples the heights that the threads publish anyway, four times a second, and times the oldest
+height that waits between two stages. Differences of block timestamps, which the old code used, show nothing while the later stage has not
+started, and follow a leader's clock.
+
+A stuck lane could have made every node unready. But one Byzantine owner can give a batch to single peers and never announce it, and would
+then take all nodes out of their load balancers. So only the own lane counts, or more than f lanes.
+
+**Own pauses.** Dropping every sample that overlaps an own stall would blind a node that stalls often. Subtracting only the stall leaves the
+reconnection after a long pause, which exceeds 2Δ and names all peers again. The stall and as long again, up to 2 s, are subtracted. The raw
+delay stays in the report beside it, since the benchmark must count a breach whoever caused it.
+
+**A peer that pauses for 2.3 s in every 3.3 s** was "timely" in 71 of 129 samples. The pause outlasted the idle timeout, and the gap
+measurement restarted with each connection. It now spans connections. A peer's restart is told from a pause by its mesh clock, which is then
+younger than the gap; otherwise a majority that returned from an outage would look like a fault of the observer's link.
+
+**Clocks.** Polls and blocks carry only the leader's clock, and none during a halt, which is when the answer is needed. A new control message
+would have needed a channel in the replica and the simulator. The probe already estimates the offset between two monotonic clocks, so 8 more
+bytes in it give every peer's wall clock, on followers too. The reference is the median, if a majority is near it. With two of four clocks
+wrong nothing inside the network can say which two, and the finding says so.
+
+**Alerts.** The old rules repeated the diagnosis in PromQL with other thresholds, so the page and the pager could disagree. The node now
+exports its findings, and the rules only decide how long one must last. Two rules read counters, for breaches between two scrapes.
+
+**The operator port.** A limit on connections alone lets idle ones lock the operator out. The oldest is closed for each new one.
+
+## Testing
+
+Signals stop a whole process, but most findings are about one stage. The tests stop one named thread of a real process with `ptrace`, such as
+the batch writer, the executor or the write-ahead log inside its sync, so the product needs no test switch. Slow links and Byzantine messages
+come from peers with mesh hooks, and clocks from libfaketime. Alert rules are evaluated by `promtool` on real scrapes, extended in time.
