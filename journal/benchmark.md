@@ -77,3 +77,4 @@ The replay skipped a repeated serial whatever its content. It now keeps a checks
 Six hosts with 8 cores have the CPU time for 150,000 payments a second, at 55% busy. Yet the slowest 1% spent 507 ms between the
 block's timestamp and the receipt, while the validators' finality had a p99 of 77 ms, and lookups took 36 to 120 ms on average per host.
 The first guess was the log readers on those hosts, but the worst host had none. The likely limit is the packet rate of each host's tunnel.
+With 24 hosts of 4 cores, the receipt stage of the slowest 1% took 105 ms, and the p99 fell from 640 to 417 ms (another cluster and commit).

@@ -34,6 +34,7 @@ Virtual time, 64 validators, 1,000 payments a second, healthy commit p99 154 ms.
 | With 31 censors, half of the first hedges went to another censor | A hedge prefers validators that have committed a later payment | p99 593 ms in the first second, longest 645 | 392 and 415 |
 | A validator on a starved host is too fast for a hedge, so it was never demoted | A commit far slower than the mean of the copies sent in the same 25 ms counts as late | Not run; by construction 6 such validators keep the p99 near that of the first second | p99 203 ms in the first second, then 153 |
 | On 64 hosts, congestion at the load hosts displaced 40% of the payments, and 54% with the rule above | The late fraction is compared with the committee's median | One copy in eight delayed everywhere: 1,957 of 8,000 displaced | None |
+| On 64 hosts with 26 Byzantine validators, the slowest 1% spent 704 ms before the copy that won. With a few honest validators demoted too, only 3/8 were healthy, which counted as overload, so hedges waited 1.5 s and no censor could be demoted | Overload means that most healthy validators are late. At the limit, a demotion promotes the best suspect. A late probe halves the count instead of clearing it | 26 censors, 14 more stalled for 1.4 s, then 5 more censors: longest wait 1,702 ms | 834 ms. The test's limit was first guessed at 800 and is 1,000. Not rerun on hosts |
 | The first guess of the typical latency was 3Δ, or 1.5 s at Δ = 500 ms | A constant | | Not measured apart |
 
 Not built: hedging every copy at a validator the moment it is demoted. The first payments of a fault set the p99, and they are what

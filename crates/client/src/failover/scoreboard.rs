@@ -2,7 +2,7 @@
 //!
 //! A validator is demoted when its connection fails, when it lies, when it advertises slow links,
 //! or when too many of its receipts are late. Demoted validators get no payment's only copy. They
-//! get duplicates as probes, and are promoted again after enough consecutive timely ones.
+//! get duplicates as probes, and are promoted again after enough timely ones.
 
 use std::time::Duration;
 
@@ -190,16 +190,35 @@ impl Scoreboard {
             && late_fraction
                 > (2.0 * self.get_median(Score::get_late_fraction) + LATE_FRACTION_MARGIN)
                     .min(MAX_LATE_FRACTION)
-            && !self.is_lateness_widespread()
+            && self.make_room_for_demotion(validator_index, now)
         {
             self.record_fault(validator_index, now);
         }
     }
 
-    /// Whether one more demotion would leave less than 3/8 of the committee healthy. Faults cannot
-    /// explain that, and demoting further late validators would concentrate the load on a few.
+    /// Returns whether `validator_index` may be demoted for lateness. That must leave 3/8 of the
+    /// committee healthy, or the load would concentrate on a few. At that limit, the suspect with the
+    /// most timely probes is promoted in exchange.
+    fn make_room_for_demotion(&mut self, validator_index: ValidatorIndex, now: Instant) -> bool {
+        if self.get_health(validator_index) != ValidatorHealth::Healthy
+            || 8 * self.count_healthy() >= 3 * self.scores.len() + 8
+        {
+            return true;
+        }
+        let suspects = (self.scores.iter_mut()).filter(|score| {
+            score.health == ValidatorHealth::Suspect && score.timely_probe_count > 0
+        });
+        let best = suspects.max_by_key(|score| score.timely_probe_count);
+        best.map(|score| score.promote_validator(now)).is_some()
+    }
+
+    /// Whether most of the healthy validators are often late, which no minority explains.
     pub fn is_lateness_widespread(&self) -> bool {
-        8 * self.count_healthy() < 3 * self.scores.len() + 8
+        let late_scores = self.scores.iter().filter(|score| {
+            score.health == ValidatorHealth::Healthy
+                && score.get_late_fraction() > LATE_FRACTION_MARGIN
+        });
+        2 * late_scores.count() > self.count_healthy()
     }
 
     /// Whether a receipt that was merely slower than those of other validators counts as late. That
@@ -276,7 +295,8 @@ impl Scoreboard {
         score.timely_probe_count = if is_timely {
             score.timely_probe_count + 1
         } else {
-            0
+            // On a noisy network, a long run without one late probe may never occur.
+            score.timely_probe_count / 2
         };
         if score.timely_probe_count >= score.required_probe_count {
             score.promote_validator(now);

@@ -175,6 +175,25 @@ async fn validators_that_are_too_fast_for_a_hedge_but_slower_than_the_rest_are_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn censors_are_hedged_promptly_while_many_correct_validators_are_demoted() {
+    let result = measure_fault("censoring after a stall", 4, |mock| {
+        let behaviors = mock.behaviors.clone();
+        let set_behaviors = move |indexes: std::ops::Range<usize>, behavior| {
+            indexes.for_each(|index| *behaviors[index].lock() = behavior)
+        };
+        set_behaviors(0..26, Behavior::Silent);
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(500)).await;
+            set_behaviors(26..40, Behavior::Silent);
+            sleep(Duration::from_millis(1_400)).await;
+            set_behaviors(26..40, Behavior::Honest);
+            set_behaviors(40..45, Behavior::Silent);
+        });
+    });
+    assert_recovery(&result.await, 1_000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn loss_on_all_links_displaces_few_payments() {
     let result = measure_fault("lossy", 8, |mock| {
         (0..VALIDATOR_COUNT)
