@@ -75,6 +75,10 @@ impl Fetcher {
         }
     }
 
+    pub fn is_fetching(&self) -> bool {
+        !self.fetches.is_empty()
+    }
+
     pub fn finish_fetch(&mut self, hash: &Digest) -> Option<Fetch> {
         self.fetches.remove(hash)
     }

@@ -134,7 +134,7 @@ pub enum Message {
         view: u64,
         lock: Option<VoteCertificate>,
     },
-    /// C5, to the leader: `view` is active at the sender.
+    /// C5, to the leader: the sender's wait for the locks of earlier views has ended.
     NewView {
         view: u64,
         lock: Option<VoteCertificate>,

@@ -171,7 +171,8 @@ impl Peers {
 
     pub fn record_commit_vote(&mut self, peer: ValidatorIndex, height: u64) {
         let state = self.get_peer(peer);
-        state.commit_vote_height = height;
+        // The commit votes for a lock's ancestors follow the one for the lock.
+        state.commit_vote_height = state.commit_vote_height.max(height);
         state.commit_vote_awaited_since = None;
         self.passive.remove(peer);
     }

@@ -70,9 +70,15 @@ impl Timeouts {
         }
     }
 
-    /// Returns how long the leader waits for answers: to a poll, or after its activation.
+    /// Returns how long the leader waits for the answers to a poll.
     pub fn get_answer_timeout(&self) -> Duration {
         2 * self.hop
+    }
+
+    /// Returns how long after its activation the leader waits for locks. Missing one fails the view,
+    /// so the third hop covers a peer whose barrier waits for Byzantine input.
+    pub fn get_new_view_timeout(&self) -> Duration {
+        3 * self.hop + self.sync_latency
     }
 
     /// Returns how long after activation a validator waits for round 0.

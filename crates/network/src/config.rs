@@ -100,8 +100,9 @@ pub struct MeshConfig {
 const CONTROL_DSCP: u8 = 46;
 /// [`MeshConfig::turn_budget_bytes`] of the control plane.
 pub const CONTROL_TURN_BUDGET_BYTES: usize = 4 << 10;
-/// [`MeshConfig::poll_budget_bytes`] of the control plane.
-pub const CONTROL_POLL_BUDGET_BYTES: usize = 256 << 10;
+/// [`MeshConfig::poll_budget_bytes`] of the control plane. The owner does not poll until it has
+/// handled that much input, so verifying it must take less than [`MeshConfig::stall_threshold`].
+pub const CONTROL_POLL_BUDGET_BYTES: usize = 48 << 10;
 
 impl MeshConfig {
     /// Returns the longest own stall that cannot make a peer close its connection for silence. The

@@ -34,7 +34,8 @@ pub struct PeerStatistics {
 #[derive(Default)]
 pub(crate) struct Turn {
     cost_bytes: usize,
-    frame_count: usize,
+    /// The cost of the delivered frames, whichever turn read them.
+    delivered_bytes: usize,
     /// False if the input is drained, or the peer is throttled or paused.
     pub(crate) has_more_input: bool,
 }
@@ -42,8 +43,7 @@ pub(crate) struct Turn {
 impl Turn {
     /// Returns the share of the poll budget. A frame counts even if an earlier turn paid for it.
     pub(crate) fn get_work_bytes(&self) -> usize {
-        self.cost_bytes
-            .max(self.frame_count * ReceiveLimit::FRAME_COST_BYTES)
+        self.cost_bytes.max(self.delivered_bytes)
     }
 }
 
@@ -175,7 +175,7 @@ impl Peer {
                 Ok(Some(step)) => {
                     turn.cost_bytes += step.cost_bytes;
                     if let Some(Decoded::Frame(message)) = step.decoded {
-                        turn.frame_count += 1;
+                        turn.delivered_bytes += message.len() + ReceiveLimit::FRAME_COST_BYTES;
                         deliver(message);
                     }
                 }

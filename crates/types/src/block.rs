@@ -2,7 +2,12 @@
 //!
 //! A block hash covers the lane entries through a Merkle root, so a receipt carries one entry, not n.
 
-use std::{io, ops::RangeInclusive, sync::Arc};
+use std::{
+    hash::{Hash, Hasher},
+    io,
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -153,33 +158,56 @@ pub struct BlockRef {
     pub hash: Digest,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct HashedHeader {
-    reference: BlockRef,
-    summary: BlockSummary,
+#[derive(Debug)]
+struct SharedHeader {
     fields: BlockFields,
+    hashes: OnceLock<(BlockRef, BlockSummary)>,
 }
 
-/// An immutable, hashed header that is cheap to clone. It is encoded as its [`BlockFields`].
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct BlockHeader(Arc<HashedHeader>);
+/// An immutable header that is cheap to clone. It is encoded as its [`BlockFields`], and hashed on
+/// first use, so that dropping an unsolicited one costs little.
+#[derive(Debug, Clone)]
+pub struct BlockHeader(Arc<SharedHeader>);
+
+impl PartialEq for BlockHeader {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.fields == other.0.fields
+    }
+}
+
+impl Eq for BlockHeader {}
+
+impl Hash for BlockHeader {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.fields.hash(hasher);
+    }
+}
 
 impl BlockHeader {
     pub fn new(fields: BlockFields) -> Self {
-        let summary = BlockSummary {
-            view: fields.view,
-            round: fields.round,
-            height: fields.height,
-            parent: fields.parent,
-            timestamp_ms: fields.timestamp_ms,
-            child_setting: fields.child_setting,
-            lanes_root: fields.build_lane_tree().get_root(),
-        };
-        Self(Arc::new(HashedHeader {
-            reference: summary.compute_ref(),
-            summary,
-            fields,
-        }))
+        let hashes = OnceLock::new();
+        Self(Arc::new(SharedHeader { fields, hashes }))
+    }
+
+    fn get_hashes(&self) -> &(BlockRef, BlockSummary) {
+        self.0.hashes.get_or_init(|| {
+            let summary = BlockSummary {
+                view: self.view,
+                round: self.round,
+                height: self.height,
+                parent: self.parent,
+                timestamp_ms: self.timestamp_ms,
+                child_setting: self.child_setting,
+                lanes_root: self.build_lane_tree().get_root(),
+            };
+            (summary.compute_ref(), summary)
+        })
+    }
+
+    /// Returns whether the hash of this header or of a clone has been computed.
+    #[cfg(any(test, feature = "testing"))]
+    pub fn is_hashed(&self) -> bool {
+        self.0.hashes.get().is_some()
     }
 
     /// Returns the block at height 0, which is final without a certificate.
@@ -196,15 +224,15 @@ impl BlockHeader {
     }
 
     pub fn get_hash(&self) -> Digest {
-        self.0.reference.hash
+        self.get_ref().hash
     }
 
     pub fn get_ref(&self) -> BlockRef {
-        self.0.reference
+        self.get_hashes().0
     }
 
     pub fn get_summary(&self) -> BlockSummary {
-        self.0.summary
+        self.get_hashes().1
     }
 
     /// Returns whether the hash link, height, timestamp and lane ranges continue `parent`.

@@ -24,6 +24,7 @@ const RECORDED_WINDOW_COUNT: u64 = 32;
 #[derive(Debug)]
 pub(super) struct Round {
     pub proposal: SignedProposal,
+    pub recorded_at: Duration,
     pub echoes: ValidatorSet,
     pub received: Option<ReceivedHeader>,
     pub acceptance: Option<Acceptance>,
@@ -33,7 +34,6 @@ pub(super) struct Round {
 #[derive(Debug)]
 pub(super) struct ReceivedHeader {
     pub header: BlockHeader,
-    pub received_at: Duration,
     received_at_ledger_ms: u64,
     /// How many of the header's new lane tips, in execution order, are known to be available.
     available_tip_count: usize,
@@ -88,6 +88,7 @@ impl Consensus {
         }
         let state = Round {
             proposal,
+            recorded_at: self.clock.now,
             echoes: ValidatorSet::default(),
             received: None,
             acceptance: None,
@@ -122,6 +123,9 @@ impl Consensus {
         header: &BlockHeader,
         signature: Signature,
     ) -> Verdict {
+        if sender != self.view.leader {
+            return Ok(());
+        }
         let proposal = SignedProposal {
             block: header.get_ref(),
             signature,
@@ -131,8 +135,7 @@ impl Consensus {
         Ok(())
     }
 
-    /// Buffers `header` if it is the recorded proposal of a round near the window. From then on, the
-    /// leader must get it finalized in time.
+    /// Buffers `header` if it is the recorded proposal of a round near the window.
     pub(super) fn buffer_header(&mut self, header: &BlockHeader) {
         let received_at_ledger_ms = self.read_ledger_time_ms();
         if header.round < self.get_buffer_end()
@@ -142,7 +145,6 @@ impl Consensus {
         {
             state.received = Some(ReceivedHeader {
                 header: header.clone(),
-                received_at: self.clock.now,
                 received_at_ledger_ms,
                 available_tip_count: 0,
             });

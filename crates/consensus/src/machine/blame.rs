@@ -65,7 +65,9 @@ impl Consensus {
             });
         }
         let mut last_view = current_view;
-        while self.peers.has_live_quorum()
+        // A blame stays valid, and during a recovery even honest peers may be disconnected.
+        while self.recovery.is_none()
+            && self.peers.has_live_quorum()
             && self.is_unfit_to_lead(self.committee.get_leader(last_view + 1))
         {
             last_view += 1;
@@ -168,8 +170,9 @@ impl Consensus {
             })
     }
 
-    /// Returns whether a proposal has arrived, and has not been committed in time. The commit of an
-    /// earlier one does not restart the timer.
+    /// Returns whether a leader signature has arrived, and its round has not been committed in time.
+    /// The commit of an earlier one does not restart the timer. The header need not have arrived: a
+    /// peer that has accepted the block relies on this timer instead of complaining.
     fn is_commit_overdue(&mut self, activated_at: Duration) -> bool {
         let committed = self.finality.get_committed_block();
         let first_round = if committed.view == self.view.number && committed.height > 0 {
@@ -179,9 +182,7 @@ impl Consensus {
         };
         let end_round = self.get_buffer_end().max(first_round);
         let rounds = self.view.rounds.range(first_round..end_round);
-        let arrival_times =
-            rounds.filter_map(|(_, state)| Some(state.received.as_ref()?.received_at));
-        let Some(mut start) = arrival_times.min() else {
+        let Some(mut start) = rounds.map(|(_, state)| state.recorded_at).min() else {
             return false;
         };
         if self.settings.is_removed(RemovedRule::FinalityBound) {

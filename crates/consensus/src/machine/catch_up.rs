@@ -217,6 +217,14 @@ impl Consensus {
         }
     }
 
+    /// Drops a header that cannot have been requested before it is hashed. Hashing a receive budget
+    /// of headers from each Byzantine peer would delay a barrier by more than 2Δ.
+    pub(super) fn handle_requested_header(&mut self, header: &BlockHeader) {
+        if self.fetcher.is_fetching() {
+            self.handle_header(header);
+        }
+    }
+
     /// Keeps `header` if something already known names its hash.
     pub(super) fn handle_header(&mut self, header: &BlockHeader) {
         self.buffer_header(header);

@@ -129,7 +129,8 @@ impl Consensus {
         }
     }
 
-    /// C5: extends the highest lock, once every participant has reported its own or the wait is over.
+    /// C5: extends the highest lock, once every live peer has reported its own or the wait is over.
+    /// A passive peer counts: it may be honest, and it becomes a participant only with a commit.
     fn propose_first_block(&mut self) {
         let (Some(leadership), Some(activated_at)) =
             (&self.view.leadership, self.view.activated_at)
@@ -137,10 +138,9 @@ impl Consensus {
             return;
         };
         let senders = leadership.new_view_senders;
-        let deadline = activated_at + self.timeouts.get_answer_timeout();
+        let deadline = activated_at + self.timeouts.get_new_view_timeout();
         if !senders.contains(self.index)
-            || !(senders.contains_all(&self.peers.get_participants())
-                || self.clock.has_expired(deadline))
+            || !(senders.contains_all(&self.peers.get_live()) || self.clock.has_expired(deadline))
         {
             return;
         }
@@ -233,10 +233,17 @@ impl Consensus {
     }
 
     /// Returns the age up to which a poll is still valid at every correct receiver of a proposal.
-    pub(super) fn get_max_poll_age_ms(&self) -> u64 {
+    fn get_max_poll_age_ms(&self) -> u64 {
         let margin_ms =
             self.settings.max_clock_skew_ms + 2 * self.settings.delta.as_millis() as u64;
         self.settings.availability_ttl_ms.saturating_sub(margin_ms)
+    }
+
+    /// Returns the age up to which the leader adopts a certificate. Adopting one discards the lane's
+    /// other complaints, so it must outlast the wait for any proposal that is not overdue.
+    pub(super) fn get_max_adoption_age_ms(&self) -> u64 {
+        let margin = self.settings.block_interval + 8 * self.settings.delta;
+        (self.get_max_poll_age_ms()).saturating_sub(margin.as_millis() as u64)
     }
 
     fn send_availability(

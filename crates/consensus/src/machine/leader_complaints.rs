@@ -49,7 +49,7 @@ impl Consensus {
     /// Verifies the complaints that are due, and schedules their tips for the next proposal.
     pub(super) fn order_complaints(&mut self) {
         let is_unlimited = self.settings.is_removed(RemovedRule::ComplaintLimit);
-        let max_age_ms = self.get_max_poll_age_ms();
+        let max_age_ms = self.get_max_adoption_age_ms();
         while let Some(leadership) = &mut self.view.leadership {
             let (queue, candidates) = (&mut leadership.complaints, &leadership.polling.candidates);
             let Some((&lane, senders)) = queue.lanes.iter_mut().find(|(lane, _)| {

@@ -59,8 +59,8 @@ impl Consensus {
         Ok(())
     }
 
-    /// Raises the lock: to any higher certificate before activation (C5), and afterwards only to one
-    /// of the current view (C3). Other certificates are dropped unverified.
+    /// Raises the lock: to any higher certificate during the view change's wait (C5), and afterwards
+    /// only to one of the current view (C3). Other certificates are dropped unverified.
     pub(super) fn handle_lock(
         &mut self,
         sender: ValidatorIndex,
@@ -72,7 +72,7 @@ impl Consensus {
             self.view.locks.peer_locks[usize::from(sender)] = Some((certificate.get_rank(), block));
         }
         if certificate.supersedes(self.lock.as_ref())
-            && (is_current || self.view.activated_at.is_none())
+            && (is_current || self.view.activation_sync.is_none())
         {
             self.verify_votes(sender, &certificate)?;
             if is_current {

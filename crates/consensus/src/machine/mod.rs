@@ -63,7 +63,7 @@ pub struct Consensus {
 
     clock: Clock,
     ledger_clock: LedgerClock,
-    /// No blame timer starts before this: the end of a recovery, or the return of a live quorum.
+    /// No blame timer starts before this: the end of start-up, or the return of a live quorum.
     monitors_restarted_at: Duration,
     timeouts: Timeouts,
     back_off: BackOff,
@@ -353,7 +353,7 @@ impl Consensus {
                 self.handle_commit_request(sender, finalized_height);
             }
             Message::HeaderRequest(hash) => self.handle_header_request(sender, hash),
-            Message::Header(header) => self.handle_header(&header),
+            Message::Header(header) => self.handle_requested_header(&header),
         }
         Ok(())
     }

@@ -200,11 +200,12 @@ impl Consensus {
     fn finish_recovery(&mut self) {
         let was_starting = self.is_starting();
         self.recovery = None;
-        self.monitors_restarted_at = self.clock.now;
+        // A Byzantine peer can provoke a recovery, so one restarts no blame timer.
         if !was_starting {
             self.report_event(Event::RecoveryFinished);
             return;
         }
+        self.monitors_restarted_at = self.clock.now;
         // An earlier instance voted at most W past its lock, and some responder's lock is at most W
         // behind that one.
         self.view.first_votable_round = self.view.first_votable_round.max(self.get_buffer_end());

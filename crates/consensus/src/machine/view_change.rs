@@ -26,6 +26,9 @@ pub(super) struct View {
     entry_barrier: BarrierToken,
     /// The validators that have durably entered this view, this one included.
     statuses: ValidatorSet,
+    /// Set when the wait ends. From then on, no certificate of another view raises the lock, and the
+    /// view becomes active with this sync.
+    pub activation_sync: Option<SyncToken>,
     pub activated_at: Option<Duration>,
 
     /// Once set, nothing more is accepted, voted or commit-voted in this view (C0).
@@ -88,6 +91,7 @@ impl View {
             entry_sync: SyncToken::default(),
             entry_barrier: BarrierToken::default(),
             statuses: ValidatorSet::default(),
+            activation_sync: None,
             activated_at: None,
             equivocation: None,
             first_votable_round: 0,
@@ -244,7 +248,7 @@ impl Consensus {
     }
 
     pub(super) fn build_new_view(&self) -> Option<Message> {
-        self.view.activated_at?;
+        self.view.activation_sync?;
         Some(Message::NewView {
             view: self.view.number,
             lock: self.lock.clone(),
@@ -262,18 +266,22 @@ impl Consensus {
             self.view.statuses.insert(self.index);
             self.broadcast_message(status);
         }
-        if self.recovery.is_none()
+        if self.view.activation_sync.is_none()
+            && self.recovery.is_none()
             && self.view.statuses.len() >= self.settings.quorum
-            && self.wal.is_synced(self.lock_token)
             && (self.clock).has_waited(
                 self.view.entry_barrier,
                 self.settings.get_view_change_wait(),
             )
         {
-            self.view.activated_at = Some(self.clock.now);
+            // The report does not wait for the sync, since a late one fails the view.
+            self.view.activation_sync = Some(self.lock_token);
             if let Some(new_view) = self.build_new_view() {
                 self.send_message(self.view.leader, new_view);
             }
+        }
+        if (self.view.activation_sync).is_some_and(|token| self.wal.is_synced(token)) {
+            self.view.activated_at = Some(self.clock.now);
             self.report_event(Event::ViewActivated {
                 view: self.view.number,
             });

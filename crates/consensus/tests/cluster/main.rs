@@ -2,5 +2,6 @@
 
 mod faulty_leaders;
 mod harness;
+mod honest_leaders;
 mod recovery;
 mod steady_state;

@@ -1,6 +1,7 @@
 //! One validator against scripted peers: each test pins one clause of `docs/protocol.md`.
 
 mod encoding;
+mod monitoring;
 mod stalls;
 mod subject;
 mod view_change;

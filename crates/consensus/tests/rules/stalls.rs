@@ -168,3 +168,22 @@ fn a_state_request_is_answered_after_a_barrier() {
     pass_barriers(&mut subject);
     assert!(has_answered(&subject));
 }
+
+#[test]
+fn an_unsolicited_header_is_not_hashed() {
+    let (mut subject, block) = propose_first_block();
+    let status = subject.machine.get_status();
+    let peer = (subject.list_peers().into_iter()).find(|&peer| peer != status.leader);
+    let (header, signature) = (build_rival(&block), subject.sign_proposal(&block).signature);
+    for message in [
+        Message::Header(header.clone()),
+        Message::Proposal {
+            header: header.clone(),
+            signature,
+        },
+    ] {
+        let peer = peer.unwrap();
+        subject.apply_input(Input::Message { peer, message });
+    }
+    assert!(!header.is_hashed());
+}

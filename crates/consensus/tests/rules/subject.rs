@@ -27,7 +27,7 @@ pub struct Subject {
     pub passes_barriers: bool,
     config: Config,
     elapsed_ms: u64,
-    pending_sync: Option<SyncToken>,
+    pub pending_sync: Option<SyncToken>,
     pending_barrier: Option<(BarrierToken, Duration)>,
 }
 

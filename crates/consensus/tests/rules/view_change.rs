@@ -166,8 +166,8 @@ fn a_new_leader_extends_the_highest_reported_lock() {
     let has_proposed = |subject: &Subject| {
         subject.has_sent(|message| matches!(message, Message::Proposal { header, .. } if header.parent == higher.get_hash()))
     };
-    // Five live peers have not reported, so it waits for two hop allowances.
-    assert_eq!(subject.measure_delay(has_proposed), Some(80));
+    // Five live peers have not reported, so it waits for three hop allowances.
+    assert_eq!(subject.measure_delay(has_proposed), Some(120));
 }
 
 #[test]
@@ -253,4 +253,28 @@ fn a_leader_never_proposes_in_the_view_in_which_it_started() {
     subject.advance_time(2_000);
     assert!(subject.has_sent(|message| matches!(message, Message::Blame { view: 6, .. })));
     assert!(!subject.has_sent(|message| matches!(message, Message::Proposal { .. })));
+}
+
+#[test]
+fn a_series_of_rising_locks_postpones_activation_by_one_sync_only() {
+    let (mut subject, _, mut block) = lock_second_block();
+    subject.enter_view(2);
+    let (view, lock) = (2, None);
+    subject.receive_from_peers(6, &Message::Status { view, lock });
+    subject.advance_time(100);
+    subject.completes_syncs = false;
+    let mut raise_lock = |subject: &mut Subject| {
+        block = subject.build_block(Some(&block), 1, block.round + 1);
+        subject.receive_lock(&block);
+    };
+    raise_lock(&mut subject);
+    subject.advance_time(5);
+    assert!(!is_view_active(&subject));
+    assert!(subject.has_sent(|message| matches!(message, Message::NewView { .. })));
+    let reported_lock = subject.machine.get_status().lock;
+    let token = subject.pending_sync.take().unwrap();
+    raise_lock(&mut subject);
+    subject.apply_input(Input::Synced(token));
+    assert!(is_view_active(&subject));
+    assert_eq!(subject.machine.get_status().lock, reported_lock);
 }

@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use vatrena_network::{Event, MeshConfig, Plane, Priority, ReceiveLimit};
+use vatrena_types::Digest;
 
 use crate::support::*;
 
@@ -140,4 +141,33 @@ fn stall_near_the_idle_timeout_interrupts_the_input() {
     let id = node.mesh.begin_barrier();
     pass_barrier(&mut node, id);
     assert!(node.events.contains(&Event::InputInterrupted));
+}
+
+/// Otherwise peers could cause the stall that, with a full window, interrupts the input.
+#[test]
+fn certificates_of_one_control_poll_take_less_than_the_stall_threshold() {
+    // A certificate of 33 signatures, and its verification on a CPU without AVX-512 IFMA.
+    let (certificate_bytes, verification_time) = (2_200, Duration::from_millis(1));
+    let (key, delta) = (create_key(0), Duration::from_millis(50));
+    let defaults = MeshConfig::new_control(Digest::ZERO, &key, None, Vec::new(), 4_096, delta);
+    let mut nodes = start_control_nodes(|config| {
+        config.turn_budget_bytes = defaults.turn_budget_bytes;
+        config.poll_budget_bytes = defaults.poll_budget_bytes;
+    });
+    for node in &mut nodes[1..] {
+        for _ in 0..30 {
+            let frame = create_frame(0, certificate_bytes);
+            node.mesh.send_frame(0, Priority::Live, frame).unwrap();
+        }
+        node.mesh.flush_or_disconnect();
+    }
+    let mut events = Vec::new();
+    nodes[0].mesh.poll_events(TEST_TIMEOUT, &mut events);
+    let is_message = |event: &&Event| matches!(event, Event::Message(..));
+    let frame_count = events.iter().filter(is_message).count() as u32;
+    assert!(frame_count > 0);
+    assert!(
+        Some(frame_count * verification_time) < defaults.stall_threshold,
+        "{frame_count} frames"
+    );
 }

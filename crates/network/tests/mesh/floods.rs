@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustls::ClientConnection;
-use vatrena_network::{Event, MeshConfig, MeshHooks, PeerConfig, Plane, Priority, ReceiveLimit};
+use vatrena_network::{
+    CONTROL_POLL_BUDGET_BYTES, Event, MeshConfig, MeshHooks, PeerConfig, Plane, Priority,
+    ReceiveLimit,
+};
 use vatrena_types::Digest;
 
 use crate::raw_peer::{connect_peer, take_records};
@@ -207,11 +210,11 @@ fn no_flood_delays_an_honest_frame_or_holds_a_barrier_open() {
             "{flood:?} held a barrier open until it ended"
         );
         assert!(
-            measurement.max_delivery_poll_count <= 3,
+            measurement.max_delivery_poll_count * CONTROL_POLL_BUDGET_BYTES <= 768 << 10,
             "{flood:?}: {measurement:?}"
         );
         assert!(
-            measurement.max_event_count <= 530,
+            measurement.max_event_count <= 120,
             "{flood:?}: {measurement:?}"
         );
     }
