@@ -145,7 +145,7 @@ pub fn start_threads(
         let api = api.clone();
         context
             .supervisor
-            .spawn_thread(name, move |_| run_thread(&api))
+            .spawn_responsive_thread(name, move |_| run_thread(&api))
     };
     spawn_thread("commits", |api| commits::run_commit_thread(api))?;
     spawn_thread("api-monitor", |api| monitor::run_monitor_thread(api))?;

@@ -103,13 +103,14 @@ pub(crate) fn start_shards(api: &Arc<ApiState>, runtimes: Vec<Runtime>) -> Resul
     api.shards[0].spawn(accept_connections(api.clone(), listener));
     for (shard_index, runtime) in runtimes.into_iter().enumerate() {
         let api = api.clone();
-        context
-            .supervisor
-            .spawn_thread(&format!("api-{shard_index}"), move |supervisor| {
+        context.supervisor.spawn_responsive_thread(
+            &format!("api-{shard_index}"),
+            move |supervisor| {
                 runtime.block_on(supervisor.wait_for_stop());
                 api.read_pool.wake_for_stop();
                 Ok(())
-            })?;
+            },
+        )?;
     }
     Ok(())
 }

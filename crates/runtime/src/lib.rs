@@ -12,6 +12,7 @@ pub mod latency;
 #[cfg(target_os = "linux")]
 pub mod ports;
 mod queue;
+mod scheduling;
 pub mod stages;
 mod supervisor;
 pub mod watch;

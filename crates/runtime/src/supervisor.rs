@@ -45,6 +45,20 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Like [`Self::spawn_thread`], for a thread that passes payments on and computes little.
+    pub fn spawn_responsive_thread(
+        &self,
+        name: &str,
+        body: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.spawn_thread(name, |supervisor| {
+            if let Err(error) = crate::scheduling::request_short_time_slice() {
+                tracing::debug!(%error, "keeping the default time slice");
+            }
+            body(supervisor)
+        })
+    }
+
     /// Creates a queue that [`Self::list_queue_statistics`] reports under `name`.
     pub fn create_queue<T>(
         &self,

@@ -122,7 +122,9 @@ pub(crate) fn start_threads(
         next_maintenance: Duration::ZERO,
         received_bytes: 0,
     };
-    context.spawn_thread("bulk", |_| driver.run_loop())
+    context
+        .supervisor
+        .spawn_responsive_thread("bulk", |_| driver.run_loop())
 }
 
 struct Driver {

@@ -67,15 +67,19 @@ impl Pipeline {
         )?;
 
         let write_completions = completion_sender.clone();
-        context.spawn_thread("batch-writer", move |context| {
-            run_writer(
-                context,
-                &write_jobs,
-                &write_completions,
-                batch_writer,
-                indexed,
-            )
-        })?;
+        let writer_context = context.clone();
+        context
+            .supervisor
+            .spawn_responsive_thread("batch-writer", move |_| {
+                let context = &writer_context;
+                run_writer(
+                    context,
+                    &write_jobs,
+                    &write_completions,
+                    batch_writer,
+                    indexed,
+                )
+            })?;
         context.spawn_thread("batch-reader", move |context| {
             run_reader(context, &read_jobs, &completion_sender)
         })?;

@@ -45,7 +45,7 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
     let mut driver = Driver::new(context.clone(), mesh, max_stall, wal, records)?;
     context
         .supervisor
-        .spawn_thread("control", move |supervisor| {
+        .spawn_responsive_thread("control", move |supervisor| {
             raise_thread_priority();
             while !supervisor.is_stopping() {
                 driver.run_iteration()?;

@@ -91,7 +91,7 @@ pub(super) fn start_thread(
     context
         .supervisor
         .clone()
-        .spawn_thread("wal", move |supervisor| {
+        .spawn_responsive_thread("wal", move |supervisor| {
             super::raise_thread_priority();
             while !supervisor.is_stopping() {
                 let first_commands = command_receiver.pop_with_timeout(STOP_CHECK_INTERVAL);

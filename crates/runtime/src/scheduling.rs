@@ -1,0 +1,26 @@
+//! Hints to the kernel's scheduler.
+
+use std::io;
+
+/// The shortest time slice that the kernel grants.
+const SHORT_TIME_SLICE_NS: u64 = 100_000;
+
+/// Lets the calling thread preempt a computing one when it wakes up, without giving it a larger
+/// share of the CPU. It needs no privilege, and has no effect before Linux 6.12.
+pub(crate) fn request_short_time_slice() -> io::Result<()> {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: rustix::process::getpriority_process(None)?,
+        sched_priority: 0,
+        sched_runtime: SHORT_TIME_SLICE_NS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: `attributes` is initialized, states its own size and outlives the call.
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
