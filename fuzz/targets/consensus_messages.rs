@@ -100,9 +100,13 @@ impl Validator {
                 Action::Send { message, .. } => {
                     message.encode_bounded(VALIDATOR_COUNT).unwrap();
                 }
-                Action::AwaitFlush(token) => {
-                    self.consensus.handle_input(now, Input::Flushed(token))
-                }
+                Action::StartBarrier(token) => self.consensus.handle_input(
+                    now,
+                    Input::BarrierPassed {
+                        token,
+                        started_at: now.monotonic,
+                    },
+                ),
                 Action::SyncWal(token) => self.consensus.handle_input(now, Input::Synced(token)),
                 _ => {}
             }
@@ -180,11 +184,12 @@ fn list_seeds() -> Vec<Vec<u8>> {
             signature,
         },
         Message::Echo {
+            fast_vote: None,
             proposal: SignedProposal { block, signature },
             finalized_height: 0,
         },
         Message::Vote { block, signature },
-        Message::Lock(lock.clone()),
+        Message::Lock(vatrena_consensus::VoteCertificate::Ordinary(lock.clone())),
         Message::CommitCertificate(Arc::new(NETWORK.certify_statement(CommitVote(block)))),
         Message::Blame { view: 1, signature },
     ];
