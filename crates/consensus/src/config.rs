@@ -19,8 +19,7 @@ pub struct Config {
     /// The write-ahead log is rewritten after this many appends. A block appends two records, about
     /// 6 KB in all for 64 validators. Default: 2,048.
     pub checkpoint_record_count: usize,
-    /// The longest that the driver delays a lazy message. The forecast of early announcements
-    /// subtracts the acknowledgements' share of it. Default: zero.
+    /// The longest that the driver delays a lazy message. Default: zero.
     pub lazy_delay: Duration,
     /// The shortest time without an input after which a peer may have closed its connection (S4).
     /// Must exceed Δ. Default: 15Δ.
@@ -68,7 +67,6 @@ impl Config {
 /// The values that the rules use. `docs/protocol.md` derives each of them.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Settings {
-    pub lazy_delay: Duration,
     pub long_stall: Duration,
     pub validator_count: usize,
     pub fault_limit: usize,
@@ -88,7 +86,6 @@ impl Settings {
     pub fn new(config: &Config, committee: &Committee) -> Self {
         let parameters = &config.parameters;
         Self {
-            lazy_delay: config.lazy_delay,
             long_stall: config.long_stall,
             validator_count: committee.get_size(),
             fault_limit: committee.get_fault_limit(),

@@ -158,8 +158,10 @@ pub enum Message {
     HeaderRequest(Digest),
     Header(BlockHeader),
 
-    /// A1, from the lane's owner to the leader: a quorum will probably hold the batch when polled.
+    /// A1, from the lane's owner to the leader: the owner has sealed the batch and holds it.
     AnnounceEarly(BatchId),
+    /// A2, from the leader: leading candidates of its next `Poll` or `CertifiedPoll`.
+    PollPart(Vec<BatchId>),
 }
 
 impl Message {

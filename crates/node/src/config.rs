@@ -76,7 +76,7 @@ impl Default for NodeConfig {
             bulk_mbit_s: Self::LOOPBACK_MBIT_S,
             batch_interval_ms: None,
             batch_total_wait_ms: 500,
-            acknowledgement_delay_ms: 5,
+            acknowledgement_delay_ms: 30,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             api_threads: 4,

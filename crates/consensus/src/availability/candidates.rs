@@ -1,13 +1,28 @@
 //! The leader's choice of what to poll (A2).
+//!
+//! Owners announce every batch when they seal it. The leader learns, per lane, at what age a batch
+//! has reached a quorum, and polls the batches around that age. See `journal/ordering-latency.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use vatrena_types::{BatchId, BlockHeader, ValidatorIndex};
 
-/// The newest batch may be a little too early for a poll; the one before it then is not.
-const MAX_EARLY_TIPS_PER_LANE: usize = 2;
-/// An early tip that fails this many polls waits for its ordinary announcement.
-const MAX_POLLS_PER_EARLY_TIP: u8 = 2;
+/// A lane whose batches take longer than this many to spread is ordered by its announcements.
+const MAX_EARLY_TIPS_PER_LANE: usize = 32;
+/// An early tip that fails this many polls waits for its announcement.
+const MAX_POLLS_PER_EARLY_TIP: u8 = 4;
+/// The predicted age falls by this much when a poll confirms it, and rises by more when one fails.
+const PREDICTION_STEP: Duration = Duration::from_micros(500);
+
+#[derive(Debug, Clone, Copy)]
+struct EarlyTip {
+    batch: BatchId,
+    received_at: Duration,
+    poll_count: u8,
+}
 
 #[derive(Debug, Clone, Default)]
 struct Lane {
@@ -15,32 +30,46 @@ struct Lane {
     covered_height: u64,
     announced: Option<BatchId>,
     /// Once polled, an announced batch stays until it is certified. Otherwise false acknowledgements
-    /// could cover every batch at once, and each poll would name one that honest validators do not hold yet.
+    /// could cover every batch at once, and each poll would name one that honest validators lack.
     polled: Option<BatchId>,
-    /// With the number of polls that named each. The oldest is first.
-    early: VecDeque<(BatchId, u8)>,
+    /// The oldest is first.
+    early: VecDeque<EarlyTip>,
+    /// The age from which a poll of an early tip usually succeeds.
+    predicted_age: Duration,
 }
 
-/// The content of one poll, in ascending order, and whether the poll waits for each candidate.
-pub(crate) type Selection = BTreeMap<BatchId, bool>;
+/// Why a batch is in a poll.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// Its owner has seen a quorum of acknowledgements, so the poll waits for it.
+    Announced,
+    /// An early tip of this age.
+    Early(Duration),
+}
+
+/// The content of one poll, in ascending order.
+pub(crate) type Selection = BTreeMap<BatchId, Origin>;
 
 #[derive(Debug)]
 pub(crate) struct Candidates {
     lanes: Vec<Lane>,
-    /// Whether some lane may have a candidate.
-    is_pending: bool,
+    /// The distance between the three ages that are polled per lane.
+    age_step: Duration,
+    /// No poll is worthwhile before this. It may be too early after candidates were dropped.
+    due_at: Option<Duration>,
 }
 
 impl Candidates {
-    pub fn new(lane_count: usize) -> Self {
+    pub fn new(lane_count: usize, age_step: Duration) -> Self {
         Self {
             lanes: vec![Lane::default(); lane_count],
-            is_pending: false,
+            age_step,
+            due_at: None,
         }
     }
 
-    pub fn is_pending(&self) -> bool {
-        self.is_pending
+    pub fn get_due_time(&self) -> Option<Duration> {
+        self.due_at
     }
 
     /// Returns whether `tip` is above everything proposed or certified in its lane.
@@ -54,18 +83,22 @@ impl Candidates {
             // An announcement that is not higher withdraws the polled batch.
             lane.polled.take_if(|polled| polled.height >= tip.height);
             lane.announced = Some(tip);
-            self.is_pending = true;
+            self.due_at = Some(Duration::ZERO);
         }
     }
 
-    pub fn insert_early_tip(&mut self, tip: BatchId) {
-        if self.needs_tip(&tip) {
-            let lane = &mut self.lanes[usize::from(tip.lane)];
+    pub fn insert_early_tip(&mut self, batch: BatchId, now: Duration) {
+        if self.needs_tip(&batch) {
+            let lane = &mut self.lanes[usize::from(batch.lane)];
             if lane.early.len() == MAX_EARLY_TIPS_PER_LANE {
                 lane.early.pop_front();
             }
-            lane.early.push_back((tip, 0));
-            self.is_pending = true;
+            lane.early.push_back(EarlyTip {
+                batch,
+                received_at: now,
+                poll_count: 0,
+            });
+            self.due_at = self.due_at.into_iter().chain(lane.get_due_time()).min();
         }
     }
 
@@ -83,7 +116,7 @@ impl Candidates {
         lane.covered_height = height;
         lane.announced.take_if(|tip| tip.height <= height);
         lane.polled.take_if(|tip| tip.height <= height);
-        lane.early.retain(|(tip, _)| tip.height > height);
+        lane.early.retain(|tip| tip.batch.height > height);
     }
 
     pub fn cover_block(&mut self, header: &BlockHeader) {
@@ -92,36 +125,65 @@ impl Candidates {
         }
     }
 
-    /// Selects one announced batch of every lane, and fills the rest of `capacity` with early tips:
-    /// the oldest of each lane first, in an order of lanes that rotates with `round`.
+    /// Moves the prediction of `lane` towards the `age` of an early tip that contradicts it.
+    pub fn record_outcome(&mut self, lane: ValidatorIndex, age: Duration, has_quorum: bool) {
+        let predicted = &mut self.lanes[usize::from(lane)].predicted_age;
+        if has_quorum {
+            *predicted =
+                predicted.saturating_sub(predicted.saturating_sub(age) / 4 + PREDICTION_STEP);
+        } else if age >= *predicted {
+            *predicted += (age - *predicted) / 2 + 4 * PREDICTION_STEP;
+        }
+    }
+
+    /// Selects, per lane, one announced batch and the early tips around the predicted age: at most
+    /// three in all. Returns nothing if no candidate is likely to have a quorum.
     pub fn select_candidates(
         &mut self,
-        capacity: usize,
-        round: u64,
+        now: Duration,
         is_live: impl Fn(ValidatorIndex) -> bool,
     ) -> Selection {
-        let mut selection = Selection::new();
         for (owner, lane) in (0..).zip(&mut self.lanes) {
             if lane.polled.is_some() && !is_live(owner) {
                 (lane.polled, lane.announced) = (None, None);
             }
             lane.polled = lane.polled.or(lane.announced);
-            selection.extend(lane.polled.map(|tip| (tip, true)));
             lane.early
-                .retain(|(_, poll_count)| *poll_count < MAX_POLLS_PER_EARLY_TIP);
+                .retain(|tip| tip.poll_count < MAX_POLLS_PER_EARLY_TIP);
         }
-        let first_lane = (round % self.lanes.len() as u64) as usize;
-        for position in 0..MAX_EARLY_TIPS_PER_LANE {
-            for lane in (first_lane..self.lanes.len()).chain(0..first_lane) {
-                if let Some((tip, poll_count)) = self.lanes[lane].early.get_mut(position)
-                    && selection.len() < capacity
-                {
-                    *poll_count += 1;
-                    selection.entry(*tip).or_insert(false);
+        self.due_at = self.lanes.iter().filter_map(Lane::get_due_time).min();
+        let mut selection = Selection::new();
+        if self.due_at.is_none_or(|due_at| due_at > now) {
+            return selection;
+        }
+        for lane in &mut self.lanes {
+            selection.extend(lane.polled.map(|tip| (tip, Origin::Announced)));
+            let min_ages = [
+                lane.predicted_age.saturating_sub(self.age_step),
+                lane.predicted_age,
+                lane.predicted_age + self.age_step,
+            ];
+            for min_age in &min_ages[..3 - usize::from(lane.polled.is_some())] {
+                let mut newest_first = lane.early.iter_mut().rev();
+                if let Some(tip) = newest_first.find(|tip| tip.received_at + *min_age <= now) {
+                    selection.entry(tip.batch).or_insert_with(|| {
+                        tip.poll_count += 1;
+                        Origin::Early(now - tip.received_at)
+                    });
                 }
             }
         }
-        self.is_pending = !selection.is_empty();
         selection
+    }
+}
+
+impl Lane {
+    fn get_due_time(&self) -> Option<Duration> {
+        if self.polled.is_some() {
+            return Some(Duration::ZERO);
+        }
+        self.early
+            .front()
+            .map(|tip| tip.received_at + self.predicted_age)
     }
 }

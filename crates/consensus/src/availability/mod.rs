@@ -2,14 +2,12 @@
 
 mod candidates;
 mod certificate_cache;
-mod forecast;
 mod holdings;
 mod poll;
 mod poll_tally;
 
-pub(crate) use candidates::{Candidates, Selection};
+pub(crate) use candidates::{Candidates, Origin, Selection};
 pub(crate) use certificate_cache::{Availability, CertificateCache};
-pub(crate) use forecast::QuorumForecast;
 pub(crate) use holdings::{Acknowledgements, Holdings};
 pub use poll::{Attestation, Bitmap, Complaint, Poll, SignedAttestation};
 pub(crate) use poll_tally::{AvailabilityCertificate, PollTally};

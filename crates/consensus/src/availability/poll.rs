@@ -5,8 +5,9 @@ use vatrena_types::{
     BatchId, Certificate, Committee, Digest, Signature, Statement, ValidatorIndex,
 };
 
-use crate::get_message_limit;
+use crate::{Message, get_message_limit};
 
+const MAX_CANDIDATES_PER_LANE: usize = 3;
 /// An upper bound of the bytes of [`crate::Message::Poll`] other than its candidates.
 const POLL_OVERHEAD_BYTES: usize = 32;
 /// The encoded size of a [`BatchId`].
@@ -29,9 +30,31 @@ impl Poll {
         wall_ms.saturating_sub(self.timestamp_ms)
     }
 
-    /// Returns how many candidates fit into one message: at least 1.5 per lane.
     pub(crate) fn get_capacity(validator_count: usize) -> usize {
+        (MAX_CANDIDATES_PER_LANE * validator_count).max(Self::get_part_length(validator_count))
+    }
+
+    /// Returns how many candidates fit into one message.
+    fn get_part_length(validator_count: usize) -> usize {
         (get_message_limit(validator_count) - POLL_OVERHEAD_BYTES) / CANDIDATE_BYTES
+    }
+
+    /// Returns the messages that carry the poll: any [`Message::PollPart`], and then `build_last` of
+    /// the remaining candidates.
+    pub(crate) fn split_messages(
+        &self,
+        validator_count: usize,
+        build_last: impl FnOnce(Self) -> Message,
+    ) -> Vec<Message> {
+        let mut parts = self
+            .candidates
+            .chunks(Self::get_part_length(validator_count));
+        let last = Self {
+            timestamp_ms: self.timestamp_ms,
+            candidates: parts.next_back().unwrap_or_default().to_vec(),
+        };
+        let parts = parts.map(|part| Message::PollPart(part.to_vec()));
+        parts.chain([build_last(last)]).collect()
     }
 
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {

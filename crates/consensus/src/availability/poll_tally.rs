@@ -4,7 +4,7 @@ use std::{cmp::Reverse, time::Duration};
 
 use vatrena_types::{BatchId, Committee, Digest, ValidatorIndex, ValidatorSet};
 
-use super::Selection;
+use super::{Origin, Selection};
 use crate::{Complaint, Message, Poll, SignedAttestation, get_message_limit};
 
 /// An upper bound of the bytes of [`Message::Availability`] other than its attestations.
@@ -67,19 +67,18 @@ pub(crate) struct PollTally {
     verified: ValidatorSet,
     /// Per candidate, the bits in `attestations`.
     bit_counts: Vec<usize>,
-    /// Per candidate, whether its owner has seen a quorum of acknowledgements.
-    is_announced: Vec<bool>,
+    origins: Vec<Origin>,
 }
 
 impl PollTally {
     pub fn new(timestamp_ms: u64, selection: Selection, sent_at: Duration) -> Self {
-        let (candidates, is_announced) = selection.into_iter().unzip();
+        let (candidates, origins) = selection.into_iter().unzip();
         let poll = Poll {
             timestamp_ms,
             candidates,
         };
         Self {
-            is_announced,
+            origins,
             digest: poll.compute_digest(),
             bit_counts: vec![0; poll.candidates.len()],
             poll,
@@ -122,8 +121,26 @@ impl PollTally {
 
     /// Like [`Self::has_quorum_for_all`], but ignores the early tips.
     pub fn has_quorum_for_announced(&self, quorum: usize) -> bool {
-        (self.bit_counts.iter().zip(&self.is_announced))
-            .all(|(count, is_announced)| *count >= quorum || !is_announced)
+        (self.bit_counts.iter().zip(&self.origins))
+            .all(|(count, origin)| *count >= quorum || *origin != Origin::Announced)
+    }
+
+    /// Iterates over the lane and age of each early tip, and whether it has q bits.
+    pub fn iter_early_outcomes(
+        &self,
+        quorum: usize,
+    ) -> impl Iterator<Item = (ValidatorIndex, Duration, bool)> {
+        self.origins
+            .iter()
+            .enumerate()
+            .filter_map(move |(index, origin)| match *origin {
+                Origin::Early(age) => Some((
+                    self.poll.candidates[index].lane,
+                    age,
+                    self.bit_counts[index] >= quorum,
+                )),
+                Origin::Announced => None,
+            })
     }
 
     /// Certifies each lane's highest candidate that has q valid bits and satisfies `is_needed`. Also returns the

@@ -7,9 +7,7 @@ use vatrena_types::{BatchId, BlockHeader, Digest, ValidatorIndex, ValidatorSet};
 use super::{Consensus, Verdict};
 use crate::{
     Action, Attestation, LeaderStage, Message, Poll, Urgency, Violation,
-    availability::{Acknowledgements, QuorumForecast},
-    config::RemovedRule,
-    peers::Work,
+    availability::Acknowledgements, config::RemovedRule, peers::Work,
 };
 
 #[derive(Debug)]
@@ -17,7 +15,6 @@ pub(super) struct OwnLane {
     pub acknowledgements: Acknowledgements,
     /// The highest batch that a quorum has acknowledged.
     quorum_tip: Option<BatchId>,
-    forecast: QuorumForecast,
 }
 
 impl OwnLane {
@@ -25,7 +22,6 @@ impl OwnLane {
         Self {
             acknowledgements: Acknowledgements::new(validator_count),
             quorum_tip: None,
-            forecast: QuorumForecast::default(),
         }
     }
 
@@ -38,8 +34,6 @@ impl OwnLane {
 #[derive(Debug, Default)]
 pub(super) struct LaneProgress {
     pub announced: Option<BatchId>,
-    /// The height and time of the last early announcement.
-    announced_early: Option<(u64, Duration)>,
     /// The highest lane height in an accepted block of this view or in a finalized one.
     ordered_height: u64,
     /// An announced tip that is not in such a block yet, and since when.
@@ -60,12 +54,7 @@ impl Consensus {
                     .get_quorum_height()
                     .max(self.finality.get_lane_height(self.index))
             {
-                // The acknowledgement, the announcement and the poll each take one message delay.
-                let lead_time =
-                    (3 * self.peers.get_quorum_round_trip() + self.settings.lazy_delay) / 2;
-                self.own_lane
-                    .forecast
-                    .record_batch(batch, lead_time, self.clock.now);
+                self.send_message(self.view.leader, Message::AnnounceEarly(batch));
             }
             self.own_lane.acknowledgements.confirm_batch(batch);
             self.count_acknowledgement(self.index, batch);
@@ -106,25 +95,11 @@ impl Consensus {
             && tip.height >= tip_height
         {
             lane.quorum_tip = Some(tip);
-            lane.forecast.record_quorum(tip.height, self.clock.now);
-        }
-    }
-
-    /// Announces the batches that are about to have a quorum. No timer monitors the outcome.
-    fn announce_early_tips(&mut self) {
-        while let Some(tip) = self
-            .own_lane
-            .forecast
-            .take_due_batch(|due_at| self.clock.has_passed(due_at))
-        {
-            self.view.own_lane.announced_early = Some((tip.height, self.clock.now));
-            self.send_message(self.view.leader, Message::AnnounceEarly(tip));
         }
     }
 
     /// Announces a new quorum tip, and the current one to each new leader.
     pub(super) fn announce_tip(&mut self) {
-        self.announce_early_tips();
         let Some(tip) = self.own_lane.quorum_tip else {
             return;
         };
@@ -137,22 +112,13 @@ impl Consensus {
         {
             return;
         }
-        // The leader already has a tip that was announced early. Confirming it can wait to share a
-        // packet with the next early announcement, and a proposal often makes it unnecessary.
-        if let Some((height, announced_at)) = progress.announced_early
-            && height >= tip.height
-            && announced_at < now
-            && !self
-                .clock
-                .has_passed(announced_at + self.settings.get_min_block_interval())
-        {
-            return;
-        }
         progress.announced = Some(tip);
         progress.awaited_tip.get_or_insert((tip, now));
         progress.proposal_awaited_since.get_or_insert(now);
         progress.poll_awaited_since.get_or_insert(now);
-        self.send_message(self.view.leader, Message::Announce(tip));
+        // The leader usually has the batch as an early tip already.
+        let leader = ValidatorSet::from_iter([self.view.leader]);
+        self.multicast_message(leader, Message::Announce(tip), Urgency::Lazy);
     }
 
     /// Notes a proposal that the leader must now get finalized, whether or not it is acceptable.
@@ -214,12 +180,13 @@ impl Consensus {
         round: u64,
         poll: Poll,
     ) -> Verdict {
-        if sender != self.view.leader
-            || (sender != self.index && !self.admit_work(sender, Work::LeaderPoll))
-        {
+        if sender != self.view.leader {
             return Ok(());
         }
-        let digest = self.validate_poll(&poll)?;
+        let (poll, digest) = self.complete_poll(poll)?;
+        if sender != self.index && !self.admit_work(sender, Work::LeaderPoll) {
+            return Ok(());
+        }
         self.answer_poll(sender, &poll, digest);
         if poll
             .candidates
@@ -238,18 +205,34 @@ impl Consensus {
 
     pub(super) fn handle_certified_poll(&mut self, sender: ValidatorIndex, poll: Poll) -> Verdict {
         if sender == self.view.leader {
-            let digest = self.validate_poll(&poll)?;
+            let (poll, digest) = self.complete_poll(poll)?;
             self.view.availability.insert_poll(poll, digest);
         }
         Ok(())
     }
 
-    /// Returns the digest of a well-formed poll.
-    pub(super) fn validate_poll(&self, poll: &Poll) -> Result<Digest, Violation> {
+    pub(super) fn handle_poll_part(
+        &mut self,
+        sender: ValidatorIndex,
+        candidates: Vec<BatchId>,
+    ) -> Verdict {
+        if sender == self.view.leader {
+            if self.view.poll_prefix.len() >= Poll::get_capacity(self.settings.validator_count) {
+                return Err(Violation::Poll);
+            }
+            self.view.poll_prefix.extend(candidates);
+        }
+        Ok(())
+    }
+
+    /// Prepends the parts that preceded `poll`, and returns it with its digest if it is well-formed.
+    fn complete_poll(&mut self, mut poll: Poll) -> Result<(Poll, Digest), Violation> {
+        poll.candidates.splice(..0, self.view.poll_prefix.drain(..));
         if !poll.is_well_formed(self.settings.validator_count) {
             return Err(Violation::Poll);
         }
-        Ok(poll.compute_digest())
+        let digest = poll.compute_digest();
+        Ok((poll, digest))
     }
 
     /// A3: attests to the held candidates of a poll that is dated within the clock skew, plus the

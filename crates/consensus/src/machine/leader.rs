@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Message, Urgency, VoteCertificate,
     availability::AvailabilityCertificate,
-    config::{IDLE_BLOCK_INTERVAL, select_vote_setting},
+    config::{IDLE_BLOCK_INTERVAL, Settings, select_vote_setting},
     setting_selector::{RoundOutcome, SettingSelector},
     vote_certificate::Rank,
 };
@@ -44,15 +44,15 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(validator_count: usize) -> Self {
+    pub fn new(settings: &Settings) -> Self {
         Self {
             new_view_senders: ValidatorSet::default(),
             highest_lock: None,
             tip: None,
             rounds: BTreeMap::new(),
             selector: SettingSelector::default(),
-            polling: Polling::new(validator_count),
-            complaints: ComplaintQueue::new(validator_count),
+            polling: Polling::new(settings),
+            complaints: ComplaintQueue::new(settings.validator_count),
         }
     }
 
@@ -252,10 +252,16 @@ impl Consensus {
         certificate: &AvailabilityCertificate,
         includes_poll: bool,
     ) {
-        let poll = includes_poll.then(|| Message::CertifiedPoll(certificate.poll.clone()));
+        let validator_count = self.settings.validator_count;
+        let poll = includes_poll.then(|| {
+            certificate
+                .poll
+                .split_messages(validator_count, Message::CertifiedPoll)
+        });
         for message in poll
             .into_iter()
-            .chain(certificate.iter_messages(self.settings.validator_count))
+            .flatten()
+            .chain(certificate.iter_messages(validator_count))
         {
             self.multicast_message(recipients, message, Urgency::Urgent);
         }
@@ -287,13 +293,16 @@ impl Consensus {
                 );
             }
             if let Some(tally) = leadership.polling.get_open_tally() {
-                self.send_message(
-                    peer,
-                    Message::Poll {
-                        round: tip.round + 1,
-                        poll: tally.poll.clone(),
-                    },
-                );
+                let round = tip.round + 1;
+                for message in tally
+                    .poll
+                    .split_messages(self.settings.validator_count, |poll| Message::Poll {
+                        round,
+                        poll,
+                    })
+                {
+                    self.send_message(peer, message);
+                }
             }
         }
         self.view.leadership = Some(leadership);

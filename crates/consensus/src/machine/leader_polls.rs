@@ -10,8 +10,10 @@ use vatrena_types::{BatchId, Digest, Signature, ValidatorIndex, ValidatorSet};
 
 use super::{Consensus, Verdict};
 use crate::{
-    Attestation, Complaint, Message, Poll, SignedAttestation, Violation,
+    Attestation, Complaint, Message, SignedAttestation, Violation,
     availability::{AvailabilityCertificate, Candidates, PollTally},
+    clock::Clock,
+    config::Settings,
 };
 
 /// Concluded polls are kept for late answers.
@@ -33,9 +35,10 @@ pub(super) struct Polling {
 }
 
 impl Polling {
-    pub fn new(lane_count: usize) -> Self {
+    pub fn new(settings: &Settings) -> Self {
+        let age_step = settings.get_min_block_interval() / 3;
         Self {
-            candidates: Candidates::new(lane_count),
+            candidates: Candidates::new(settings.validator_count, age_step),
             tallies: VecDeque::new(),
             is_open: false,
             certified_tips: BTreeMap::new(),
@@ -98,8 +101,9 @@ impl Consensus {
         if tip.lane != sender {
             return Err(Violation::Lane);
         }
+        let now = self.clock.now;
         match self.get_polling() {
-            Some(polling) if is_early => polling.candidates.insert_early_tip(tip),
+            Some(polling) if is_early => polling.candidates.insert_early_tip(tip, now),
             Some(polling) => polling.candidates.insert_announced_tip(tip),
             None => {}
         }
@@ -148,19 +152,21 @@ impl Consensus {
             return false;
         };
         let polling = &mut leadership.polling;
-        if !polling.candidates.is_pending() || !self.clock.has_passed(polling.next_poll_at) {
+        let is_due = |clock: &mut Clock, polling: &Polling| {
+            (polling.candidates.get_due_time())
+                .is_some_and(|due_at| clock.has_passed(due_at.max(polling.next_poll_at)))
+        };
+        if !is_due(&mut self.clock, polling) {
             return false;
         }
-        let (live, capacity) = (
-            self.peers.get_live(),
-            Poll::get_capacity(self.settings.validator_count),
-        );
+        let live = self.peers.get_live();
         let is_live = |owner| owner == self.index || live.contains(owner);
         let selection = polling
             .candidates
-            .select_candidates(capacity, round, is_live);
+            .select_candidates(self.clock.now, is_live);
         if selection.is_empty() {
-            return false;
+            // Schedules the tick for the corrected due time.
+            return is_due(&mut self.clock, polling);
         }
         // Two polls with one digest would share their answers.
         let wall_ms = self.clock.wall_ms;
@@ -171,7 +177,12 @@ impl Consensus {
         polling.tallies.push_front(tally);
         polling.is_open = true;
         polling.next_poll_at = self.clock.now + self.settings.block_interval;
-        self.publish_message(Message::Poll { round, poll });
+        for message in poll.split_messages(self.settings.validator_count, |poll| Message::Poll {
+            round,
+            poll,
+        }) {
+            self.publish_message(message);
+        }
         true
     }
 
@@ -199,7 +210,17 @@ impl Consensus {
             return PollOutcome::Undecided;
         }
         let digest = tally.digest;
-        leadership.polling.is_open = false;
+        let polling = &mut leadership.polling;
+        polling.is_open = false;
+        if let Some(tally) = polling
+            .tallies
+            .front()
+            .filter(|tally| tally.responders.len() >= quorum)
+        {
+            for (lane, age, has_quorum) in tally.iter_early_outcomes(quorum) {
+                polling.candidates.record_outcome(lane, age, has_quorum);
+            }
+        }
         self.certify_candidates();
         PollOutcome::Concluded(digest)
     }

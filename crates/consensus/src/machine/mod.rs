@@ -305,6 +305,7 @@ impl Consensus {
             Message::Announce(batch) => self.handle_announcement(sender, batch, false)?,
             Message::AnnounceEarly(batch) => self.handle_announcement(sender, batch, true)?,
             Message::Poll { round, poll } => self.handle_poll(sender, round, poll)?,
+            Message::PollPart(candidates) => self.handle_poll_part(sender, candidates)?,
             Message::Attest {
                 attestation,
                 signature,

@@ -89,6 +89,9 @@ impl Consensus {
         self.peers.mark_connected(peer);
         self.view.locks.forget_peer(peer);
         self.withdraw_candidates(peer);
+        if peer == self.view.leader {
+            self.view.poll_prefix.clear();
+        }
         self.send_state(peer);
         if let Some(nonce) = self.recovery.as_ref().map(|recovery| recovery.nonce) {
             self.send_message(peer, Message::StateRequest { nonce });

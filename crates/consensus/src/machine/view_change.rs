@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatrena_types::{BlockRef, Committee, ValidatorIndex, ValidatorSet};
+use vatrena_types::{BatchId, BlockRef, Committee, ValidatorIndex, ValidatorSet};
 
 use super::{
     Consensus, Verdict, acceptance::Round, announcement::LaneProgress, commit_voting::CommitVotes,
@@ -66,6 +66,8 @@ pub(super) struct View {
     pub first_proposed_at: Option<Duration>,
     /// The arrival times of the polls that await their proposals, by round.
     pub poll_times: BTreeMap<u64, Duration>,
+    /// The leading candidates of the poll that is arriving.
+    pub poll_prefix: Vec<BatchId>,
     pub own_lane: LaneProgress,
     /// Present if this validator may propose.
     pub leadership: Option<Box<Leadership>>,
@@ -114,6 +116,7 @@ impl View {
             last_proposed: None,
             first_proposed_at: None,
             poll_times: BTreeMap::new(),
+            poll_prefix: Vec::new(),
             own_lane: LaneProgress::default(),
             leadership: None,
         }
@@ -189,7 +192,7 @@ impl Consensus {
         let token = self.append_record(WalRecord::ViewEnded(certificate));
         self.open_view(token);
         if self.view.leader == self.index && !self.is_starting() {
-            self.view.leadership = Some(Box::new(Leadership::new(self.settings.validator_count)));
+            self.view.leadership = Some(Box::new(Leadership::new(&self.settings)));
         }
         self.blames.forget_views(self.view.number);
         self.peers.record_view_change();

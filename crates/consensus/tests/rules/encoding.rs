@@ -104,6 +104,7 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
         Message::HeaderRequest(block.hash),
         Message::Header(header),
         Message::AnnounceEarly(batch),
+        Message::PollPart(vec![batch]),
     ]
 }
 
@@ -144,7 +145,7 @@ fn the_encodings_are_stable() {
         .map(|bytes| format!("{:?}", Digest::hash_value("test", &bytes)));
     assert_eq!(
         digests,
-        ["f33387609127", "546a2e0e7041"],
+        ["9ee8e00817d0", "546a2e0e7041"],
         "a changed encoding needs a new version"
     );
 }
@@ -194,7 +195,7 @@ proptest! {
     #[test]
     fn corrupted_messages_never_panic_a_voter_or_a_leader(
         view in prop::sample::select(vec![1, 6]),
-        edits in prop::collection::vec((0..27_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
+        edits in prop::collection::vec((0..28_usize, 0..6_usize, 2..80_usize, 0..9_usize, any::<bool>()), 1..40),
     ) {
         let mut subject = Subject::start_in_view_one();
         let samples = list_sample_messages(&subject);

@@ -15,8 +15,8 @@ const SMALL_MESSAGE_BYTES: u64 = 256;
 const SMALL_MESSAGES_PER_INTERVAL: u64 = 14;
 /// Per interval: two locks, two requested headers, a requested commit certificate and its header.
 const LARGE_MESSAGES_PER_INTERVAL: u64 = 6;
-/// Per interval: a poll, two proposals, and the certificates of two polls with an earlier poll.
-const LEADER_MESSAGES_PER_INTERVAL: u64 = 10;
+/// Per interval: two proposals; a poll and two earlier ones, and three certificates, in two parts each.
+const LEADER_MESSAGES_PER_INTERVAL: u64 = 14;
 /// Acknowledgements, heartbeats, probes and signatures on results.
 const BASE_BYTES_PER_SECOND: u64 = 768 << 10;
 /// Covers a state exchange, and a new leader that this validator does not know as such yet.

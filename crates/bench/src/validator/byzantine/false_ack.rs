@@ -20,16 +20,27 @@ const MAX_POLL_COUNT: usize = 64;
 #[derive(Default)]
 pub struct FalseAttester {
     polls: VecDeque<(Digest, Poll)>,
+    /// The leading candidates of the leader's next poll.
+    poll_prefix: Vec<vatrena_types::BatchId>,
 }
 
 impl FalseAttester {
     pub fn observe_message(&mut self, message: &ControlMessage) {
-        if let ControlMessage::Consensus(Message::Poll { poll, .. } | Message::OwnerPoll(poll)) =
-            message
-        {
-            self.polls.truncate(MAX_POLL_COUNT);
-            self.polls.push_front((poll.compute_digest(), poll.clone()));
-        }
+        let ControlMessage::Consensus(message) = message else {
+            return;
+        };
+        let poll = match message {
+            Message::PollPart(candidates) => return self.poll_prefix.extend(candidates),
+            Message::CertifiedPoll(_) => return self.poll_prefix.clear(),
+            Message::OwnerPoll(poll) => poll.clone(),
+            Message::Poll { poll, .. } => Poll {
+                candidates: [&std::mem::take(&mut self.poll_prefix), &poll.candidates[..]].concat(),
+                ..*poll
+            },
+            _ => return,
+        };
+        self.polls.truncate(MAX_POLL_COUNT);
+        self.polls.push_front((poll.compute_digest(), poll));
     }
 
     /// Also claims the candidates of every lane for which `is_claimed` holds.
