@@ -29,6 +29,12 @@ delay stays in the report beside it, since the benchmark must count a breach who
 measurement restarted with each connection. It now spans connections. A peer's restart is told from a pause by its mesh clock, which is then
 younger than the gap; otherwise a majority that returned from an outage would look like a fault of the observer's link.
 
+**When all peers are late,** the first design charged it to the observer alone and called the peers timely. A trial with 32 validators on
+one overloaded host showed the flaw: as more peers became late, the verdict improved from "safety at risk" to "degraded", with 3 faulty
+validators and "timely" ones at 168 ms against Δ = 50 ms. One node cannot tell its own slow link from a slow network. Those peers are now
+`unknown`, and the finding is a risk to safety. The one validator that was really pausing was named in all 56 samples of that trial, and
+the peer that pauses for 2.3 s in every 3.3 s in all 120 samples of its own.
+
 **Clocks.** Polls and blocks carry only the leader's clock, and none during a halt, which is when the answer is needed. A new control message
 would have needed a channel in the replica and the simulator. The probe already estimates the offset between two monotonic clocks, so 8 more
 bytes in it give every peer's wall clock, on followers too. The reference is the median, if a majority is near it. With two of four clocks

@@ -77,8 +77,8 @@ declare_enumeration! {
         ToleranceLow,
         Equivocation,
         DuplicateKey,
-        OwnStall,
         OwnDeltaBreach,
+        OwnStall,
         OwnClockOffset,
         UpstreamsAbsent,
         ValidatorsAbsent,
@@ -107,7 +107,7 @@ declare_enumeration! {
     /// How a validator behaved in the recent past, as this node saw it. Mildest first.
     #[derive(Default)]
     MemberState {
-        /// This node has no evidence: it is a follower, or is about to reconnect.
+        /// This node cannot tell: it is a follower, is about to reconnect, or sees nearly all peers late.
         #[default]
         Unknown,
         Timely,

@@ -4,7 +4,7 @@ use vatrena_network::BulkShares;
 
 use super::{Diagnosis, format_milliseconds};
 use crate::operator::{
-    finding::{Finding, FindingCode as Code, MemberState, Party, Verdict},
+    finding::{Finding, FindingCode as Code, Party, Verdict},
     report::RECENT_SECONDS,
     trends::VIEW_CHANGE_WINDOW,
 };
@@ -56,8 +56,7 @@ impl Diagnosis<'_> {
         let slow = self.select_peers(|_, member| {
             let round_trip_ms = member.bulk_round_trip_us? / 1_000;
             // A round trip includes the time for which either end did not run.
-            let is_explained =
-                self.report.own_stall_ms > 0 || member.state == MemberState::Stalling;
+            let is_explained = self.report.own_stall_ms > 0 || member.recent_gap_ms > 0;
             (round_trip_ms > limit_ms && !is_explained)
                 .then(|| (round_trip_ms, format_milliseconds(round_trip_ms)))
         });

@@ -52,16 +52,37 @@ impl Diagnosis<'_> {
 
     /// Adds the first of `causes` that was found to the message of `finding`, with its action.
     fn attach_cause(&self, finding: &mut Finding, causes: &[Code]) -> Option<Code> {
-        let is_sufficient = |cause: &&Finding| match cause.code {
-            Code::OwnStall => 2 * self.report.own_stall_ms > self.report.finality_age_ms,
-            Code::UpstreamsAbsent => !cause.impact.is_ready(),
-            _ => true,
-        };
+        let is_sufficient = |cause: &&Finding| self.can_stop_payments(cause);
         let cause = (causes.iter())
             .find_map(|&code| self.report.get_finding(code).filter(is_sufficient))?;
         finding.message = format!("{} {}", finding.message, cause.message);
         (finding.parties, finding.action) = (cause.parties.clone(), cause.action.clone());
         Some(cause.code)
+    }
+
+    /// A fault that the protocol tolerates explains nothing, although it is present.
+    fn can_stop_payments(&self, cause: &Finding) -> bool {
+        let report = &*self.report;
+        let spare_count = report.members.len() - report.quorum;
+        let is_skewed = |offset_ms: &i64| offset_ms.unsigned_abs() > report.max_clock_skew_ms;
+        let offsets_ms = report
+            .members
+            .iter()
+            .filter_map(|member| member.clock_offset_ms);
+        let skewed_count = offsets_ms.clone().filter(is_skewed).count();
+        let down_count = report.tolerance.map_or(0, |tolerance| tolerance.down_count);
+        match cause.code {
+            Code::OwnStall => 2 * report.own_stall_ms > report.finality_age_ms,
+            Code::UpstreamsAbsent => !cause.impact.is_ready(),
+            Code::OwnClockOffset => 2 * skewed_count > offsets_ms.count(),
+            Code::ClockOffset => {
+                let leader_offset_ms = report.members[usize::from(report.leader)].clock_offset_ms;
+                skewed_count + down_count > spare_count
+                    || leader_offset_ms.as_ref().is_some_and(is_skewed)
+            }
+            Code::BulkAbsent | Code::SlowBulk => cause.parties.len() + down_count > spare_count,
+            _ => true,
+        }
     }
 
     fn report_no_finality(&mut self) {

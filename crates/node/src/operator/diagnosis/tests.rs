@@ -3,7 +3,7 @@
 use super::*;
 use crate::{
     control::{ControlLinkReport, ControlReport, Phase},
-    operator::{EvidenceReport, Tolerance},
+    operator::{EvidenceReport, MemberState, Tolerance},
 };
 
 /// Returns the measurements of healthy validator 0.
@@ -148,6 +148,29 @@ fn own_lane_that_is_stuck_while_others_advance_is_a_local_fault() {
     (report.members[0].ordering_wait_ms, report.ordering_age_ms) = (60_000, 100);
     assert_eq!(list_findings(&mut report), ["payments_not_ordered"]);
     assert_eq!(report.verdict, Verdict::NotServing);
+}
+
+#[test]
+fn lateness_of_all_peers_is_a_risk_and_leaves_none_timely() {
+    let mut report = create_report(7);
+    (1..7).for_each(|index| report.members[index].recent_delay_us = Some(90_000));
+    assert_eq!(list_findings(&mut report), ["own_delta_breach"]);
+    assert_eq!(report.verdict, Verdict::AtRisk);
+    assert!(
+        report.members[1..]
+            .iter()
+            .all(|member| member.state == MemberState::Unknown)
+    );
+}
+
+#[test]
+fn halt_is_blamed_on_clocks_only_if_they_can_cause_it() {
+    for (indexes, expected) in [(3..4, "no_finality"), (2..4, "no_finality bank-2 bank-3")] {
+        let mut report = create_report(4);
+        report.finality_age_ms = 60_000;
+        indexes.for_each(|index| report.members[index].clock_offset_ms = Some(3_000));
+        assert_eq!(list_findings(&mut report)[0], expected);
+    }
 }
 
 #[test]

@@ -142,16 +142,23 @@ impl Diagnosis<'_> {
         if late_count > 1 && 100 * late_count >= COMMON_CAUSE_PERCENT * worst_values_ms.len() {
             let median_ms = worst_values_ms[(worst_values_ms.len() - 1) / 2];
             excused_ms = OUTLIER_MULTIPLE * median_ms;
+            // One node cannot tell its own slow link from a slow network, in which safety is lost.
+            for member in &mut self.report.members {
+                if member.state == MemberState::Timely && get_worst_ms(member) > delta_ms {
+                    member.state = MemberState::Unknown;
+                }
+            }
             self.raise_own_state(MemberState::Late);
-            self.add_finding(Finding::new_degraded(
+            self.add_finding(Finding::new(
                 Code::OwnDeltaBreach,
+                Verdict::AtRisk,
                 format!(
                     "Messages of {late_count} of {} connected peers exceeded Δ = {delta_ms} ms in the last \
-                     {RECENT_SECONDS} s (median {}). What they have in common is this node.",
+                     {RECENT_SECONDS} s (median {}). Either this node or the whole network is slow.",
                     worst_values_ms.len(),
                     format_milliseconds(median_ms),
                 ),
-                "Check this host's link and CPU. If other members see the same, the network between you is too slow for Δ.",
+                "Check this host's link and CPU. If other members see the same, more validators are late than the protocol tolerates; lower the load.",
             ));
         }
         let is_accountable = |member: &MemberReport| {
