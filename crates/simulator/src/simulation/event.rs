@@ -37,11 +37,8 @@ pub(super) enum Event {
     },
     InjectFault,
     InjectReactiveFault(HostIndex),
-    EndPause(HostIndex),
     EndPartition(HostIndex),
     EndClockStep(HostIndex),
-    /// A stall has outlasted the peers' idle timeout, or has ended.
-    SetUnreachable(HostIndex, bool),
     /// Updates the set of faulty validators, and checks progress.
     Review,
     Adversary(AdversaryEvent),
@@ -78,6 +75,9 @@ pub(super) enum ProcessEvent {
     /// With the deadline for which it was scheduled.
     Timer(Machine, Duration),
     SealBatch,
+    EndPause,
+    /// A stall has outlasted the peers' idle timeout, or has ended.
+    SetUnreachable(bool),
 }
 
 impl ProcessEvent {
@@ -85,7 +85,7 @@ impl ProcessEvent {
     pub fn is_in_kernel(&self) -> bool {
         matches!(
             self,
-            Self::Injection { .. }
+            Self::Injection { .. } | Self::EndPause | Self::SetUnreachable(_)
                 | Self::Link {
                     plane: Plane::Control,
                     ..

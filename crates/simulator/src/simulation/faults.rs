@@ -7,7 +7,7 @@ use vatrena_types::{Certificate, ValidatorIndex, ValidatorSet};
 
 use super::{
     FaultKind, FaultModel, Mark, World,
-    event::Event,
+    event::{Event, ProcessEvent},
     host::HostIndex,
     network::{MAX_SLOW_BULK_DELAY, Plane},
     queues::Overflow,
@@ -337,7 +337,7 @@ impl World {
             self.get_process(host)
                 .deferred_events
                 .get_or_insert_default();
-            self.queue.push_event(until, Event::EndPause(host));
+            self.schedule_process_event(host, until, ProcessEvent::EndPause);
         }
     }
 

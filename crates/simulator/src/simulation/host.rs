@@ -233,13 +233,14 @@ impl World {
     pub fn stop_host(&mut self, host: HostIndex) {
         self.hosts[host].process = None;
         self.hosts[host].incarnation += 1;
+        self.hosts[host].stall = StallState::default();
         if !self.hosts[host].is_byzantine {
             self.payments.forget_lane(host);
         }
         self.reconcile_links(host);
     }
 
-    pub fn resume_host(&mut self, host: HostIndex) {
+    fn resume_host(&mut self, host: HostIndex) {
         let process = self.hosts[host].process.as_mut();
         if let Some(events) = process.and_then(|process| process.deferred_events.take()) {
             for event in events {
@@ -283,6 +284,8 @@ impl World {
                 self.run_execution(host);
             }
             ProcessEvent::Timer(machine, deadline) => self.handle_timer(host, machine, deadline),
+            ProcessEvent::EndPause => self.resume_host(host),
+            ProcessEvent::SetUnreachable(is_unreachable) => self.set_unreachable(host, is_unreachable),
             ProcessEvent::SealBatch => self.handle_batch_timer(host),
         }
     }

@@ -241,12 +241,8 @@ impl World {
             Event::OpenLink { plane, hosts } => self.open_link(plane, hosts),
             Event::InjectFault => self.inject_fault(),
             Event::InjectReactiveFault(host) => self.inject_reactive_fault(host),
-            Event::EndPause(host) => self.resume_host(host),
             Event::EndPartition(host) => self.end_partition(host),
             Event::EndClockStep(host) => self.hosts[host].clock.wall_step_ms = 0,
-            Event::SetUnreachable(host, is_unreachable) => {
-                self.set_unreachable(host, is_unreachable)
-            }
             Event::Review => self.review_progress(),
             Event::Adversary(event) => self.handle_adversary_event(event),
         }

@@ -13,7 +13,7 @@ use vatrena_replica::control_plane::ControlEvent;
 
 use super::{
     FaultKind, Mark, World,
-    event::{Event, ProcessEvent},
+    event::ProcessEvent,
     host::HostIndex,
 };
 
@@ -135,10 +135,8 @@ impl World {
         let disconnecting_end = start + DISCONNECTING_STALL_DELTAS * self.delta;
         if end > disconnecting_end {
             self.coverage.add_mark(Mark::StallClosedConnections);
-            self.queue
-                .push_event(disconnecting_end, Event::SetUnreachable(host, true));
-            self.queue
-                .push_event(end, Event::SetUnreachable(host, false));
+            self.schedule_process_event(host, disconnecting_end, ProcessEvent::SetUnreachable(true));
+            self.schedule_process_event(host, end, ProcessEvent::SetUnreachable(false));
         }
         end - start
     }
