@@ -12,6 +12,8 @@ use crate::clock::Clock;
 pub struct ReceiveLimit {
     pub bytes_per_second: u64,
     pub burst_bytes: u64,
+    /// Added to the cost of each frame, for the work of whoever handles it.
+    pub handling_cost_bytes: u64,
 }
 
 impl ReceiveLimit {
@@ -32,6 +34,7 @@ pub(crate) struct ReceiveBudget {
     clock: Clock,
     limiter: RateLimiter,
     burst_bytes: u64,
+    pub(crate) handling_cost_bytes: usize,
 }
 
 impl ReceiveBudget {
@@ -46,6 +49,7 @@ impl ReceiveBudget {
         let ReceiveLimit {
             bytes_per_second,
             burst_bytes,
+            handling_cost_bytes,
         } = limit;
         let backlog_bytes = bytes_per_second as f64 * max_backlog_time.as_secs_f64();
         let capacity_bytes = burst_bytes.saturating_add(backlog_bytes as u64);
@@ -59,6 +63,7 @@ impl ReceiveBudget {
             clock,
             limiter,
             burst_bytes: burst_bytes.max(1),
+            handling_cost_bytes: handling_cost_bytes as usize,
         }
     }
 

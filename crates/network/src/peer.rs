@@ -36,6 +36,7 @@ pub(crate) struct Turn {
     cost_bytes: usize,
     /// The cost of the delivered frames, whichever turn read them.
     delivered_bytes: usize,
+    frame_count: usize,
     /// False if the input is drained, or the peer is throttled or paused.
     pub(crate) has_more_input: bool,
 }
@@ -166,9 +167,12 @@ impl Peer {
         }
         let balance =
             (self.receive_budget.as_ref()).map_or(usize::MAX, |budget| budget.get_balance(now));
+        let handling_cost_bytes =
+            (self.receive_budget.as_ref()).map_or(0, |budget| budget.handling_cost_bytes);
+        let get_charge = |turn: &Turn| turn.cost_bytes + turn.frame_count * handling_cost_bytes;
         let result = loop {
-            if turn.cost_bytes >= balance.min(shared.config.turn_budget_bytes) {
-                turn.has_more_input = turn.cost_bytes < balance;
+            if get_charge(&turn) >= balance || turn.cost_bytes >= shared.config.turn_budget_bytes {
+                turn.has_more_input = get_charge(&turn) < balance;
                 break Ok(());
             }
             match connection.run_receive_step(now, shared) {
@@ -176,6 +180,7 @@ impl Peer {
                     turn.cost_bytes += step.cost_bytes;
                     if let Some(Decoded::Frame(message)) = step.decoded {
                         turn.delivered_bytes += message.len() + ReceiveLimit::FRAME_COST_BYTES;
+                        turn.frame_count += 1;
                         deliver(message);
                     }
                 }
@@ -183,8 +188,8 @@ impl Peer {
             }
         };
         if let Some(budget) = &mut self.receive_budget {
-            budget.charge_cost(now, turn.cost_bytes);
-            if turn.cost_bytes >= balance {
+            budget.charge_cost(now, get_charge(&turn));
+            if get_charge(&turn) >= balance {
                 self.throttled_until = Some(budget.get_ready_time() + THROTTLE_INTERVAL);
             }
         }

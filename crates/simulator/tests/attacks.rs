@@ -172,18 +172,35 @@ fn censor_gains_nothing_from_a_complaint_that_overtakes_a_finalization() {
     assert!(find_failure(0..100, build_unrenewed, is_late_commit));
 }
 
-#[test]
-fn no_iteration_exceeds_a_fifth_of_delta_under_all_attacks_on_64_validators() {
-    let scenarios = Scenario::combine_attacks(0, 64, Duration::from_millis(2_500));
-    let marks = [
-        Mark::ComplaintsFlooded,
+/// Runs one of the two scenarios, and asserts that each attack in `marks` took place.
+fn run_combined_attacks(index: usize, marks: &[Mark]) -> Report {
+    let scenario = &Scenario::combine_attacks(0, 64, Duration::from_secs(3))[index];
+    let report = run_passing_scenario(scenario);
+    assert!(report.max_iteration_time <= scenario.get_delta() / 5);
+    let floods = [
         Mark::JunkHeadersSent,
-        Mark::StallAttackLaunched,
         Mark::ByzantineThrottled,
         Mark::ByzantineMuted,
     ];
-    // Every run checks the time of each iteration.
-    assert_seeds_pass(0..2, &marks, |index| scenarios[index as usize].clone());
+    for &mark in floods.iter().chain(marks) {
+        assert_ne!(
+            report.coverage.get_count(mark),
+            0,
+            "{mark:?} never occurred"
+        );
+    }
+    report
+}
+
+#[test]
+fn no_iteration_exceeds_a_fifth_of_delta_under_byzantine_leaders_of_64() {
+    run_combined_attacks(0, &[Mark::StallAttackLaunched]);
+}
+
+#[test]
+fn flooded_honest_leader_of_64_keeps_its_iterations_short_and_stays_in_office() {
+    let report = run_combined_attacks(1, &[Mark::ComplaintsFlooded]);
+    assert_eq!(report.coverage.get_count(Mark::ViewChanged), 0);
 }
 
 #[test]

@@ -88,6 +88,7 @@ fn barrier_skips_a_peer_above_its_limit_but_no_backlog_of_an_own_stall() {
         let limit = ReceiveLimit {
             bytes_per_second,
             burst_bytes: 10_000,
+            handling_cost_bytes: 0,
         };
         nodes[0].mesh.set_receive_limit(peer, Some(limit));
     }
@@ -110,6 +111,7 @@ fn stall_interrupts_the_input_only_if_a_peer_within_its_limit_filled_its_window(
     let low_limit = ReceiveLimit {
         bytes_per_second: 1_000,
         burst_bytes: 10_000,
+        handling_cost_bytes: 0,
     };
     for (frame_bytes, limit, is_interruption_expected) in [
         (100, None, false),

@@ -22,6 +22,7 @@ const HONEST_PEER: usize = FLOODER_COUNT + 1;
 const LIMIT: ReceiveLimit = ReceiveLimit {
     bytes_per_second: 1_500_000,
     burst_bytes: 100_000,
+    handling_cost_bytes: 0,
 };
 const FLOOD_DURATION: Duration = Duration::from_millis(500);
 const EMPTY_FRAME: [u8; 4] = [0; 4];

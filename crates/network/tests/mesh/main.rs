@@ -270,6 +270,7 @@ fn receive_limit_delays_frames_and_loses_none() {
     let limit = ReceiveLimit {
         bytes_per_second: 500_000,
         burst_bytes: 1000,
+        handling_cost_bytes: 0,
     };
     nodes[1].mesh.set_receive_limit(0, Some(limit));
     for _ in 0..100 {
@@ -277,6 +278,24 @@ fn receive_limit_delays_frames_and_loses_none() {
             .mesh
             .send_frame(1, Priority::Live, create_frame(0, 1000))
             .unwrap();
+    }
+    poll_until(&mut nodes, |nodes| nodes[1].list_messages(0).len() == 100);
+    assert!(start.elapsed() >= Duration::from_millis(190));
+}
+
+#[test]
+fn handling_cost_limits_the_rate_of_small_frames() {
+    let mut nodes = start_connected_nodes(2, |_, _, _| {});
+    let start = Instant::now();
+    let limit = ReceiveLimit {
+        bytes_per_second: 10_000_000,
+        burst_bytes: 1000,
+        handling_cost_bytes: 20_000,
+    };
+    nodes[1].mesh.set_receive_limit(0, Some(limit));
+    for _ in 0..100 {
+        let frame = create_frame(0, 8);
+        nodes[0].mesh.send_frame(1, Priority::Live, frame).unwrap();
     }
     poll_until(&mut nodes, |nodes| nodes[1].list_messages(0).len() == 100);
     assert!(start.elapsed() >= Duration::from_millis(190));

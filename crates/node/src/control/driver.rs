@@ -295,6 +295,7 @@ impl ControlIo for Host {
         let limit = ReceiveLimit {
             bytes_per_second: budget.bytes_per_second,
             burst_bytes: budget.burst_bytes,
+            handling_cost_bytes: ReceiveBudget::HANDLING_COST_BYTES,
         };
         self.links.mesh.set_receive_limit(peer.into(), Some(limit));
     }

@@ -18,7 +18,7 @@ const LARGE_MESSAGES_PER_INTERVAL: u64 = 6;
 /// Per interval: two proposals; a poll and two earlier ones, and three certificates, in two parts each.
 const LEADER_MESSAGES_PER_INTERVAL: u64 = 14;
 /// Acknowledgements, heartbeats, probes and signatures on results.
-const BASE_BYTES_PER_SECOND: u64 = 768 << 10;
+const BASE_MESSAGES_PER_SECOND: u64 = 640;
 /// Covers a state exchange, and a new leader that this validator does not know as such yet.
 const BURST_MESSAGE_COUNT: u64 = 128;
 
@@ -29,14 +29,19 @@ pub struct ReceiveBudget {
 }
 
 impl ReceiveBudget {
+    /// What the transport must add to the cost of each frame. Running the rules takes about as long
+    /// for any message, so a budget of bytes alone would admit more small ones than a core handles.
+    pub const HANDLING_COST_BYTES: u64 = 4_096;
+
     pub(super) fn new(
         parameters: &Parameters,
         validator_count: usize,
         is_from_leader: bool,
         is_to_leader: bool,
     ) -> Self {
-        let small_cost = SMALL_MESSAGE_BYTES + PACKET_COST_BYTES;
-        let large_cost = get_message_limit(validator_count) as u64 + PACKET_COST_BYTES;
+        let frame_cost = PACKET_COST_BYTES + Self::HANDLING_COST_BYTES;
+        let small_cost = SMALL_MESSAGE_BYTES + frame_cost;
+        let large_cost = get_message_limit(validator_count) as u64 + frame_cost;
         let leader_count = u64::from(is_from_leader) * LEADER_MESSAGES_PER_INTERVAL;
         let interval_cost = SMALL_MESSAGES_PER_INTERVAL * small_cost
             + (LARGE_MESSAGES_PER_INTERVAL + leader_count) * large_cost;
@@ -48,7 +53,7 @@ impl ReceiveBudget {
         let complaint_cost =
             u64::from(is_from_leader || is_to_leader) * validator_count as u64 * large_cost;
         Self {
-            bytes_per_second: BASE_BYTES_PER_SECOND
+            bytes_per_second: BASE_MESSAGES_PER_SECOND * small_cost
                 + interval_cost * 1_000 / interval_ms
                 + complaint_cost * 1_000 / (2 * parameters.delta_ms),
             // A burst of 2W acceptances, and of three complaints per lane.

@@ -85,7 +85,9 @@ impl ProcessEvent {
     pub fn is_in_kernel(&self) -> bool {
         matches!(
             self,
-            Self::Injection { .. } | Self::EndPause | Self::SetUnreachable(_)
+            Self::Injection { .. }
+                | Self::EndPause
+                | Self::SetUnreachable(_)
                 | Self::Link {
                     plane: Plane::Control,
                     ..

@@ -285,7 +285,9 @@ impl World {
             }
             ProcessEvent::Timer(machine, deadline) => self.handle_timer(host, machine, deadline),
             ProcessEvent::EndPause => self.resume_host(host),
-            ProcessEvent::SetUnreachable(is_unreachable) => self.set_unreachable(host, is_unreachable),
+            ProcessEvent::SetUnreachable(is_unreachable) => {
+                self.set_unreachable(host, is_unreachable)
+            }
             ProcessEvent::SealBatch => self.handle_batch_timer(host),
         }
     }

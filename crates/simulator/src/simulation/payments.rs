@@ -8,7 +8,7 @@ use vatrena_types::BlockHeader;
 use super::{Failure, World, host::HostIndex};
 
 /// Under one leader, a payment commits within this many Δ and block intervals of its quorum of
-/// acknowledgements, or the leader is replaced within that time. `docs/testing.md` has the sum.
+/// acknowledgements, or the leader is replaced: a complaint, its two timeouts, and a view change.
 const TERM_DELTAS: u32 = 36;
 const TERM_INTERVALS: u32 = 3;
 /// The bulk messages on the way to a commit: the batch, a relay, and a fetch after a lost relay.

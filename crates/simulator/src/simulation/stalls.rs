@@ -11,11 +11,7 @@ use bytes::Bytes;
 use vatrena_consensus::Message;
 use vatrena_replica::control_plane::ControlEvent;
 
-use super::{
-    FaultKind, Mark, World,
-    event::ProcessEvent,
-    host::HostIndex,
-};
+use super::{FaultKind, Mark, World, event::ProcessEvent, host::HostIndex};
 
 /// Dialing, the notice of the connection, a state request and its answer take this many Δ.
 pub(super) const STATE_EXCHANGE_DELTAS: u32 = 5;
@@ -135,7 +131,11 @@ impl World {
         let disconnecting_end = start + DISCONNECTING_STALL_DELTAS * self.delta;
         if end > disconnecting_end {
             self.coverage.add_mark(Mark::StallClosedConnections);
-            self.schedule_process_event(host, disconnecting_end, ProcessEvent::SetUnreachable(true));
+            self.schedule_process_event(
+                host,
+                disconnecting_end,
+                ProcessEvent::SetUnreachable(true),
+            );
             self.schedule_process_event(host, end, ProcessEvent::SetUnreachable(false));
         }
         end - start

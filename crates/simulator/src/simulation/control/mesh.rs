@@ -172,7 +172,10 @@ impl ControlMesh {
                     result.throttled_peers.insert(peer);
                     break;
                 }
-                budget.consume_tokens(ready_at, cost_bytes as u64);
+                budget.consume_tokens(
+                    ready_at,
+                    cost_bytes as u64 + ReceiveBudget::HANDLING_COST_BYTES,
+                );
                 state.charged_until = ready_at;
             }
             turn_bytes += cost_bytes;
@@ -237,8 +240,8 @@ mod tests {
     use super::*;
 
     const BUDGET: ReceiveBudget = ReceiveBudget {
-        bytes_per_second: 1_100_000,
-        burst_bytes: 10_000,
+        bytes_per_second: 5_200_000,
+        burst_bytes: 90_000,
     };
 
     /// Polls until a barrier that begins now has passed, and returns the frames before it.
@@ -269,6 +272,6 @@ mod tests {
         let mut mesh = ControlMesh::new(2);
         mesh.set_budget(1, BUDGET);
         mesh.receive_packet(1, vec![Bytes::new(); 1_000], Duration::ZERO);
-        assert_eq!(count_frames_before_barrier(&mut mesh, Duration::ZERO), 19);
+        assert_eq!(count_frames_before_barrier(&mut mesh, Duration::ZERO), 20);
     }
 }
