@@ -74,31 +74,33 @@ impl CpuArguments {
     pub fn measure_iterations(&self) -> bool {
         let scenarios =
             Scenario::combine_attacks(self.seed, 64, Duration::from_secs(self.duration_s));
-        let mut has_passed = true;
-        for (leaders, scenario) in ["Byzantine leaders", "honest leaders"]
-            .into_iter()
-            .zip(scenarios)
-        {
-            for cpu_model in [CpuModel::Counted { slowdown: 1 }, CpuModel::Measured] {
-                let report = run_scenario(&Scenario {
-                    cpu_model,
-                    ..scenario.clone()
-                });
-                let limit = scenario.get_delta() / 5;
-                println!(
-                    "{leaders}, {cpu_model:?}: longest iteration {:.2?} of {limit:?}; {} blocks, {} view changes; {:.2?}",
-                    report.max_iteration_time,
-                    report.committed_height,
-                    report.coverage.get_count(Mark::ViewChanged),
-                    report.max_payment_delays,
-                );
-                has_passed &= report.max_iteration_time <= limit;
-                has_passed &= report
-                    .outcome
-                    .inspect_err(|failure| println!("{failure}"))
-                    .is_ok();
+        let models = [CpuModel::Counted { slowdown: 1 }, CpuModel::Measured];
+        std::thread::scope(|scope| {
+            let mut threads = Vec::new();
+            for (leaders, scenario) in ["Byzantine", "honest"].into_iter().zip(&scenarios) {
+                for cpu_model in models {
+                    let scenario = Scenario {
+                        cpu_model,
+                        ..scenario.clone()
+                    };
+                    threads.push(scope.spawn(move || report_cpu_time(leaders, &scenario)));
+                }
             }
-        }
-        has_passed
+            (threads.into_iter()).fold(true, |has_passed, thread| has_passed & thread.join().expect("no simulation panics"))
+        })
     }
+}
+
+fn report_cpu_time(leaders: &str, scenario: &Scenario) -> bool {
+    let (report, limit) = (run_scenario(scenario), scenario.get_delta() / 5);
+    println!(
+        "{leaders} leaders, {:?}: longest iteration {:.2?} of {limit:?}, busiest thread {:.0}%; {} blocks, {} view changes",
+        scenario.cpu_model,
+        report.max_iteration_time,
+        100.0 * report.max_control_cpu_time.div_duration_f64(report.simulated_time),
+        report.committed_height,
+        report.coverage.get_count(Mark::ViewChanged),
+    );
+    let outcome = report.outcome.inspect_err(|failure| println!("{failure}"));
+    outcome.is_ok() && report.max_iteration_time <= limit
 }

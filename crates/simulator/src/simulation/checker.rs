@@ -297,6 +297,7 @@ impl World {
 
     /// S3: no input makes an iteration of an honest control thread take more than Δ/5.
     pub fn check_iteration_time(&mut self, host: HostIndex, cpu_time: Duration) {
+        self.hosts[host].control_cpu_time += cpu_time;
         self.checker.max_iteration_time = self.checker.max_iteration_time.max(cpu_time);
         if let CpuModel::Counted { slowdown } = self.scenario.cpu_model
             && cpu_time > slowdown * self.delta / 5

@@ -48,6 +48,8 @@ pub(super) struct Health {
     disk_recovery: Option<DiskRecovery>,
     /// From a start until the validator first votes again (C7).
     is_rejoining: bool,
+    /// Whether the process started while its wall clock was stepped back.
+    pub has_started_behind: bool,
     /// 0 is the majority's side.
     pub partition_side: u8,
     pub reaches_byzantine: bool,
@@ -355,6 +357,17 @@ impl World {
             allowance_ms.saturating_add(duration.as_millis() as u64 / CLOCK_SLEW_DIVISOR + 1);
         self.progress.excuse_blames(until);
         self.progress.postpone_fault_end(until);
+    }
+
+    /// To a process that started behind, the correction is a forward step. It accepts no block until
+    /// it takes its wall clock as it is.
+    pub fn end_clock_step(&mut self, host: HostIndex) {
+        self.hosts[host].clock.wall_step_ms = 0;
+        if std::mem::take(&mut self.hosts[host].health.has_started_behind) {
+            let until = self.now + self.scenario.get_startup_timeout();
+            self.progress.excuse_blames(until);
+            self.progress.extend_disturbance(until);
+        }
     }
 
     /// Consensus takes its wall clock as it is after `startup_timeout` without finality, since the

@@ -42,6 +42,8 @@ pub(super) struct Host {
     /// The delay of wake-ups, and of the queues between threads.
     pub scheduling_delay: Duration,
     pub max_sync_latency: Duration,
+    /// Of all iterations so far.
+    pub control_cpu_time: Duration,
     pub disk: Disk,
     pub health: Health,
     pub stall: StallState,
@@ -87,6 +89,7 @@ impl Host {
             scheduling_delay: Duration::from_micros(1)
                 + random.draw_scaled_duration(scenario.get_delta() / 50, 8),
             max_sync_latency: random.draw_scaled_duration(scenario.max_sync_latency, 6),
+            control_cpu_time: Duration::ZERO,
             disk: Disk::default(),
             health: Health::default(),
             stall: StallState::default(),
@@ -221,6 +224,7 @@ impl World {
         let process = self.hosts[host].recover_process(&self.scenario, seed, self.now);
         self.hosts[host].process = Some(Box::new(process));
         self.allow_clock_step(host);
+        self.hosts[host].health.has_started_behind = self.hosts[host].clock.wall_step_ms < 0;
         self.wake_control_thread(host, self.now);
         self.run_bulk_plane(host);
         self.run_header_sync(host);

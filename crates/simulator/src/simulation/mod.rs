@@ -213,6 +213,7 @@ impl World {
             outcome,
             max_payment_delays: self.payments.max_delays,
             max_iteration_time: self.checker.max_iteration_time,
+            max_control_cpu_time: (self.hosts.iter().map(|host| host.control_cpu_time).max()).unwrap_or_default(),
             simulated_time: self.now,
             event_count,
             committed_height,
@@ -242,7 +243,7 @@ impl World {
             Event::InjectFault => self.inject_fault(),
             Event::InjectReactiveFault(host) => self.inject_reactive_fault(host),
             Event::EndPartition(host) => self.end_partition(host),
-            Event::EndClockStep(host) => self.hosts[host].clock.wall_step_ms = 0,
+            Event::EndClockStep(host) => self.end_clock_step(host),
             Event::Review => self.review_progress(),
             Event::Adversary(event) => self.handle_adversary_event(event),
         }

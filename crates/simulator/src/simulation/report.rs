@@ -169,6 +169,8 @@ pub struct Report {
     pub max_payment_delays: PaymentDelays,
     /// The longest CPU time of an iteration of an honest control thread.
     pub max_iteration_time: Duration,
+    /// The total CPU time of the busiest honest control thread.
+    pub max_control_cpu_time: Duration,
     pub simulated_time: Duration,
     pub event_count: u64,
     pub committed_height: u64,

@@ -9,6 +9,9 @@ use vatrena_network::{CONTROL_POLL_BUDGET_BYTES, CONTROL_TURN_BUDGET_BYTES, Rece
 use vatrena_replica::control_plane::{ControlEvent, ReceiveBudget};
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
+/// One system call reads this much of a socket.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
 struct UnreadFrame {
     bytes: Bytes,
     /// On the receiver's monotonic clock.
@@ -21,6 +24,8 @@ struct Peer {
     unread: VecDeque<UnreadFrame>,
     /// Counts the frames that have left `unread`, over all connections.
     consumed_count: u64,
+    /// What the last system call has read beyond the consumed frames.
+    buffered_bytes: usize,
     /// Each frame is charged as of its arrival, because the real budget accrues while input waits.
     budget: Option<RateLimiter>,
     charged_until: Duration,
@@ -138,7 +143,6 @@ impl ControlMesh {
         while spent_bytes < CONTROL_POLL_BUDGET_BYTES
             && let Some(peer) = self.read_queue.pop_front()
         {
-            result.read_count += 1;
             spent_bytes += self.read_frames(peer, now, events, &mut result);
         }
         self.advance_barriers(events);
@@ -180,6 +184,14 @@ impl ControlMesh {
             }
             turn_bytes += cost_bytes;
             result.size_bytes += frame.bytes.len();
+            if state.buffered_bytes < frame.bytes.len() {
+                result.read_count += 1;
+                state.buffered_bytes += READ_BUFFER_BYTES;
+            }
+            state.buffered_bytes = match state.unread.len() {
+                1 => 0,
+                _ => state.buffered_bytes.saturating_sub(frame.bytes.len()),
+            };
             state.consumed_count += 1;
             events.extend(
                 (state.unread.pop_front()).map(|frame| ControlEvent::Frame(peer, frame.bytes)),
