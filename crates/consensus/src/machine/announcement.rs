@@ -134,8 +134,10 @@ impl Consensus {
         self.view.first_proposed_at.get_or_insert(now);
         self.view.own_lane.proposal_awaited_since = None;
         for (lane, entry) in self.view.proposed_lanes.iter_mut().zip(&header.lanes) {
+            // The height may also stem from an unfinalized block of an earlier view.
+            lane.0 = entry.height;
             if entry.batch_count > 0 {
-                *lane = (entry.height, Some(now));
+                lane.1 = Some(now);
             }
         }
         while let Some(entry) = self.view.poll_times.first_entry()

@@ -249,7 +249,10 @@ impl Consensus {
         self.holdings.prune_batches(&tip);
         self.complaints.resolve_complaints(&tip);
         self.observe_ordered_height(&tip);
-        self.ledger_clock
-            .trust_time(self.clock.now, tip.timestamp_ms);
+        // The timestamp may be ahead by the skew. Taking it as it is would let each block add as much.
+        let proven_time_ms = tip
+            .timestamp_ms
+            .saturating_sub(self.settings.max_clock_skew_ms);
+        self.ledger_clock.trust_time(self.clock.now, proven_time_ms);
     }
 }

@@ -58,7 +58,7 @@ pub(super) struct View {
 
     pub blame_reason: Option<BlameReason>,
     pub turnaround: TurnaroundMonitor,
-    /// Per lane, its height in the latest proposal that advanced it, and when that arrived.
+    /// Per lane, its height in the latest proposal, and when one last advanced it.
     pub proposed_lanes: Vec<(u64, Option<Duration>)>,
     /// The highest proposal whose header has arrived.
     pub last_proposed: Option<BlockRef>,

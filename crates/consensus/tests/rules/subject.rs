@@ -28,6 +28,7 @@ pub struct Subject {
     config: Config,
     elapsed_ms: u64,
     pub pending_sync: Option<SyncToken>,
+    pub wall_step_ms: u64,
     pending_barrier: Option<(BarrierToken, Duration)>,
 }
 
@@ -72,6 +73,7 @@ impl Subject {
             passes_barriers: true,
             config,
             elapsed_ms: 0,
+            wall_step_ms: 0,
             pending_sync: None,
             pending_barrier: None,
         }
@@ -144,7 +146,7 @@ impl Subject {
     pub fn get_time(&self) -> Now {
         Now {
             monotonic: Duration::from_millis(self.elapsed_ms),
-            wall_ms: WALL_ORIGIN_MS + self.elapsed_ms,
+            wall_ms: WALL_ORIGIN_MS + self.elapsed_ms + self.wall_step_ms,
         }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use vatrena_consensus::{
-    Action, Attestation, Event, FastVote, Input, Message, Poll, SignedAttestation, Violation,
-    VoteCertificate,
+    Action, Attestation, Complaint, Event, FastVote, Input, Message, Poll, SignedAttestation,
+    Violation, VoteCertificate,
 };
 use vatrena_types::{BatchId, BlockHeader, CommitVote, Digest, Signature, Vote, VoteSetting};
 
@@ -270,6 +270,53 @@ fn a_future_timestamp_is_deferred_and_an_old_one_is_rejected() {
             expected_delay_ms
         );
     }
+}
+
+#[test]
+fn committed_timestamps_do_not_draw_the_ledger_clock_after_a_stepped_wall_clock() {
+    let mut subject = Subject::start_in_view_one();
+    let start_ms = subject.get_time().wall_ms;
+    subject.wall_step_ms = 3_600_000;
+    let mut parent = None;
+    for (round, is_accepted) in [(0, true), (1, false)] {
+        let block = edit_block(&subject.build_block(parent.as_ref(), 1, round), |fields| {
+            fields.timestamp_ms = start_ms + 1_000 * (round + 1);
+        });
+        subject.receive_proposal(&block);
+        subject.advance_time(1);
+        assert_eq!(subject.has_echoed(&block), is_accepted);
+        subject.receive_commit_certificate(&block);
+        parent = Some(block);
+    }
+}
+
+#[test]
+fn a_complaint_that_the_parent_of_round_zero_resolves_gets_the_commit_timeout() {
+    let mut subject = Subject::start_in_view_one();
+    let tip = BatchId {
+        lane: subject.list_peers()[0],
+        ..BATCH
+    };
+    let poll = Poll {
+        timestamp_ms: subject.get_time().wall_ms,
+        candidates: vec![tip],
+    };
+    let certificate = subject
+        .network
+        .certify_statement(Attestation::attest_all(&poll));
+    subject.receive_from_peers(
+        1,
+        &Message::Complaint(Arc::new(Complaint { poll, certificate })),
+    );
+    let block = edit_block(&subject.build_block(None, 1, 0), |fields| {
+        fields.lanes[usize::from(tip.lane)].height = tip.height;
+    });
+    subject.receive_proposal(&block);
+    let has_blamed = |subject: &Subject| {
+        subject.has_sent(|message| matches!(message, Message::Blame { view: 1, .. }))
+    };
+    assert_eq!(subject.measure_delay(has_blamed), None);
+    assert!(subject.measure_delay(has_blamed).is_some());
 }
 
 #[test]
