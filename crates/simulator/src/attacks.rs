@@ -86,7 +86,9 @@ impl CpuArguments {
                     threads.push(scope.spawn(move || report_cpu_time(leaders, &scenario)));
                 }
             }
-            (threads.into_iter()).fold(true, |has_passed, thread| has_passed & thread.join().expect("no simulation panics"))
+            (threads.into_iter()).fold(true, |has_passed, thread| {
+                has_passed & thread.join().expect("no simulation panics")
+            })
         })
     }
 }
@@ -97,7 +99,10 @@ fn report_cpu_time(leaders: &str, scenario: &Scenario) -> bool {
         "{leaders} leaders, {:?}: longest iteration {:.2?} of {limit:?}, busiest thread {:.0}%; {} blocks, {} view changes",
         scenario.cpu_model,
         report.max_iteration_time,
-        100.0 * report.max_control_cpu_time.div_duration_f64(report.simulated_time),
+        100.0
+            * report
+                .max_control_cpu_time
+                .div_duration_f64(report.simulated_time),
         report.committed_height,
         report.coverage.get_count(Mark::ViewChanged),
     );

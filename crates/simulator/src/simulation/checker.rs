@@ -35,8 +35,10 @@ pub(super) struct Checker {
     statements: BTreeMap<(u64, u64, RoundStatement, ValidatorIndex), BlockRef>,
     /// Per validator, the highest view of a status that it has sent.
     status_views: Vec<u64>,
-    /// How far ahead stepped clocks may have drawn the timestamps.
-    pub timestamp_allowance_ms: u64,
+    /// How far consensus may have followed the steps of the wall clocks, by slewing.
+    pub slewed_step_ms: u64,
+    /// The largest step that a validator may have taken at once.
+    pub trusted_step_ms: u64,
     /// The longest CPU time of an iteration of an honest control thread.
     pub max_iteration_time: Duration,
 }
@@ -49,7 +51,8 @@ impl Checker {
             highest_view: 0,
             highest_view_entered_at: Duration::ZERO,
             statements: BTreeMap::new(),
-            timestamp_allowance_ms: 0,
+            slewed_step_ms: 0,
+            trusted_step_ms: 0,
             max_iteration_time: Duration::ZERO,
         }
     }
@@ -240,7 +243,8 @@ impl World {
         // An honest voter's clock is at most half of the skew ahead of the true time.
         let max_skew_ms = self.scenario.parameters.max_clock_skew_ms;
         let max_timestamp_ms = (get_true_wall_ms(self.now) + max_skew_ms + max_skew_ms / 2)
-            .saturating_add(self.checker.timestamp_allowance_ms);
+            + self.checker.slewed_step_ms
+            + self.checker.trusted_step_ms;
         let timestamps_ms = parent.timestamp_ms + 1..=max_timestamp_ms.max(parent.timestamp_ms + 1);
         if !timestamps_ms.contains(&header.timestamp_ms) {
             self.report_failure(Failure::Timestamp {

@@ -17,8 +17,9 @@ use super::{
 /// A validator is faulty until this many Δ after its last reconnection: one for the state exchange,
 /// two by the fault model, and one because the next victim loses what it sent in its last Δ.
 const RECOVERY_DELTAS: u32 = 4;
-/// Consensus follows a forward step of the wall clock at this fraction of the elapsed time.
-const CLOCK_SLEW_DIVISOR: u64 = 64;
+/// Consensus follows a forward step of the wall clock by at most this fraction of its uptime: 1/64 by
+/// slewing, and less than that by the drift of its monotonic clock.
+const CLOCK_SLEW_DIVISOR: u64 = 32;
 /// Restarts after a quorum outage are spread over this time.
 const MAX_RESTART_STAGGER: Duration = Duration::from_secs(20);
 
@@ -352,9 +353,8 @@ impl World {
             self.queue.push_event(until, Event::EndClockStep(host));
         }
         self.review_clock_steps();
-        let allowance_ms = &mut self.checker.timestamp_allowance_ms;
-        *allowance_ms =
-            allowance_ms.saturating_add(duration.as_millis() as u64 / CLOCK_SLEW_DIVISOR + 1);
+        let slewed_ms = &mut self.checker.slewed_step_ms;
+        *slewed_ms = (*slewed_ms).max(until.as_millis() as u64 / CLOCK_SLEW_DIVISOR + 1);
         self.progress.excuse_blames(until);
         self.progress.postpone_fault_end(until);
     }
@@ -386,7 +386,7 @@ impl World {
     /// Lets timestamps follow the wall clock of `host`. A process that starts has no other.
     pub fn allow_clock_step(&mut self, host: HostIndex) {
         let step_ms = self.hosts[host].clock.wall_step_ms.max(0) as u64;
-        self.checker.timestamp_allowance_ms = self.checker.timestamp_allowance_ms.max(step_ms);
+        self.checker.trusted_step_ms = self.checker.trusted_step_ms.max(step_ms);
     }
 
     /// Ends the highest view, often together with all later ones up to a Byzantine validator's.

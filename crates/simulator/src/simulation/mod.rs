@@ -213,7 +213,8 @@ impl World {
             outcome,
             max_payment_delays: self.payments.max_delays,
             max_iteration_time: self.checker.max_iteration_time,
-            max_control_cpu_time: (self.hosts.iter().map(|host| host.control_cpu_time).max()).unwrap_or_default(),
+            max_control_cpu_time: (self.hosts.iter().map(|host| host.control_cpu_time).max())
+                .unwrap_or_default(),
             simulated_time: self.now,
             event_count,
             committed_height,
