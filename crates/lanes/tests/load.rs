@@ -197,3 +197,28 @@ fn delays_are_normal_3_s_after_all_links_were_2_s_slower() {
     let assembly_delays = list_honest_assembly_delays(&load, 10 * SECOND);
     assert!(get_percentile(assembly_delays, 100) < 150 * MILLISECOND);
 }
+
+#[test]
+fn delays_are_normal_a_second_after_31_of_64_validators_crash() {
+    let mut load = Load::new(64, get_delay_ms);
+    set_rates(&mut load, 64, 0.5, LEDGER_BYTES_PER_SECOND);
+    load.owners.swap(1, 40);
+    load.run_for_ms(1_000);
+    load.cluster.muted_count = 31;
+    load.cluster.links.isolated_nodes.extend(33..64);
+    for lane in 33..64 {
+        let bytes_per_second = std::mem::take(&mut load.owners[lane].bytes_per_second);
+        load.owners[lane - 33].bytes_per_second += bytes_per_second;
+    }
+    load.run_for_ms(50);
+    for (node, peer) in (0..33).flat_map(|node| (33..64).map(move |peer| (node, peer))) {
+        load.cluster.deliver_input(node, Input::Disconnected(peer));
+    }
+    load.run_for_ms(1_500);
+    for (start, limit_ms) in [(SECOND, 500), (2 * SECOND, 150)] {
+        let holding_delays = (0..33).flat_map(|lane| list_holding_delays(&load, lane, start));
+        let assembly_delays = (0..33).flat_map(|node| load.list_assembly_delays(node, start));
+        assert!(holding_delays.max().unwrap() < limit_ms * MILLISECOND);
+        assert!(assembly_delays.max().unwrap() < limit_ms * MILLISECOND);
+    }
+}
