@@ -29,4 +29,7 @@ system limit that a node cannot raise. Ranges of heights per connection would ne
 - A change of validator still costs a slow start. Reading from both until the new one has caught up would remove it, at twice the traffic.
 - The first runs on 64 hosts with stripes showed no gain: readers got about 28 MB/s each, with 0.1 core. They shared six load hosts
   whose tunnels were saturated by the payments' packets, where even a lookup took 36 to 120 ms on average. The host role `readers`
-  separates them. On a larger cluster the readers were still 3.3 to 4 s behind at p50 in runs of 15 s, so the target is not met there.
+  separates them, but has not run on hosts. Sharing 24 load hosts, the readers were 3.3 to 4 s behind at p50 in runs of 15 s, so they
+  do not keep up there yet.
+- All stripes come from one validator, whose uplink then carries the whole log once more. Stripes from different validators would
+  spread that and could be replaced one at a time, but a member would then read mostly from other members' nodes.
