@@ -50,3 +50,7 @@ exports its findings, and the rules only decide how long one must last. Two rule
 Signals stop a whole process, but most findings are about one stage. The tests stop one named thread of a real process with `ptrace`, such as
 the batch writer, the executor or the write-ahead log inside its sync, so the product needs no test switch. Slow links and Byzantine messages
 come from peers with mesh hooks, and clocks from libfaketime. Alert rules are evaluated by `promtool` on real scrapes, extended in time.
+
+The service file was run once under systemd 252 in an emulated Debian 12 machine, booted with `ipv6.disable=1` and with a root-owned
+`lost+found` in the node's directory, following the manual's steps. A node that listened on `[::]` settled a payment, ignored SIGHUP, came back
+after SIGTERM and SIGKILL, and stayed down after `systemctl stop` and after exit status 5.

@@ -61,8 +61,7 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         print_line(serde_json::to_string(&report)?)?;
     } else {
         print_summary(&report)?;
-        print_members(&report)?;
-        print_upstreams(&report)?;
+        print_peers(&report)?;
         print_findings(&report)?;
     }
     Ok(match report.verdict.is_ready() {
@@ -135,7 +134,15 @@ fn print_summary(report: &StatusReport) -> Result<()> {
             report.delta_ms
         ))?;
     }
-    print_line("")
+    Ok(())
+}
+
+fn print_peers(report: &StatusReport) -> Result<()> {
+    match report.own_index {
+        Some(_) if report.members.len() == 1 => Ok(()),
+        Some(_) => print_line("").and_then(|()| print_members(report)),
+        None => print_line("").and_then(|()| print_upstreams(report)),
+    }
 }
 
 /// Lists the other validators, worst first.

@@ -172,3 +172,33 @@ fn every_alert_fires_on_its_fault_and_none_on_a_healthy_network() {
         .filter_map(|line| line.trim().strip_prefix("- alert: "));
     assert_eq!(fired_names, rule_names.collect());
 }
+
+#[test]
+#[ignore = "needs promtool"]
+fn dashboard_queries_are_valid() {
+    let text =
+        include_str!("../../../../deploy/grafana-dashboard.json").replace("$__rate_interval", "1m");
+    let dashboard: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    let targets = panels
+        .iter()
+        .flat_map(|panel| panel["targets"].as_array().unwrap());
+    let rules: Vec<_> = (targets.enumerate())
+        .map(
+            |(index, target)| json!({ "record": format!("query_{index}"), "expr": target["expr"] }),
+        )
+        .collect();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(
+        &file,
+        json!({ "groups": [{ "name": "dashboard", "rules": rules }] }).to_string(),
+    )
+    .unwrap();
+    Output::capture_command(
+        Command::new("promtool")
+            .args(["check", "rules"])
+            .arg(file.path()),
+    )
+    .assert_exit(0)
+    .assert_contains(&format!("{} rules found", rules.len()));
+}
