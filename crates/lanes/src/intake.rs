@@ -82,7 +82,7 @@ impl Intake {
         delivery: &Delivery,
     ) -> bool {
         let sender = delivery.sender;
-        if (self.bans.get(&(sender, lane))).is_some_and(|&(until, _)| now < until) {
+        if self.is_banned(now, sender, lane) {
             return false;
         }
         // The fetcher's window bounds ordered batches.
@@ -111,6 +111,10 @@ impl Intake {
     /// Returns the charge of the fetched, ordered batches that await a verdict.
     pub fn get_ordered_bytes(&self) -> usize {
         self.ordered_bytes
+    }
+
+    pub fn is_banned(&self, now: Duration, sender: Sender, lane: ValidatorIndex) -> bool {
+        (self.bans.get(&(sender, lane))).is_some_and(|&(until, _)| now < until)
     }
 
     pub fn ban_sender(&mut self, now: Duration, sender: Sender, lane: ValidatorIndex) {

@@ -8,7 +8,9 @@ use std::{
 };
 
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::{BatchHeader, BatchId, Digest, LaneEntry, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchHeader, BatchId, Digest, LaneEntry, MAX_BATCH_BYTES, SignedBatchHeader, ValidatorIndex,
+};
 
 use crate::{BatchRange, intake::Delivery, need::Need};
 
@@ -137,29 +139,38 @@ impl<L: Copy> Lane<L> {
     /// Returns whether there is room for a batch that no block is known to order. Only verified
     /// batches and the sender's own deliveries count, so a peer cannot fill another owner's lane.
     pub fn admits_batch(&self, now: Duration, header: &BatchHeader, sender: usize) -> bool {
+        self.has_room(now, header.height, get_quota_charge(header), Some(sender))
+    }
+
+    /// Returns whether there is room for an unordered batch at `height`, whatever its size.
+    pub fn admits_ancestor(&self, now: Duration, height: u64) -> bool {
+        self.has_room(now, height, MAX_BATCH_BYTES, None)
+    }
+
+    fn has_room(&self, now: Duration, height: u64, charge: usize, sender: Option<usize>) -> bool {
         let LaneProgress {
             finalized_height,
             assembled_height,
             ..
         } = self.progress;
         let branch_count = self
-            .iter_height(header.height)
+            .iter_height(height)
             .filter(|(_, entry)| match &entry.state {
                 BatchState::Verifying { deliveries, .. } => deliveries
                     .iter()
-                    .any(|delivery| delivery.sender.peer == sender),
+                    .any(|delivery| Some(delivery.sender.peer) == sender),
                 BatchState::Stored { .. } => true,
             })
             .count();
-        if header.height <= assembled_height || !self.abandoned_bytes.has_tokens(now) {
+        if height <= assembled_height || !self.abandoned_bytes.has_tokens(now) {
             false
-        } else if header.height <= finalized_height {
-            finalized_height - header.height < MAX_LATE_HEIGHTS
+        } else if height <= finalized_height {
+            finalized_height - height < MAX_LATE_HEIGHTS
                 && branch_count == 0
                 && self.entries.len() < MAX_ENTRY_COUNT
         } else {
             branch_count < MAX_BRANCH_COUNT
-                && self.charged_bytes + get_quota_charge(header) <= LANE_QUOTA_BYTES
+                && self.charged_bytes + charge <= LANE_QUOTA_BYTES
                 && self.entries.len() < MAX_ENTRY_COUNT
         }
     }

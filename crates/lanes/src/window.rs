@@ -43,6 +43,13 @@ const MAX_STEP_HEIGHTS: u64 = 4_096;
 const DISK_RESERVE_RATIO: u64 = 9;
 const MAX_UNSPREAD_BLOCKS: usize = 4_096;
 
+/// The rate limit under which a block that has not spread is released. It indexes `Windows::limiters`.
+#[derive(Debug, Clone, Copy)]
+enum Allowance {
+    Quorum,
+    Unreported,
+}
+
 #[derive(Debug, Clone)]
 struct LaneWindow {
     /// By height, the held or ordered bytes that have not spread. `None` for an ordered batch that
@@ -50,11 +57,15 @@ struct LaneWindow {
     sizes: BTreeMap<u64, Option<u64>>,
     used_bytes: u64,
     largest_batch_bytes: u64,
-    /// The lane's part of the recently spread bytes.
+    /// By height, what the batches that were released before their assembly were charged. Only
+    /// assembly shows their sizes, and an uncorrected estimate would let empty batches use up a limit.
+    estimates: BTreeMap<u64, (Allowance, u64)>,
+    /// The lane's part of the recently assembled bytes.
     recent_bytes: f64,
-    /// All that has spread since this node started.
+    /// All that was assembled since this node started.
     total_bytes: u64,
     spread_height: u64,
+    assembled_height: u64,
     small_batches: RateLimiter,
 }
 
@@ -77,11 +88,10 @@ pub(crate) struct Windows {
     reported_heights: Vec<Option<u64>>,
     /// The height and the lane heights of the finalized blocks that have not spread.
     blocks: VecDeque<(u64, Vec<u64>)>,
-    quorum_limiter: RateLimiter,
-    unreported_limiter: RateLimiter,
+    limiters: [RateLimiter; 2],
     /// The sum of the shares of all windows.
     shared_bytes: f64,
-    /// The recently spread bytes. Beyond `shared_bytes`, new bytes displace old ones proportionally.
+    /// The recently assembled bytes. Beyond `shared_bytes`, new bytes displace old ones proportionally.
     recent_bytes: f64,
     /// The `total_bytes` from which the disk has no room for a lane.
     max_lane_bytes: u64,
@@ -102,9 +112,11 @@ impl Windows {
             sizes: BTreeMap::new(),
             used_bytes: 0,
             largest_batch_bytes,
+            estimates: BTreeMap::new(),
             recent_bytes: 0.0,
             total_bytes: 0,
             spread_height,
+            assembled_height: spread_height,
             small_batches: RateLimiter::new(SMALL_BATCH_LIMIT),
         };
         let create_limiter = |link_share: f64| {
@@ -115,8 +127,7 @@ impl Windows {
             lanes: lane_heights.iter().map(create_window).collect(),
             reported_heights: vec![None; peer_count],
             blocks: VecDeque::new(),
-            quorum_limiter: create_limiter(QUORUM_LINK_SHARE),
-            unreported_limiter: create_limiter(UNREPORTED_LINK_SHARE),
+            limiters: [QUORUM_LINK_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
             max_lane_bytes: u64::MAX,
@@ -232,41 +243,62 @@ impl Windows {
         let spread_height = quorum_height.min(self.find_spread_height(&heights));
 
         while let Some(&(height, _)) = self.blocks.front() {
-            let has_quorum = height <= quorum_height && self.quorum_limiter.has_tokens(now);
-            if height > spread_height && !has_quorum && !self.unreported_limiter.has_tokens(now) {
+            let has_tokens = |allowance| self.limiters[allowance as usize].has_tokens(now);
+            let allowance = if height <= spread_height {
+                None
+            } else if height <= quorum_height && has_tokens(Allowance::Quorum) {
+                Some(Allowance::Quorum)
+            } else if has_tokens(Allowance::Unreported) {
+                Some(Allowance::Unreported)
+            } else {
                 break;
-            }
-            let released_bytes = self.release_block();
-            if height > spread_height && has_quorum {
-                self.quorum_limiter.consume_tokens(now, released_bytes);
-            } else if height > spread_height {
-                self.unreported_limiter.consume_tokens(now, released_bytes);
+            };
+            self.release_block(now, allowance);
+        }
+    }
+
+    /// Releases the oldest block, and charges it to `allowance`, if any.
+    fn release_block(&mut self, now: Duration, allowance: Option<Allowance>) {
+        let (_, lane_heights) = self.blocks.pop_front().expect("a block has not spread");
+        for (lane, spread_height) in self.lanes.iter_mut().zip(lane_heights) {
+            lane.spread_height = spread_height;
+            for (height, size) in lane.sizes.extract_if(..=spread_height, |_, _| true) {
+                let charge = size.unwrap_or(lane.largest_batch_bytes);
+                lane.used_bytes -= charge;
+                if let Some(allowance) = allowance {
+                    self.limiters[allowance as usize].consume_tokens(now, charge);
+                    if height > lane.assembled_height {
+                        lane.estimates.insert(height, (allowance, charge));
+                    }
+                }
             }
         }
     }
 
-    /// Releases the oldest block, credits each lane with its bytes, and returns their charge.
-    fn release_block(&mut self) -> u64 {
-        let (_, lane_heights) = self.blocks.pop_front().expect("a block has not spread");
-        let mut charged_bytes = 0;
-        for (lane, height) in self.lanes.iter_mut().zip(lane_heights) {
-            lane.spread_height = height;
-            for (_, size) in lane.sizes.extract_if(..=height, |_, _| true) {
-                let charge = size.unwrap_or(lane.largest_batch_bytes);
-                lane.used_bytes -= charge;
-                // An absent batch displaces the shares of others, but earns its lane nothing.
-                lane.recent_bytes += size.unwrap_or(0) as f64;
-                lane.total_bytes += size.unwrap_or(0);
-                charged_bytes += charge;
+    /// Credits each lane with its batches in an assembled block, and corrects their estimates.
+    pub fn record_assembled<'a>(
+        &mut self,
+        now: Duration,
+        headers: impl Iterator<Item = &'a BatchHeader>,
+    ) {
+        let mut recent_bytes = self.recent_bytes;
+        for header in headers {
+            let (lane, size) = (&mut self.lanes[usize::from(header.lane)], get_size(header));
+            lane.assembled_height = lane.assembled_height.max(header.height);
+            lane.total_bytes += size;
+            lane.recent_bytes += size as f64;
+            recent_bytes += size as f64;
+            if let Some((allowance, estimate)) = lane.estimates.remove(&header.height) {
+                let limiter = &mut self.limiters[allowance as usize];
+                limiter.refund_tokens(now, estimate.saturating_sub(size));
+                limiter.consume_tokens(now, size.saturating_sub(estimate));
             }
         }
-        let recent_bytes = self.recent_bytes + charged_bytes as f64;
         self.recent_bytes = recent_bytes.min(self.shared_bytes);
         if recent_bytes > self.recent_bytes {
             for lane in &mut self.lanes {
                 lane.recent_bytes *= self.recent_bytes / recent_bytes;
             }
         }
-        charged_bytes
     }
 }

@@ -18,13 +18,19 @@ use vatrena_types::{BatchId, ValidatorIndex};
 use self::{pacing::Pacer, selection::LaneSources};
 use crate::{
     BatchRange, Demand, Message, PeerIndex,
+    intake::Intake,
     message::MAX_LIST_LENGTH,
     need::{Need, Purpose},
 };
 
 /// The requests for ancestors in one lane. The lowest ones take precedence.
 pub(crate) const MAX_ANCESTOR_REQUESTS: usize = 32;
-const MAX_BATCHES_PER_RANGE: u64 = 32;
+/// A range has this many batches, or as many ordered ones as are expected to fit the bytes. The ranges
+/// of one lane in one block take a round trip each, since only a child names the next digest.
+const RANGE_BATCH_COUNT: u64 = 32;
+const RANGE_BYTES: u64 = 2 << 20;
+/// This many sources that reported the block are asked one at a time. Reports can be false.
+const TRUSTED_REPORTER_COUNT: usize = 2;
 const URGENT_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 const CATCH_UP_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 /// While the ingress is saturated and a source delivers, its late answer is probably queued on the
@@ -38,6 +44,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Environment<'a> {
     pub now: Duration,
     pub peers: &'a mut PeerScores,
+    pub intake: &'a Intake,
     /// For each peer, the assembled height that it reported.
     pub reported_heights: &'a [Option<u64>],
 }
@@ -275,10 +282,15 @@ impl Fetcher {
             }
             let mut request = self.take_request(&id).expect("a ready request exists");
             request.need = need;
-            let first_height =
-                (need.first_height).max(id.height.saturating_sub(MAX_BATCHES_PER_RANGE - 1));
+            let batch_count = if need.is_ordered() {
+                RANGE_BATCH_COUNT.max(RANGE_BYTES / self.pacer.get_batch_bytes(id.lane))
+            } else {
+                RANGE_BATCH_COUNT
+            };
+            let first_height = (need.first_height).max(id.height.saturating_sub(batch_count - 1));
             // Gap by gap, a long ordered range with many gaps would take a round trip for each.
-            request.requested_height = if first_height > need.first_height && need.is_ordered() {
+            let is_long = id.height.saturating_sub(need.first_height) >= RANGE_BATCH_COUNT;
+            request.requested_height = if is_long && need.is_ordered() {
                 first_height
             } else {
                 get_gap(id, first_height).first_height
@@ -357,7 +369,17 @@ impl Fetcher {
             && !request.ask_counts.is_empty()
             && (self.is_lightly_loaded() || !self.is_in_window(request.need));
         let source_count = environment.peers.iter_sources().count();
-        for _ in 0..if is_hedged { 2 } else { 1 } {
+        // Silent sources time out together, so the number that were asked doubles with each timeout.
+        let is_widened = is_hedged
+            && request.need.is_ordered()
+            && request.asks_since_pause >= TRUSTED_REPORTER_COUNT
+            && !self.pacer.is_saturated(environment.now);
+        let ask_count = if is_widened && request.pending_peers.is_empty() {
+            request.asks_since_pause
+        } else {
+            1 + usize::from(is_hedged)
+        };
+        for _ in 0..ask_count {
             if request.asks_since_pause >= source_count {
                 break;
             }
@@ -376,7 +398,7 @@ impl Fetcher {
                 });
             let deadline = get_deadline(environment, &request, peer);
             self.add_pending_peer(id, &mut request, peer, deadline);
-            if selection::has_reported(environment, peer, request.need) {
+            if !is_widened && selection::has_reported(environment, peer, request.need) {
                 break;
             }
         }
@@ -424,7 +446,7 @@ impl Fetcher {
         self.pending.add_request(peer, id, deadline, weight);
     }
 
-    fn cancel_request(&mut self, id: BatchId) {
+    pub fn cancel_request(&mut self, id: BatchId) {
         for peer in self
             .take_request(&id)
             .into_iter()

@@ -22,6 +22,8 @@ const MIN_FETCH_INGRESS_SHARE: f64 = 0.1;
 const REQUEST_BURST: Duration = Duration::from_millis(100);
 /// A source that delivers a range more slowly than this share of the ingress rate times out.
 const MIN_SOURCE_INGRESS_SHARE: f64 = 0.01;
+/// A source reads the batches of a range one after another, however small they are.
+const MIN_TRANSFER_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(crate) struct Pacer {
@@ -67,7 +69,7 @@ impl Pacer {
 
     pub fn get_transfer_time(&self, size_bytes: usize) -> Duration {
         let rate = (MIN_SOURCE_INGRESS_SHARE * self.ingress_bytes_per_second).max(1.0);
-        Duration::from_secs_f64(size_bytes as f64 / rate)
+        Duration::from_secs_f64(size_bytes as f64 / rate).max(MIN_TRANSFER_TIME)
     }
 
     pub fn is_saturated(&self, now: Duration) -> bool {

@@ -8,6 +8,7 @@ use vatrena_types::BatchId;
 use super::{Environment, Fetcher, Request};
 use crate::{
     PeerIndex,
+    intake::Sender,
     need::{Need, Purpose},
 };
 
@@ -73,8 +74,14 @@ impl Fetcher {
     ) -> Option<PeerIndex> {
         let (now, peers, owner) = (environment.now, &*environment.peers, usize::from(id.lane));
         let lane = &mut self.lanes[owner];
+        let serves_ordered_batch = request.need.is_ordered();
         let mut candidates = peers.iter_sources().filter(|peer| {
+            let sender = Sender {
+                peer: *peer,
+                serves_ordered_batch,
+            };
             !request.pending_peers.contains(peer)
+                && !environment.intake.is_banned(now, sender, id.lane)
                 && (request.need.is_ordered() || !request.ask_counts.contains_key(peer))
         });
         if !request.need.is_ordered()

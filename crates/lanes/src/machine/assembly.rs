@@ -61,7 +61,9 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.finalized_timestamp_ms = header.timestamp_ms;
-        self.windows.add_block(header);
+        if self.config.own_lane.is_some() {
+            self.windows.add_block(header);
+        }
         for (index, entry) in (0..).zip(&header.lanes) {
             let lane = &mut self.lanes[usize::from(index)];
             let previous_height = lane.progress.finalized_height;
@@ -139,6 +141,7 @@ impl<L: Copy> Lanes<L> {
                 let ordered_bytes = sizes.by_ref().take(entry.get_heights().count()).sum();
                 self.lanes[usize::from(lane)].remove_assembled(now, entry, ordered_bytes);
             }
+            (self.windows).record_assembled(now, batches.iter().map(|(signed, _)| &signed.header));
             self.assembled_height = header.height;
             self.actions
                 .push_back(Action::Assembled(header.clone(), batches));

@@ -137,6 +137,7 @@ impl<L: Copy> Lanes<L> {
         let environment = Environment {
             now,
             peers: &mut self.peers,
+            intake: &self.intake,
             reported_heights: self.windows.get_reported_heights(),
         };
         (&mut self.fetcher, environment)
@@ -191,6 +192,7 @@ impl<L: Copy> Lanes<L> {
         let mut environment = Environment {
             now,
             peers: &mut self.peers,
+            intake: &self.intake,
             reported_heights: self.windows.get_reported_heights(),
         };
         self.fetcher.next_block_height = self.assembled_height + 1;

@@ -57,8 +57,16 @@ impl<L: Copy> Lanes<L> {
             targets,
         };
         if self.lanes[lane].get_entry(&id).is_some() {
+            // Another peer's copy, genuine or not, may have overtaken the owner's.
+            if is_pushed && peer == lane {
+                self.relay_batch(now, lane, &delivery.targets, &delivery.bytes);
+            }
             return self.receive_duplicate(now, id, delivery);
         }
+        if need.is_some() && !is_ordered && !self.lanes[lane].admits_ancestor(now, id.height) {
+            self.fetcher.cancel_request(id);
+        }
+        let need = self.fetcher.get_need(&id);
         if !(is_ordered || self.lanes[lane].admits_batch(now, &signed_header.header, peer))
             || !self.intake.admit_delivery(now, id.lane, &delivery)
         {
@@ -191,11 +199,11 @@ impl<L: Copy> Lanes<L> {
             self.actions
                 .push_back(Action::Fork(Box::new([rival, signed_header])));
         }
-        if id.height <= lane.progress.finalized_height {
+        if self.config.own_lane.is_some() && id.height <= lane.progress.finalized_height {
             self.windows.record_batch(&signed_header.header);
         }
         if let Some(parent) = lane.mark_stored(&id, location) {
-            self.request_ancestors(parent, now + self.get_arrival_time(id.lane));
+            self.request_ancestors(now, parent, self.get_arrival_time(id.lane));
         }
         self.hold_batches(now, index);
         if !is_catch_up {
@@ -234,20 +242,22 @@ impl<L: Copy> Lanes<L> {
             .filter(|parent| self.fetcher.get_need(parent).is_none())
             .collect();
         for parent in parents {
-            self.request_ancestors(parent, now);
+            self.request_ancestors(now, parent, Duration::ZERO);
         }
     }
 
-    /// Fetches `tip`, which a verified header names, and its unfinalized ancestors from time `due` on.
-    pub(super) fn request_ancestors(&mut self, tip: BatchId, due: Duration) {
+    /// Fetches `tip`, which a verified header names, and its unfinalized ancestors after `delay`.
+    /// An answer that the lane would refuse is not requested; the gap scan tries again.
+    pub(super) fn request_ancestors(&mut self, now: Duration, tip: BatchId, delay: Duration) {
+        let lane = &self.lanes[usize::from(tip.lane)];
         let has_room = self.has_rule(RemovedRule::AuthenticatedAncestors)
             || !self.fetcher.is_ancestor_budget_full(tip.lane);
-        if self.config.own_lane.is_some() && has_room {
+        if self.config.own_lane.is_some() && has_room && lane.admits_ancestor(now, tip.height) {
             let need = Need {
                 purpose: Purpose::Ancestor,
-                first_height: self.lanes[usize::from(tip.lane)].progress.finalized_height + 1,
+                first_height: lane.progress.finalized_height + 1,
             };
-            self.request_batches(tip, need, due);
+            self.request_batches(tip, need, now + delay);
         }
     }
 
@@ -271,8 +281,9 @@ impl<L: Copy> Lanes<L> {
         let (invalid, next, need) = (deliveries.remove(0), deliveries.first().cloned(), *need);
         self.intake.release_delivery(&invalid);
         self.intake.ban_sender(now, invalid.sender, id.lane);
-        // An honest relay forwards a batch before it verifies it, but serves only verified ones.
-        if !invalid.is_pushed {
+        // An honest peer relays a batch before it verifies it, and does not check the transactions of
+        // a branch at a height that it knows to be finalized. Only an ordered batch is certain to be valid.
+        if invalid.sender.serves_ordered_batch {
             (self.peers).record_outcome(now, invalid.sender.peer, Outcome::Invalid);
         }
         if let Some(next) = next {
@@ -285,7 +296,7 @@ impl<L: Copy> Lanes<L> {
                 self.fetcher.add_need(id, need, now)
             }
             None if is_unfinalized && !self.has_rule(RemovedRule::AuthenticatedAncestors) => {
-                self.request_ancestors(id, now);
+                self.request_ancestors(now, id, Duration::ZERO);
             }
             _ => {}
         }

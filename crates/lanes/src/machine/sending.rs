@@ -120,7 +120,7 @@ impl<L: Copy> Lanes<L> {
             && tip.verify_signature(&self.committee)
         {
             self.fetcher.record_holder(own_lane, peer.into());
-            self.request_ancestors(tip.header.compute_id(), now);
+            self.request_ancestors(now, tip.header.compute_id(), Duration::ZERO);
         }
     }
 
@@ -136,7 +136,7 @@ impl<L: Copy> Lanes<L> {
             progress.held_height.max(progress.finalized_height),
         ) {
             Step::Wait => {}
-            Step::Fetch(tip) => self.request_ancestors(tip, now),
+            Step::Fetch(tip) => self.request_ancestors(now, tip, Duration::ZERO),
             Step::Finish => {
                 self.resumption = None;
                 let tip = self

@@ -138,40 +138,46 @@ impl Load {
     }
 
     fn seal_batches(&mut self, lane: usize, now_ms: u64) {
-        let (owner, cluster) = (&mut self.owners[lane], &mut self.cluster);
+        let owner = &mut self.owners[lane];
         if owner.unordered.iter().map(|batch| batch.1).sum::<usize>() >= OWN_QUOTA_BYTES {
             return;
         }
         owner.unsealed_bytes += owner.bytes_per_second / 1000.0;
         let is_due = (now_ms + lane as u64).is_multiple_of(BLOCK_INTERVAL_MS);
-        while owner.unsealed_bytes
+        while self.owners[lane].unsealed_bytes
             >= if is_due {
                 1000.0
             } else {
                 MAX_BATCH_BYTES as f64
             }
         {
-            let size_bytes = (owner.unsealed_bytes as usize).min(MAX_BATCH_BYTES);
-            owner.unsealed_bytes -= size_bytes as f64;
-            let (signed_header, bytes) = cluster.create_padded_batch(lane, owner.tip, size_bytes);
-            let id = signed_header.header.compute_id();
-            owner.tip = Some(id);
-            owner.unordered.push_back((id, size_bytes, cluster.now));
-            for &receiver in &owner.receivers {
-                let (relay_targets, bytes) = (Vec::new(), bytes.clone());
-                let message = Message::Batch {
-                    relay_targets,
-                    bytes,
-                };
-                let priority = vatrena_lanes::Priority::Live;
-                cluster
-                    .links
-                    .send_frame(lane, receiver, priority, size_bytes, message);
-            }
-            if owner.receivers.is_empty() {
-                cluster.deliver_input(lane, Input::OwnBatch(signed_header, bytes.clone()));
-                cluster.store_batch(lane, id, bytes);
-            }
+            let size_bytes = (self.owners[lane].unsealed_bytes as usize).min(MAX_BATCH_BYTES);
+            self.owners[lane].unsealed_bytes -= size_bytes as f64;
+            self.seal_batch(lane, size_bytes);
+        }
+    }
+
+    /// Has the owner of `lane` seal and send its next batch.
+    pub fn seal_batch(&mut self, lane: usize, size_bytes: usize) {
+        let (owner, cluster) = (&mut self.owners[lane], &mut self.cluster);
+        let (signed_header, bytes) = cluster.create_padded_batch(lane, owner.tip, size_bytes);
+        let id = signed_header.header.compute_id();
+        owner.tip = Some(id);
+        owner.unordered.push_back((id, size_bytes, cluster.now));
+        for &receiver in &owner.receivers {
+            let (relay_targets, bytes) = (Vec::new(), bytes.clone());
+            let message = Message::Batch {
+                relay_targets,
+                bytes,
+            };
+            let priority = vatrena_lanes::Priority::Live;
+            cluster
+                .links
+                .send_frame(lane, receiver, priority, size_bytes, message);
+        }
+        if owner.receivers.is_empty() {
+            cluster.deliver_input(lane, Input::OwnBatch(signed_header, bytes.clone()));
+            cluster.store_batch(lane, id, bytes);
         }
     }
 

@@ -47,6 +47,8 @@ pub struct Cluster {
     pub links: Links,
     /// The machines of this many validators, from the last, do not run.
     pub muted_count: usize,
+    /// The batches that have an invalid transaction.
+    pub invalid_batches: BTreeSet<BatchId>,
     /// The addresses of the batches whose bodies are padding, which pass verification unread.
     padded_batches: BTreeSet<usize>,
     link_bytes_per_second: f64,
@@ -72,6 +74,7 @@ impl Cluster {
             network,
             links: Links::new(size),
             muted_count: 0,
+            invalid_batches: BTreeSet::new(),
             padded_batches: BTreeSet::new(),
             link_bytes_per_second,
         };
@@ -252,6 +255,13 @@ impl Cluster {
                     self.links
                         .send_frame(index, peer, priority, size_bytes, message);
                 }
+            }
+            Action::Verify {
+                id,
+                checks_transactions: true,
+                ..
+            } if self.invalid_batches.contains(&id) => {
+                self.deliver_input(index, Input::Invalid(id))
             }
             Action::Verify { id, bytes, .. }
                 if self.padded_batches.contains(&bytes.as_ptr().addr()) =>
