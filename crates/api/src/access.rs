@@ -175,13 +175,25 @@ impl Principal {
 
     /// Returns the reason for a refusal if the credential or its member has exhausted a quota.
     pub fn find_exhaustion(&self, now: Duration, is_failure_expected: bool) -> Option<String> {
+        self.check_quotas(|quota| quota.find_exhaustion(now, is_failure_expected))
+    }
+
+    /// Like [`Self::find_exhaustion`], for a transaction that costs only its verification so far.
+    pub fn find_signature_exhaustion(&self, now: Duration) -> Option<String> {
+        self.check_quotas(|quota| quota.find_signature_exhaustion(now))
+    }
+
+    fn check_quotas(
+        &self,
+        find_subject: impl Fn(&SubmitterQuota) -> Option<&'static str>,
+    ) -> Option<String> {
         let credential = self.credential.as_ref()?;
         let quotas = [
             ("credential", &credential.quota),
             ("member", &self.member.quota),
         ];
         quotas.into_iter().find_map(|(holder, quota)| {
-            let subject = quota.find_exhaustion(now, is_failure_expected)?;
+            let subject = find_subject(quota)?;
             Some(format!("the {holder} has exhausted its quota of {subject}"))
         })
     }

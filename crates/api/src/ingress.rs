@@ -30,7 +30,7 @@ use crate::{
     own_lane::{AppendError, TARGET_BATCH_BYTES},
     quota::Charge,
     replay,
-    screening::{Screener, Verdict},
+    screening::{Screener, Signatures, Verdict},
     session::{Deliveries, Ticket},
 };
 
@@ -175,7 +175,7 @@ impl IngressQueue {
 
 /// The verified transactions of the next batch.
 struct Sealer<'a> {
-    api: &'a ApiState,
+    api: &'a Arc<ApiState>,
     deliveries: Deliveries<'a>,
     transactions: Vec<Transaction>,
     tickets: Vec<Ticket>,
@@ -213,7 +213,7 @@ pub(crate) fn run_ingress_thread(api: &Arc<ApiState>) -> Result<()> {
             .take_entries(&mut entries, sealer.seal_at, has_open_batch);
         sealer.taken_at = Instant::now();
         sealer.first_admitted_at = sealer.first_admitted_at.or(intake.first_admitted_at);
-        let verdicts = screener.screen_entries(api, &mut entries);
+        let verdicts = screener.screen_entries(api, &mut entries, Signatures::Unverified);
         let checks: Vec<_> = entries
             .iter()
             .zip(&verdicts)
@@ -221,13 +221,17 @@ pub(crate) fn run_ingress_thread(api: &Arc<ApiState>) -> Result<()> {
             .map(|((transaction, _), _)| transaction.get_signature_check())
             .collect();
         let mut validities = verify_groups(&verification_pool, &checks).into_iter();
-        for ((transaction, ticket), verdict) in entries.drain(..).zip(verdicts) {
-            match verdict {
-                Verdict::Refuse(refusal) => sealer.deliveries.add_refusals([ticket], &refusal),
-                _ if validities.next() != Some(true) => sealer.refuse_signature(ticket),
-                Verdict::AnswerFromLog => replay::start_answer(api, transaction, ticket),
-                Verdict::Store => sealer.add_transaction(transaction, ticket),
+        let mut deferred_entries = Vec::new();
+        for (entry, verdict) in entries.drain(..).zip(verdicts) {
+            if matches!(verdict, Verdict::Refuse(_)) || validities.next() == Some(true) {
+                deferred_entries.extend(sealer.apply_verdict(entry, verdict));
+            } else {
+                sealer.refuse_signature(entry.1);
             }
+        }
+        let verdicts = screener.screen_entries(api, &mut deferred_entries, Signatures::Valid);
+        for (entry, verdict) in deferred_entries.into_iter().zip(verdicts) {
+            sealer.apply_verdict(entry, verdict);
         }
         if sealer.transactions.is_empty() {
             sealer.first_admitted_at = None;
@@ -259,6 +263,17 @@ fn verify_groups(pool: &ThreadPool, checks: &[SignatureCheck<'_>]) -> Vec<bool> 
 }
 
 impl Sealer<'_> {
+    /// Returns the entry if its verdict is deferred.
+    fn apply_verdict(&mut self, (transaction, ticket): Entry, verdict: Verdict) -> Option<Entry> {
+        match verdict {
+            Verdict::Refuse(refusal) => self.deliveries.add_refusals([ticket], &refusal),
+            Verdict::AnswerFromLog => replay::start_answer(self.api, transaction, ticket),
+            Verdict::Store => self.add_transaction(transaction, ticket),
+            Verdict::Defer => return Some((transaction, ticket)),
+        }
+        None
+    }
+
     fn refuse_signature(&mut self, ticket: Ticket) {
         let refusal = refuse_permanently(
             RefusalCause::InvalidSignature,

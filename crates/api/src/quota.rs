@@ -33,6 +33,12 @@ struct SubmitterLimiters {
     invalid_signatures: RateLimiter,
 }
 
+impl SubmitterLimiters {
+    fn find_signature_exhaustion(&self, now: Duration) -> Option<&'static str> {
+        (!self.invalid_signatures.has_tokens(now)).then_some("invalid signatures")
+    }
+}
+
 impl SubmitterQuota {
     pub fn create_for_member(validator_count: usize) -> Self {
         Self::create_share(validator_count, 1)
@@ -71,11 +77,13 @@ impl SubmitterQuota {
         };
         if limiters.failures.get_available_tokens(now) <= reserved_bytes {
             Some("transactions that do not settle")
-        } else if !limiters.invalid_signatures.has_tokens(now) {
-            Some("invalid signatures")
         } else {
-            None
+            limiters.find_signature_exhaustion(now)
         }
+    }
+
+    pub fn find_signature_exhaustion(&self, now: Duration) -> Option<&'static str> {
+        self.0.lock().find_signature_exhaustion(now)
     }
 
     pub fn apply_charge(&self, now: Duration, charge: Charge) {

@@ -2,6 +2,9 @@
 //!
 //! That state may be behind, so no transaction is refused for good on its word. One that is expected
 //! to fail is stored all the same, at a cost in quota, and gets its outcome from the ledger.
+//!
+//! A verdict and its charge depend on the payer's balance and sequences. If the submitter may not read
+//! those, both wait for a valid signature; otherwise forged payments would reveal any balance.
 
 use std::time::Duration;
 
@@ -47,6 +50,14 @@ pub(crate) enum Verdict {
     Store,
     AnswerFromLog,
     Refuse(Refusal),
+    /// Screen it again if its signature is valid.
+    Defer,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Signatures {
+    Unverified,
+    Valid,
 }
 
 pub(crate) struct Screener {
@@ -65,7 +76,9 @@ impl Screener {
         &mut self,
         api: &ApiState,
         entries: &mut [(Transaction, Ticket)],
+        signatures: Signatures,
     ) -> Vec<Verdict> {
+        let is_unverified = signatures == Signatures::Unverified;
         let mut verdicts = Vec::with_capacity(entries.len());
         for group in entries.chunks_mut(LOCKED_GROUP_SIZE) {
             let (now, now_ms) = (api.principals.get_time(), get_unix_time_ms());
@@ -79,29 +92,31 @@ impl Screener {
                 .collect();
             let forecasts: Vec<_> = api.settlements.read_ledger(|ledger| {
                 let forecast_entry = |(transaction, ticket): &(Transaction, Ticket)| {
-                    forecast_outcome(
-                        ledger,
-                        &ticket.session.principal,
-                        transaction,
-                        now_ms,
-                        &used_ids,
+                    let (principal, body) = (&ticket.session.principal, transaction.get_body());
+                    (
+                        forecast_outcome(ledger, principal, transaction, now_ms, &used_ids),
+                        is_unverified && !principal.can_read_own(ledger, &body.payer),
                     )
                 };
                 group.iter().map(forecast_entry).collect()
             });
-            for ((transaction, ticket), forecast) in group.iter_mut().zip(forecasts) {
-                if forecast == Forecast::Replay {
-                    verdicts.push(Verdict::AnswerFromLog);
-                    continue;
-                }
+            for ((transaction, ticket), (forecast, is_deferred)) in group.iter_mut().zip(forecasts)
+            {
                 let principal = &ticket.session.principal;
-                let obstacle = disk_shortage
-                    .clone()
-                    .or_else(|| find_exhaustion(api, principal, forecast, now));
+                let obstacle = if is_deferred || forecast == Forecast::Replay {
+                    principal
+                        .find_signature_exhaustion(now)
+                        .filter(|_| is_unverified)
+                } else {
+                    (disk_shortage.clone())
+                        .or_else(|| find_exhaustion(api, principal, forecast, now))
+                };
                 verdicts.push(match obstacle {
                     Some(reason) if !self.admit_revocation(transaction, forecast, now) => {
                         Verdict::Refuse(refuse_over_quota(reason))
                     }
+                    _ if is_deferred => Verdict::Defer,
+                    _ if forecast == Forecast::Replay => Verdict::AnswerFromLog,
                     _ => {
                         if forecast.is_failure_expected() {
                             principal

@@ -235,3 +235,50 @@ async fn a_nearly_full_node_refuses_payments_and_keeps_serving() {
             .sign_operation("member-0", 3, Operation::RevokeCredential { serial: 1 });
     wait_for_settlement(&mut rpc_client, revocation).await;
 }
+
+/// Returns `transaction` with the signature of another key.
+fn forge_signature(transaction: &Transaction) -> Transaction {
+    let (body, remittance) = (*transaction.get_body(), transaction.get_remittance());
+    Transaction::sign_body(body, remittance, &derive_key("mallory")).unwrap()
+}
+
+/// An overdraft is refused earlier than a covered payment, which once revealed any payer's balance.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_payment_gets_one_answer_whatever_its_payers_balance() {
+    let cluster = Cluster::start().await;
+    let credential = cluster.issue_credential("member-2", &[Scope::Submit, Scope::ReadOwn]);
+    let mut rpc_client = cluster.connect_with(0, &credential).await;
+    // Together these exceed the part of the quota that expected failures may use.
+    for amount in [OPENING_BALANCE, OPENING_BALANCE + 1].repeat(6) {
+        let forgery = forge_signature(&sign_large_payment(&cluster, "alice", 1, amount));
+        for events in submit_directly(&mut rpc_client, &vec![forgery; 40]).await {
+            let [Event::Refusal(refusal)] = &events[..] else {
+                panic!("a forgery got {events:?}");
+            };
+            assert!(!refusal.message.contains("do not settle"), "{refusal:?}");
+        }
+    }
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    wait_for_settlement(&mut rpc_client, payment).await;
+
+    let mut overdrafts =
+        (2..).map(|sequence| sign_large_payment(&cluster, "alice", sequence, u64::MAX));
+    wait_for_value("signed overdrafts exhaust the quota", async || {
+        let transactions = Vec::from_iter(overdrafts.by_ref().take(60));
+        find_refusal(&mut rpc_client, &transactions, "do not settle").await
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forged_replays_exhaust_the_quota_of_invalid_signatures() {
+    let cluster = Cluster::start().await;
+    let mut rpc_client = cluster.connect_directly(0).await;
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    let forgeries = vec![forge_signature(&payment); 600];
+    wait_for_settlement(&mut rpc_client, payment).await;
+    wait_for_value("the quota is exhausted", async || {
+        find_refusal(&mut rpc_client, &forgeries, "quota of invalid signatures").await
+    })
+    .await;
+}
