@@ -13,7 +13,7 @@ use vatrena_types::{
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::members::{self, Members};
-use crate::{AccountIndex, AccountState, operations};
+use crate::{AccountIndex, AccountState, operations, salts};
 
 /// The accounts of this many transactions fit the L1 cache.
 const PREFETCH_TRANSACTIONS: usize = 32;
@@ -85,6 +85,9 @@ impl Ledger {
             members::adopt_directory(&mut ledger, &directory);
         }
         accounts_file::open_accounts(&mut ledger, genesis, accounts_file)?;
+        if let Some(contents) = accounts_file.filter(|_| ledger.get_directory().is_some()) {
+            salts::salt_opening_accounts(&mut ledger, contents);
+        }
         ledger.changed_bitmap.fill(0);
         Ok(ledger)
     }

@@ -13,6 +13,7 @@ mod ledger;
 mod members;
 mod operations;
 mod results;
+mod salts;
 mod state_tree;
 
 pub use account_state::{AccountIndex, AccountState};

@@ -160,6 +160,6 @@ fn edit_record(ledger: &mut Ledger, member: ValidatorIndex) -> &mut MemberRecord
     }
     match status {
         AccountStatus::Member(record) => Arc::make_mut(record),
-        AccountStatus::Active | AccountStatus::Frozen => unreachable!("the record was created"),
+        _ => unreachable!("the record was created"),
     }
 }

@@ -1,11 +1,11 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
 use vatrena_types::{
-    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey, Role,
-    Transaction, ValidatorIndex,
+    AccountId, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey, Role, Transaction,
+    ValidatorIndex,
 };
 
-use crate::{AccountIndex, AccountState, Ledger, members};
+use crate::{AccountIndex, AccountState, Ledger, members, salts};
 
 /// The error is the reason for the rejection.
 pub(crate) type OperationResult<T = ()> = Result<T, Outcome>;
@@ -56,18 +56,15 @@ pub(crate) fn apply_operation(
             )?;
             ledger.members.check_opening(member, account)?;
             let opened = AccountState::new(account, Role::Customer { member, currency }, key);
-            ledger
-                .insert_account(opened)
-                .map(drop)
-                .map_err(|_| Outcome::AccountExists)
+            let index = (ledger.insert_account(opened)).map_err(|_| Outcome::AccountExists)?;
+            if ledger.get_directory().is_some() {
+                salts::salt_new_account(ledger, index, transaction);
+            }
+            Ok(())
         }
         Operation::SetFrozen { account, is_frozen } => {
             let target = find_target(ledger, signer, &account, is_member_of)?;
-            ledger.edit_account(target).status = if is_frozen {
-                AccountStatus::Frozen
-            } else {
-                AccountStatus::Active
-            };
+            ledger.edit_account(target).status.set_frozen(is_frozen);
             Ok(())
         }
         Operation::RotateKey { account, key } => {
@@ -97,7 +94,12 @@ pub(crate) fn apply_operation(
         }
         Operation::ApproveDirectory => {
             let member = get_signing_member(ledger, signer)?;
-            members::approve_directory(ledger, member, transaction.get_remittance())
+            let had_directory = ledger.get_directory().is_some();
+            members::approve_directory(ledger, member, transaction.get_remittance())?;
+            if !had_directory && ledger.get_directory().is_some() {
+                salts::salt_existing_accounts(ledger, transaction);
+            }
+            Ok(())
         }
         // Authorization has checked the signer's role, and has consumed the ids.
         Operation::ReserveId => Ok(()),

@@ -207,7 +207,7 @@ pub enum Role {
     Issuer { currency: CurrencyCode },
 }
 
-/// The first two variants encode as a `bool`, so accounts that predate the third keep their leaves.
+/// The first two variants encode as a `bool`, so accounts that predate the others keep their leaves.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AccountStatus {
     Active,
@@ -215,18 +215,40 @@ pub enum AccountStatus {
     Frozen,
     /// An active account of a member that has a record.
     Member(Arc<MemberRecord>),
+    /// Every customer's account, once the network has a directory. The secret `salt` keeps the holder of
+    /// a neighbor's proof from testing guesses of the balance against this account's leaf.
+    Salted {
+        is_frozen: bool,
+        salt: [u8; 16],
+    },
 }
 
 impl AccountStatus {
     #[inline]
     pub fn is_frozen(&self) -> bool {
-        matches!(self, Self::Frozen)
+        matches!(
+            self,
+            Self::Frozen
+                | Self::Salted {
+                    is_frozen: true,
+                    ..
+                }
+        )
+    }
+
+    /// Freezes or unfreezes a customer's account.
+    pub fn set_frozen(&mut self, is_frozen: bool) {
+        *self = match *self {
+            Self::Salted { salt, .. } => Self::Salted { is_frozen, salt },
+            _ if is_frozen => Self::Frozen,
+            _ => Self::Active,
+        };
     }
 
     pub fn get_member_record(&self) -> Option<&MemberRecord> {
         match self {
             Self::Member(record) => Some(record),
-            Self::Active | Self::Frozen => None,
+            Self::Active | Self::Frozen | Self::Salted { .. } => None,
         }
     }
 }

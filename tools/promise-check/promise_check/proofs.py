@@ -153,7 +153,7 @@ def _read_account(reader: Reader) -> Account:
 
 
 def _read_status(reader: Reader) -> bool:
-    """Return whether the account is frozen. A member's record is skipped."""
+    """Return whether the account is frozen. A member's record or a salt is skipped."""
 
     def read_profile(reader: Reader) -> None:
         reader.read_name()
@@ -162,7 +162,11 @@ def _read_status(reader: Reader) -> bool:
         reader.read_integer(4)
 
     tag = reader.read_integer(1)
-    require_condition(tag <= 2, f"unknown status tag {tag}")
+    require_condition(tag <= 3, f"unknown status tag {tag}")
+    if tag == 3:
+        is_frozen = reader.read_bool()
+        reader.read_integer(16)
+        return is_frozen
     if tag == 2:
         reader.read_option(lambda r: r.read_list(read_profile))
         reader.read_option(Reader.read_digest)

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ._borsh import I64, U16, U32, U64, AccountName, Bytes32, CurrencyCode, encode_value
+from ._borsh import I64, U16, U32, U64, AccountName, Bytes16, Bytes32, CurrencyCode, encode_value
 from .certificate import StateCertificate, verify_certificate
 from .crypto import hash_message
 from .directory import MemberRecord
@@ -44,6 +44,14 @@ class Frozen:
 
 
 @dataclass(frozen=True)
+class Salted:
+    """The status of a customer's account on a network with a directory. `salt` hides its leaf."""
+
+    is_frozen: bool
+    salt: Bytes16
+
+
+@dataclass(frozen=True)
 class Account:
     """The state of an account. Amounts are in minor units."""
 
@@ -52,11 +60,13 @@ class Account:
     key: Bytes32
     balance: I64
     credit_limit: U64
-    status: Active | Frozen | MemberRecord
+    status: Active | Frozen | MemberRecord | Salted
     sequences_digest: Bytes32
 
     @property
     def is_frozen(self) -> bool:
+        if isinstance(self.status, Salted):
+            return self.status.is_frozen
         return isinstance(self.status, Frozen)
 
 

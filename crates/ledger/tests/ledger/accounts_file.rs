@@ -2,7 +2,7 @@
 
 use vatrena_ledger::Ledger;
 use vatrena_ledger::accounts_file::{AccountsFileError, compute_sha256};
-use vatrena_types::{Digest, Genesis};
+use vatrena_types::{AccountStatus, Digest, Genesis};
 
 use crate::{create_genesis, derive_public_key, get_account};
 
@@ -22,9 +22,19 @@ fn load_file(template: &str) -> Result<Ledger, AccountsFileError> {
 fn spreadsheet_export_equals_the_clean_file() {
     let clean = load_file(&format!("{HEADER}\nalice,member-1,EUR,KEY,12.50,3.00\n")).unwrap();
     let exported = "\u{feff}Balance, Account ,Member,Currency,Key,Credit_Limit,Note\r\n,,,,,,\r\n\r\n\"12.5\", alice ,member-1,EUR,KEY,3,\"a, b\"";
+    // The salts derive from the file's bytes.
+    let remove_salts = |ledger: &Ledger| {
+        let mut accounts = ledger.get_accounts().to_vec();
+        for account in &mut accounts {
+            if let AccountStatus::Salted { salt, .. } = &mut account.status {
+                salt.fill(0);
+            }
+        }
+        accounts
+    };
     assert_eq!(
-        load_file(exported).unwrap().get_accounts(),
-        clean.get_accounts()
+        remove_salts(&load_file(exported).unwrap()),
+        remove_salts(&clean)
     );
     let alice = get_account(&clean, "alice");
     assert_eq!(

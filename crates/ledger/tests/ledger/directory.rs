@@ -4,7 +4,8 @@ use vatrena_ledger::{Ledger, MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT, StateT
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::{TestNetwork, get_euro, parse_account};
 use vatrena_types::{
-    Directory, MemberProfile, Operation, Outcome, PaymentDetails, Transaction, decode, encode,
+    AccountStatus, Directory, MemberProfile, Operation, Outcome, PaymentDetails, Transaction,
+    decode, encode,
 };
 
 use crate::{
@@ -255,4 +256,65 @@ fn a_member_revokes_a_bounded_number_of_its_own_credentials() {
         .map(|(member, serial)| network.ledger.is_credential_revoked(member, serial));
     assert_eq!(revoked, [true, false, false]);
     assert_eq!(network.ledger.get_directory(), None);
+}
+
+/// Returns the salt of a customer's account.
+fn find_salt(ledger: &Ledger, name: &str) -> Option<[u8; 16]> {
+    match get_account(ledger, name).status {
+        AccountStatus::Salted { salt, .. } => Some(salt),
+        _ => None,
+    }
+}
+
+#[test]
+fn the_first_directory_salts_every_customer_and_keeps_it_frozen() {
+    let freeze_alice = |network: &mut OldNetwork, is_frozen| {
+        let account = parse_account("alice");
+        let operation = Operation::SetFrozen { account, is_frozen };
+        assert_eq!(
+            network.execute_operation("member-0", operation, &[]),
+            Settled
+        );
+    };
+    // The networks differ only in an account that neither alice's member nor the last approver can read.
+    let [salts, other_salts] = ["bob", "dave"].map(|neighbor| {
+        let mut network = OldNetwork::new();
+        let mut tree = StateTree::new(network.ledger.get_accounts());
+        assert_eq!(network.open_account("member-0", "alice"), Settled);
+        assert_eq!(network.open_account("member-1", neighbor), Settled);
+        freeze_alice(&mut network, true);
+        assert_eq!(
+            get_account(&network.ledger, "alice").status,
+            AccountStatus::Frozen
+        );
+        tree.update_accounts(&network.ledger.take_changes());
+
+        network.adopt_profiles(Vec::new());
+        assert_eq!(network.open_account("member-1", "carol"), Settled);
+        tree.update_accounts(&network.ledger.take_changes());
+        assert_eq!(tree, StateTree::new(network.ledger.get_accounts()));
+        let salts =
+            ["alice", neighbor, "carol"].map(|name| find_salt(&network.ledger, name).unwrap());
+        assert_eq!(network.use_sequence("alice", 1), PayerFrozen);
+
+        network.restore_snapshot();
+        network.adopt_profiles(Vec::new());
+        freeze_alice(&mut network, false);
+        assert_eq!(network.use_sequence("alice", 2), InsufficientFunds);
+        assert_eq!(find_salt(&network.ledger, "alice"), Some(salts[0]));
+        salts
+    });
+    assert!(salts[0] != salts[1] && salts[1] != salts[2] && salts[0] != other_salts[0]);
+}
+
+#[test]
+fn every_customer_of_a_new_network_has_a_salt() {
+    let ledger = crate::create_ledger();
+    let customers = ledger
+        .get_accounts()
+        .iter()
+        .filter(|account| account.get_member().is_some());
+    let salts = customers.map(|account| find_salt(&ledger, account.id.as_str()).unwrap());
+    let salts = Vec::from_iter(salts);
+    assert!(salts.len() > 1 && salts[0] != salts[1]);
 }

@@ -1,0 +1,51 @@
+//! The salts of customers' leaves.
+//!
+//! A proof contains the hashes of other members' accounts. Every node must compute the same salts, so
+//! they derive from data that only a reader of the whole log, or the account's own member, can know.
+
+use std::ops::Range;
+
+use vatrena_types::{AccountStatus, Digest, Transaction};
+
+use crate::{AccountIndex, Ledger};
+
+const SEED_DOMAIN: &str = "vatrena/2/salt-seed";
+const SALT_DOMAIN: &str = "vatrena/2/salt";
+/// Bounds the memory of hashing many accounts.
+const GROUP_ACCOUNT_COUNT: usize = 4_096;
+
+/// Salts the customers at height 0. The genesis file has only the plain SHA-256 of `accounts_file`.
+pub(crate) fn salt_opening_accounts(ledger: &mut Ledger, accounts_file: &[u8]) {
+    let seed = Digest::hash_bytes(SEED_DOMAIN, accounts_file);
+    salt_accounts(ledger, 0..ledger.get_accounts().len(), seed);
+}
+
+/// Salts the account at `index` with the signature of `opening`, which only its member may read.
+pub(crate) fn salt_new_account(ledger: &mut Ledger, index: AccountIndex, opening: &Transaction) {
+    let seed = Digest::hash_bytes(SEED_DOMAIN, opening.get_bytes());
+    salt_accounts(ledger, index as usize..index as usize + 1, seed);
+}
+
+/// Salts all customers when `approval` adopts the first directory. Its member may read `approval`, so
+/// the seed also covers every member's accounts.
+pub(crate) fn salt_existing_accounts(ledger: &mut Ledger, approval: &Transaction) {
+    let groups = ledger.get_accounts().chunks(GROUP_ACCOUNT_COUNT);
+    let seed = groups.fold(
+        Digest::hash_bytes(SEED_DOMAIN, approval.get_bytes()),
+        |seed, accounts| Digest::hash_value(SEED_DOMAIN, &(seed, accounts)),
+    );
+    salt_accounts(ledger, 0..ledger.get_accounts().len(), seed);
+}
+
+fn salt_accounts(ledger: &mut Ledger, indexes: Range<usize>, seed: Digest) {
+    for index in indexes.map(|index| index as AccountIndex) {
+        if ledger.get_account(index).get_member().is_some() {
+            let Digest(digest) = Digest::hash_value(SALT_DOMAIN, &(seed, index));
+            let status = &mut ledger.edit_account(index).status;
+            *status = AccountStatus::Salted {
+                is_frozen: status.is_frozen(),
+                salt: std::array::from_fn(|index| digest[index]),
+            };
+        }
+    }
+}
