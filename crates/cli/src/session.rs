@@ -157,6 +157,11 @@ impl Session {
         Ok(member)
     }
 
+    /// Returns whether version 0.1.0 can have run this network.
+    pub fn may_have_legacy_payments(&self) -> bool {
+        self.genesis.version == 1
+    }
+
     /// Fails if the client is connected to followers.
     pub fn check_can_submit(&self) -> Result<()> {
         ensure!(

@@ -249,6 +249,8 @@ fn edit_rows_with_ids(network: &mut Network) {
         (network.pay_text(&edited, options).assert_exit(3))
             .assert_contains("0 settled, 0 rejected, 0 unknown, 0 not sent, 2 duplicate");
     }
+    let numbered = "sequence,payment_id,payer,payee,amount\n71,P-1,acme,emma,100\n";
+    network.pay_text(numbered, "").assert_exit(3);
     network
         .pay_text(&rows.replace("P-2", "P-1"), "")
         .assert_exit(1)
@@ -555,6 +557,10 @@ fn files_that_version_0_1_0_paid_are_not_paid_again() {
     let devnet = Devnet::start_in(directory, 1);
     let mut network = Network::observe_devnet(devnet, &["emma", "finn", "zoe", "alice"]);
 
+    network
+        .pay_case("payroll-payer-edited.csv", "--batch-id paid")
+        .assert_exit(1)
+        .assert_contains("payments by acme");
     for name in ["payroll-appended-first.csv", "payroll.csv"] {
         let edited = read_case(name).replace("200.00", "201.00");
         network
@@ -574,9 +580,9 @@ fn files_that_version_0_1_0_paid_are_not_paid_again() {
             .assert_exit(0)
             .assert_contains("this run moved nothing");
     }
-    network
-        .pay_case("payroll-payer-edited.csv", "--batch-id paid")
-        .assert_exit(1);
+    let with_ids =
+        "sequence,payment_id,payer,payee,amount,remittance\n1,S-1,acme,emma,100.00,Salary";
+    (network.pay_text(with_ids, "").assert_exit(0)).assert_contains("this run moved nothing");
     network.assert_credits(&[]);
 
     for _ in 0..2 {
@@ -598,4 +604,23 @@ fn files_that_version_0_1_0_paid_are_not_paid_again() {
         .assert_exit(1)
         .assert_contains("until the network has a directory");
     network.assert_credits(&[]);
+
+    let directory = "[[member]]\nname = \"member-0\"\nrouting_ids = [\"BANKAAAA\", \"BANKBBBB\"]";
+    network.devnet.write_file("directory.toml", directory);
+    (network.devnet.run_command("member approve directory.toml")).assert_exit(0);
+    let renamed = read_case("dropped-1.xml").replace("000001", "000002");
+    for resent in [read_case("duplicate-2.xml"), renamed] {
+        (network.pay_text(&resent, "").assert_exit(3)).assert_contains("may be this one");
+        network.assert_statuses(&["RJCT"], &["AM05"]);
+    }
+    network.assert_credits(&[]);
+
+    // The fixture paid on 2025-01-08 or earlier. These are later payments of a series.
+    for (name, number) in [("duplicate-2.xml", 1), ("dropped-1.xml", 2)] {
+        let later = read_message(name, number).replace("2024-01-07", "2025-06-01");
+        network
+            .pay_text(&later.replace("000001", "000003"), "")
+            .assert_exit(0);
+    }
+    network.assert_credits(&[("finn", 100), ("emma", 100)]);
 }

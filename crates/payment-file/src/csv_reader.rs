@@ -251,16 +251,6 @@ impl<'a> Layout<'a> {
                 Column::Sequence => {
                     sequence = refusals.check_result(InvalidFormat, parse_sequence(text))
                 }
-                Column::PaymentId if self.columns.contains(&Column::Sequence) => {
-                    details
-                        .attributes
-                        .push(("payment_id".to_owned(), normalize_text(text)));
-                }
-                Column::Uetr if self.columns.contains(&Column::Sequence) => {
-                    details
-                        .attributes
-                        .push(("uetr".to_owned(), text.to_ascii_lowercase()));
-                }
                 Column::PaymentId => {
                     let result =
                         check_id_notation(text).and_then(|()| parse_reference("payment id", text));

@@ -27,6 +27,11 @@ pub fn extract_digits(text: &str) -> Option<[i16; 3]> {
     Some([date.year(), month.min(day), month.max(day)])
 }
 
+/// Returns the earliest date that `text` can denote.
+pub fn parse_earliest_date(text: &str) -> Option<Date> {
+    parse_readings(text).into_iter().min()
+}
+
 fn parse_readings(text: &str) -> Vec<Date> {
     // A spreadsheet appends midnight to a date, and XML Schema allows a time zone.
     let text = (["T00:00:00", " 00:00:00", " 00:00", " 0:00", "Z"].iter())

@@ -7,12 +7,13 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Result, bail};
+use futures_util::{StreamExt, stream};
 use vatrena_payment_file::Message;
-use vatrena_types::{AccountId, Digest, Operation, SequenceSet, encode};
+use vatrena_types::{AccountId, AccountProof, Digest, Operation, SequenceSet, encode};
 
 use super::first_outcomes::visit_outcomes;
 use super::payment::{Entry, Status};
-use super::plan::{Payer, Plan};
+use super::plan::{MAX_READS_IN_FLIGHT, Payer, Plan};
 use crate::client_state::derive_first_sequence;
 use crate::session::Session;
 
@@ -42,7 +43,11 @@ pub async fn find_outcomes(
             created_at_ms: None,
             entries,
         };
-        if let Some(description) = match_payments(session, payers, batch).await? {
+        let mut description = match_payments(session, payers, batch).await?;
+        if description.is_none() && entries.iter().all(|entry| entry.status == Status::NotSent) {
+            description = find_other_payer(session, payers, name).await?;
+        }
+        if let Some(description) = description {
             bail!(
                 "batch id {name:?} was already used for a file with other rows, such as: {description}; \
                  nothing was sent\nrerun that file to finish it and to see its outcomes; \
@@ -76,6 +81,38 @@ pub async fn find_outcomes(
         }
     }
     Ok(())
+}
+
+/// Describes an account, other than `payers`, that has paid under `batch_id` and whose key is here.
+async fn find_other_payer(
+    session: &Session,
+    payers: &HashMap<AccountId, Payer>,
+    batch_id: &str,
+) -> Result<Option<String>> {
+    let (client, start) = (session.get_reader(), derive_batch_start(batch_id));
+    let mut names = session.keys.list_accounts()?;
+    names.retain(|name| !payers.contains_key(name));
+    let mut reads = stream::iter(names)
+        .map(|name| client.get_account_with_sequences(name))
+        .buffer_unordered(MAX_READS_IN_FLIGHT);
+    while let Some(result) = reads.next().await {
+        let proof = match result {
+            Err(error) if error.is_access_denied() => continue,
+            result => result?,
+        };
+        if let Some(AccountProof {
+            account,
+            sequences: Some(used),
+            ..
+        }) = proof
+            && list_sequences(&used, start, 0)
+                .iter()
+                .any(|&sequence| used.is_consumed(sequence))
+        {
+            return Ok(Some(format!("payments by {}", account.id)));
+        }
+    }
+    Ok(None)
 }
 
 /// Pairs the batch's payments with equal rows. Returns a description of one that has no row.
@@ -146,7 +183,7 @@ async fn match_payments(
     Ok(unmatched_payment)
 }
 
-fn hash_transfer(payer: AccountId, operation: Operation, remittance: &[u8]) -> Digest {
+pub fn hash_transfer(payer: AccountId, operation: Operation, remittance: &[u8]) -> Digest {
     Digest::hash_value(
         "vatrena/2/payment-file/transfer",
         &(payer, operation, remittance),

@@ -35,7 +35,7 @@ pub async fn find_by_sequence(session: &Session, plan: &mut Plan) -> Result<()> 
     let mut indexes = HashMap::new();
     for (index, entry) in entries.iter().enumerate() {
         if let (Some(payment), Status::NotSent) = (&entry.payment, &entry.status)
-            && let Some(sequence) = payment.sequence
+            && let Some(sequence) = payment.sequence.or(payment.legacy_sequence)
             && (payers[&payment.payer].used_sequences).contains_sequence(sequence)
         {
             indexes.insert((sequence, payment.payer), index);
@@ -79,11 +79,10 @@ pub async fn find_by_sequence(session: &Session, plan: &mut Plan) -> Result<()> 
     (problems.into_result()).context("a sequence identifies one payment for ever")
 }
 
-/// Looks up the ids of the rows that `is_selected`, and sets the status of those that are used.
+/// Looks up the ids of `entries`, and sets the status of those that are used.
 pub async fn find_by_id(
     session: &Session,
-    entries: &mut [Entry],
-    is_selected: impl Fn(&Status) -> bool,
+    entries: impl Iterator<Item = &mut Entry>,
 ) -> Result<(), ReadError> {
     let client = session.get_reader();
     let look_up_entry = async |Entry {
@@ -110,15 +109,11 @@ pub async fn find_by_id(
         }
         Ok(())
     };
-    stream::iter(
-        entries
-            .iter_mut()
-            .filter(|entry| is_selected(&entry.status)),
-    )
-    .map(look_up_entry)
-    .buffer_unordered(MAX_READS_IN_FLIGHT)
-    .try_collect()
-    .await
+    stream::iter(entries)
+        .map(look_up_entry)
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect()
+        .await
 }
 
 /// Reads the outcomes of a large file's earlier run from the log. This only saves time: a row that it

@@ -5,6 +5,7 @@
 //! repetition with the first receipt, so no read decides whether a row is paid again.
 
 mod earlier_batches;
+mod earlier_messages;
 mod first_outcomes;
 mod identity;
 mod payment;
@@ -39,7 +40,10 @@ pub async fn pay_rows(
     }
     let scheme = Scheme::select(&plan.entries, &file.messages, batch_id)?;
     let reservation = scheme.assign_identities(&mut plan.entries, batch_id);
-    earlier_batches::find_outcomes(session, &mut plan, &file.messages, batch_id).await?;
+    if session.may_have_legacy_payments() {
+        earlier_batches::find_outcomes(session, &mut plan, &file.messages, batch_id).await?;
+        earlier_messages::mark_resent_rows(session, &mut plan, &file.messages).await?;
+    }
     let is_resolved =
         |entry: &Entry| matches!(entry.status, Status::Final { .. } | Status::Duplicate(_));
     ensure!(
@@ -59,11 +63,11 @@ pub async fn pay_rows(
         first_outcomes::find_in_log(session, &mut plan.entries).await?;
     }
     // A refused row may have been paid by a run in which it was valid.
-    first_outcomes::find_by_id(session, &mut plan.entries, |status| match status {
+    let unsent_entries = plan.entries.iter_mut().filter(|entry| match &entry.status {
         Status::NotSent => is_dry_run && may_have_outcomes,
         status => matches!(status, Status::Refused(_)),
-    })
-    .await?;
+    });
+    first_outcomes::find_by_id(session, unsent_entries).await?;
     if !is_dry_run {
         send::send_payments(session, &mut plan).await?;
     }

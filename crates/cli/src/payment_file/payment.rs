@@ -58,6 +58,8 @@ pub struct Payment {
     pub remittance: Box<str>,
     /// Present if a sequence identifies the payment. Otherwise the ids in `details` do.
     pub sequence: Option<u64>,
+    /// The sequence of a row that has ids too, under which version 0.1.0 may have paid it.
+    pub legacy_sequence: Option<u64>,
     pub date_digits: Option<[i16; 3]>,
     pub details: Box<PaymentDetails>,
     /// Whether the reference is a `TxId`, which a bank keeps unique only for an agreed period.

@@ -278,13 +278,16 @@ impl Accounts {
             refuse(ReasonCode::InvalidFormat, message);
         }
         refusals.extend(payer.key.as_ref().err().cloned());
+        let has_ids = details.iter_ids().next().is_some();
         Ok(Payment {
             payer: payer_name,
             payee,
             currency,
             amount,
             remittance: transfer.remittance,
-            sequence: transfer.sequence,
+            sequence: transfer.sequence.filter(|_| !has_ids),
+            legacy_sequence: (transfer.sequence)
+                .filter(|_| has_ids && session.may_have_legacy_payments()),
             date_digits: transfer.date_digits,
             details,
             is_reference_reusable: false,

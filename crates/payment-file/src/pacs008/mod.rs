@@ -54,6 +54,8 @@ pub struct TransferIds {
     pub end_to_end_id: Option<Box<str>>,
     pub transaction_id: Option<Box<str>>,
     pub uetr: Option<Box<str>>,
+    /// Its own `IntrBkSttlmDt`, or else that of its message.
+    pub settlement_date: Option<Date>,
 }
 
 /// The path of an element outside the messages that is no part of a known envelope.

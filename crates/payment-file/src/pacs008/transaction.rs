@@ -7,7 +7,7 @@ use super::TransferIds;
 use super::xml::{Leaf, Leaves};
 use crate::agents::Agents;
 use crate::amount::{Decimal, DecimalSeparator};
-use crate::dates::check_is_due;
+use crate::dates::{check_is_due, parse_earliest_date};
 use crate::problems::ReasonCode::{
     IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDate,
     InvalidDebtorAccount, InvalidFormat, NotAllowedCurrency,
@@ -75,6 +75,7 @@ const IGNORED_ELEMENTS: &[&str] = &[
 
 /// What either the group header or a transaction may state.
 pub struct SharedFields {
+    settlement_date: Option<Date>,
     instructing_agent: Vec<RoutingId>,
     instructed_agent: Vec<RoutingId>,
     payment_type: Vec<(String, String)>,
@@ -82,8 +83,9 @@ pub struct SharedFields {
 
 impl SharedFields {
     pub fn take_fields(leaves: &mut Leaves, today: Date, refusals: &mut Refusals) -> Self {
-        if let Some(date) = leaves.take_text("IntrBkSttlmDt", refusals) {
-            refusals.check_result(InvalidDate, check_is_due("IntrBkSttlmDt", &date, today));
+        let date_text = leaves.take_text("IntrBkSttlmDt", refusals);
+        if let Some(text) = &date_text {
+            refusals.check_result(InvalidDate, check_is_due("IntrBkSttlmDt", text, today));
         }
         let mut payment_type = convert_to_attributes(leaves.take_subtrees(&["PmtTpInf"]));
         let sizes = payment_type
@@ -95,6 +97,7 @@ impl SharedFields {
             refusals.add_refusal(InvalidFormat, message);
         }
         Self {
+            settlement_date: date_text.as_deref().and_then(parse_earliest_date),
             instructing_agent: take_agent(leaves, "InstgAgt", refusals),
             instructed_agent: take_agent(leaves, "InstdAgt", refusals),
             payment_type,
@@ -111,11 +114,12 @@ pub fn parse_transaction(
     let mut all_refusals = Refusals::default();
     let refusals = &mut all_refusals;
     let mut take_id = |path| leaves.take_text(path, refusals).map(Box::from);
-    let ids = TransferIds {
+    let mut ids = TransferIds {
         instruction_id: take_id("PmtId/InstrId"),
         end_to_end_id: take_id("PmtId/EndToEndId"),
         transaction_id: take_id("PmtId/TxId"),
         uetr: take_id("PmtId/UETR"),
+        settlement_date: None,
     };
     let mut details = parse_ids(&ids, refusals);
     let remittance = compose_remittance(&details.end_to_end_id, &leaves);
@@ -135,6 +139,7 @@ pub fn parse_transaction(
         refusals,
     );
     let fields = SharedFields::take_fields(&mut leaves, today, refusals);
+    ids.settlement_date = fields.settlement_date.or(group_fields.settlement_date);
     let agents = Agents {
         debtor: take_agent(&mut leaves, "DbtrAgt", refusals),
         creditor: take_agent(&mut leaves, "CdtrAgt", refusals),
