@@ -69,12 +69,28 @@ impl Freshness {
 }
 
 /// Why the disk has no room for payments, if it has none.
-#[derive(Default)]
-pub(crate) struct DiskShortage(Mutex<Option<String>>);
+pub(crate) struct DiskShortage {
+    reason: Mutex<Option<String>>,
+    usable_bytes: AtomicU64,
+}
+
+impl Default for DiskShortage {
+    fn default() -> Self {
+        Self {
+            reason: Mutex::default(),
+            usable_bytes: u64::MAX.into(),
+        }
+    }
+}
 
 impl DiskShortage {
     pub fn get_reason(&self) -> Option<String> {
-        self.0.lock().clone()
+        self.reason.lock().clone()
+    }
+
+    /// Returns the free space above `min_free_disk_mib`.
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.usable_bytes.load(Acquire)
     }
 
     fn measure_free_space(&self, directory: &Path, min_free_mib: Option<u64>) {
@@ -86,7 +102,9 @@ impl DiskShortage {
             .map(|block_count| block_count.saturating_mul(statistics.f_frsize));
         let default_bytes = DEFAULT_MIN_FREE_BYTES.min(total_bytes / DEFAULT_MIN_FREE_DIVISOR);
         let min_free_bytes = min_free_mib.map_or(default_bytes, |mib| mib << 20);
-        *self.0.lock() = (free_bytes < min_free_bytes).then(|| {
+        self.usable_bytes
+            .store(free_bytes.saturating_sub(min_free_bytes), Release);
+        *self.reason.lock() = (free_bytes < min_free_bytes).then(|| {
             format!(
                 "the disk is nearly full: {} MiB are free, and min_free_disk_mib is {}",
                 free_bytes >> 20,

@@ -3,6 +3,7 @@
 //! | Quota | Counts | Held by |
 //! |---|---|---|
 //! | Volume | Executed transactions, through whichever validator they entered | The payer's member |
+//! | Disk share | The same over about a day, against the free space of this node's disk | The payer's member |
 //! | Failures | Transactions stored by this validator that did not settle | The submitting credential and its member |
 //! | Invalid signatures | Those that this validator found | The submitting credential and its member |
 
@@ -24,6 +25,8 @@ const SETTLED_CREDIT_DIVISOR: u64 = 8;
 const INVALID_SIGNATURES_PER_SECOND: u64 = 500;
 /// Execution catches up in bursts after a stall.
 const VOLUME_BURST_DURATION: Duration = Duration::from_secs(10);
+/// The time constant with which a member's use of the disk is forgotten.
+const DISK_USAGE_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
 
 /// The failure and signature quotas of a member or a credential.
 pub(crate) struct SubmitterQuota(Mutex<SubmitterLimiters>);
@@ -134,26 +137,50 @@ impl VolumeQuotas {
     pub fn record_totals(&self, now: Duration, totals: &[u64], is_live: bool) {
         for (quota, &total_bytes) in self.0.lock().iter_mut().zip(totals) {
             let new_bytes = total_bytes - std::mem::replace(&mut quota.recorded_bytes, total_bytes);
-            quota
-                .limiter
-                .consume_tokens(now, if is_live { new_bytes } else { 0 });
+            let new_bytes = if is_live { new_bytes } else { 0 };
+            quota.limiter.consume_tokens(now, new_bytes);
+            let elapsed = now.saturating_sub(std::mem::replace(&mut quota.recorded_at, now));
+            quota.recent_bytes *= (-elapsed.div_duration_f64(DISK_USAGE_LIFETIME)).exp();
+            quota.recent_bytes += new_bytes as f64;
         }
     }
 
-    pub fn is_exhausted(&self, now: Duration, payer: Role) -> bool {
+    /// Returns which quota of the payer's member is exhausted, if one is.
+    ///
+    /// A member may have recently added as much as `usable_disk_bytes` still is. So it takes about
+    /// half of the free space at most, and the others can go on paying.
+    pub fn find_exhaustion(
+        &self,
+        now: Duration,
+        payer: Role,
+        usable_disk_bytes: u64,
+    ) -> Option<VolumeExhaustion> {
         let quotas = self.0.lock();
         let index = match payer {
             Role::Customer { member, .. } | Role::Member { member } => member.into(),
             Role::Issuer { .. } => quotas.len() - 1,
         };
-        !quotas[index].limiter.has_tokens(now)
+        if quotas[index].recent_bytes > usable_disk_bytes as f64 {
+            Some(VolumeExhaustion::DiskShare)
+        } else {
+            (!quotas[index].limiter.has_tokens(now)).then_some(VolumeExhaustion::Rate)
+        }
     }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum VolumeExhaustion {
+    Rate,
+    DiskShare,
 }
 
 #[derive(Clone)]
 struct VolumeQuota {
     limiter: RateLimiter,
     recorded_bytes: u64,
+    recorded_at: Duration,
+    /// The executed bytes, each weighted down by its age.
+    recent_bytes: f64,
 }
 
 impl VolumeQuota {
@@ -162,6 +189,8 @@ impl VolumeQuota {
         Self {
             limiter: RateLimiter::new(limit),
             recorded_bytes: 0,
+            recorded_at: Duration::ZERO,
+            recent_bytes: 0.0,
         }
     }
 }
@@ -208,10 +237,37 @@ mod tests {
             (4, 1_012_000, true, false),
         ] {
             quotas.record_totals(time_s * SECOND, &[total_bytes, 0], is_live);
-            assert_eq!(quotas.is_exhausted(time_s * SECOND, member), is_exhausted);
-            assert!(!quotas.is_exhausted(time_s * SECOND, issuer));
+            let find_exhaustion = |payer| quotas.find_exhaustion(time_s * SECOND, payer, u64::MAX);
+            assert_eq!(find_exhaustion(member).is_some(), is_exhausted);
+            assert_eq!(find_exhaustion(issuer), None);
         }
         quotas.record_totals(4 * SECOND, &[1_012_000, 20_000], true);
-        assert!(quotas.is_exhausted(4 * SECOND, issuer));
+        assert_eq!(
+            quotas.find_exhaustion(4 * SECOND, issuer, u64::MAX),
+            Some(VolumeExhaustion::Rate)
+        );
+    }
+
+    #[test]
+    fn one_member_takes_half_of_the_free_space_and_its_usage_is_forgotten() {
+        let quotas = VolumeQuotas::new(2, 1_000);
+        let [heavy, light] = [0, 1].map(|member| Role::Member { member });
+        let (mut now, mut used_bytes) = (SECOND, 0);
+        while quotas
+            .find_exhaustion(now, heavy, 100_000 - used_bytes)
+            .is_none()
+        {
+            (now, used_bytes) = (now + SECOND, used_bytes + 1_000);
+            quotas.record_totals(now, &[used_bytes, 100, 0], true);
+        }
+        assert_eq!(used_bytes, 51_000);
+        assert_eq!(
+            quotas.find_exhaustion(now, heavy, 49_000),
+            Some(VolumeExhaustion::DiskShare)
+        );
+        assert_eq!(quotas.find_exhaustion(now, light, 49_000), None);
+        now += DISK_USAGE_LIFETIME;
+        quotas.record_totals(now, &[used_bytes, 100, 0], true);
+        assert_eq!(quotas.find_exhaustion(now, heavy, 49_000), None);
     }
 }

@@ -15,7 +15,11 @@ use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{Operation, Outcome, Role, Transaction};
 
 use crate::{
-    ApiState, access::Principal, admission::refuse_over_quota, quota::Charge, session::Ticket,
+    ApiState,
+    access::Principal,
+    admission::refuse_over_quota,
+    quota::{Charge, VolumeExhaustion},
+    session::Ticket,
 };
 
 /// The executor waits for the ledger's lock during the forecasts of this many transactions.
@@ -163,13 +167,20 @@ fn find_exhaustion(
     forecast: Forecast,
     now: Duration,
 ) -> Option<String> {
+    let usable_bytes = api.disk_shortage.get_usable_bytes();
     if let Forecast::Authorized { payer, .. } = forecast
-        && api.volume_quotas.is_exhausted(now, payer)
+        && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
     {
-        let quota_mib_s = api.context.config.member_quota_mib_s;
-        return Some(format!(
-            "the payer's member exceeds member_quota_mib_s, which is {quota_mib_s}"
-        ));
+        return Some(match exhaustion {
+            VolumeExhaustion::Rate => format!(
+                "the payer's member exceeds member_quota_mib_s, which is {}",
+                api.context.config.member_quota_mib_s
+            ),
+            VolumeExhaustion::DiskShare => format!(
+                "the payer's member has recently stored more than the {} MiB that remain on the disk",
+                usable_bytes >> 20
+            ),
+        });
     }
     principal.find_exhaustion(now, forecast.is_failure_expected())
 }
