@@ -72,13 +72,6 @@ impl Clock {
         stalls.map(|(_, length)| *length).sum()
     }
 
-    /// Returns the length of the latest stall.
-    pub fn get_last_stall(&self) -> Duration {
-        self.stalls
-            .front()
-            .map_or(Duration::ZERO, |(_, length)| *length)
-    }
-
     pub fn start_tick(&mut self) {
         self.next_deadline = Duration::MAX;
     }

@@ -2,6 +2,7 @@
 //!
 //! Each is the longest that an honest leader needs if every message takes the *hop allowance*. That
 //! allowance grows to Δ if leaders keep being replaced, and then no honest leader is blamed.
+//! It grows beyond Δ only if honest leaders fail even so, because of a slow disk or thread.
 
 use std::time::Duration;
 
@@ -15,15 +16,34 @@ pub const MIN_HOP_ALLOWANCE: Duration = Duration::from_millis(40);
 const REPLACEMENTS_PER_DOUBLING: u32 = 4;
 /// One replacement is forgotten per this interval, which bounds their sustained rate.
 const BACK_OFF_DECAY_INTERVAL: Duration = Duration::from_secs(30);
+/// The hop allowance doubles beyond Δ after f plus this many views in a row without a commit.
+const FAILED_HONEST_VIEWS_PER_DOUBLING: usize = 8;
+const MAX_DOUBLINGS_BEYOND_DELTA: usize = 6;
 
 /// Counts the recent views whose leaders may have been replaced too early.
 #[derive(Debug, Default)]
 pub(crate) struct BackOff {
     /// The time at which all of them will have been forgotten.
     forgotten_at: Duration,
+    /// The views that were entered since the last one with a commit, excluding the current one.
+    failed_view_count: usize,
 }
 
 impl BackOff {
+    pub fn record_view_end(&mut self, has_committed: bool) {
+        self.failed_view_count = if has_committed {
+            0
+        } else {
+            self.failed_view_count + 1
+        };
+    }
+
+    /// Returns a factor that lasts for the whole view, so that a leader who succeeds with it stays.
+    fn get_failure_factor(&self, fault_limit: usize) -> u32 {
+        let doublings = self.failed_view_count / (fault_limit + FAILED_HONEST_VIEWS_PER_DOUBLING);
+        1 << doublings.min(MAX_DOUBLINGS_BEYOND_DELTA)
+    }
+
     pub fn record_replacement(&mut self, delta: Duration, now: Duration) {
         let doublings_to_delta =
             (delta.as_millis() / MIN_HOP_ALLOWANCE.as_millis() + 1).ilog2() + 1;
@@ -61,7 +81,8 @@ impl Timeouts {
     ) -> Self {
         let measured = (2 * quorum_round_trip).max(MIN_HOP_ALLOWANCE);
         Self {
-            hop: (measured * back_off.get_factor(now)).min(settings.delta),
+            hop: (measured * back_off.get_factor(now)).min(settings.delta)
+                * back_off.get_failure_factor(settings.fault_limit),
             round_trip: quorum_round_trip,
             delta: settings.delta,
             block_interval: settings.block_interval,
@@ -98,7 +119,7 @@ impl Timeouts {
 
     /// Returns how long a view may finalize nothing, even without traffic.
     pub fn get_progress_timeout(&self) -> Duration {
-        IDLE_BLOCK_INTERVAL + 14 * self.delta
+        IDLE_BLOCK_INTERVAL + 14 * self.delta.max(self.hop)
     }
 
     /// Returns how long an announced tip stays unordered before its owner complains.

@@ -65,8 +65,11 @@ impl Consensus {
             return Ok(true);
         }
         let distance = round.saturating_sub(self.view.get_uncertified_round());
-        let is_too_far = distance >= RECORDED_WINDOW_COUNT * self.settings.window_rounds;
-        if is_too_far && round < self.view.first_recorded_round {
+        if distance >= RECORDED_WINDOW_COUNT * self.settings.window_rounds {
+            let highest = self.view.far_proposals.entry(sender).or_insert(proposal);
+            if highest.block.round < round {
+                *highest = proposal;
+            }
             return Ok(false);
         }
         if sender != self.index && !proposal.verify_signature(&self.committee) {
@@ -79,13 +82,6 @@ impl Consensus {
             });
             return Ok(false);
         }
-        if is_too_far {
-            // The signature may reveal a rival later, so a validator that drops it must never vote
-            // in that round. Doubling the distance bounds the number of such verifications.
-            self.view.first_recorded_round = round.saturating_add(distance);
-            self.view.first_votable_round = self.view.first_recorded_round;
-            return Ok(false);
-        }
         let state = Round {
             proposal,
             recorded_at: self.clock.now,
@@ -96,6 +92,25 @@ impl Consensus {
         };
         self.view.rounds.insert(round, state);
         Ok(true)
+    }
+
+    /// C0: abstains up to each leader signature that was too far ahead to record, since it may have a
+    /// rival. One is verified only when it could matter, which bounds the verifications by progress.
+    pub(super) fn verify_far_proposals(&mut self) {
+        while self.view.first_recorded_round <= self.get_buffer_end()
+            && let Some((sender, proposal)) = self.view.far_proposals.pop_first()
+        {
+            let view = &mut self.view;
+            if proposal.block.round < view.first_recorded_round {
+                continue;
+            }
+            if proposal.verify_signature(&self.committee) {
+                view.first_recorded_round = proposal.block.round.saturating_add(1);
+                view.first_votable_round = view.first_votable_round.max(view.first_recorded_round);
+            } else {
+                self.mute_peer(sender, Violation::LeaderSignature);
+            }
+        }
     }
 
     pub(super) fn handle_evidence(&mut self, evidence: Equivocation) -> Verdict {

@@ -365,6 +365,7 @@ impl Consensus {
         if self.has_forked {
             return;
         }
+        self.verify_far_proposals();
         self.advance_recovery();
         self.advance_view_change();
         self.accept_proposals();

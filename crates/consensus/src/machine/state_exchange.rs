@@ -68,7 +68,8 @@ impl Consensus {
     pub(super) fn restart_recovery(&mut self) {
         // A Byzantine peer can turn a short stall into an interruption and then not answer, so the
         // timeout is in proportion. An honest one that did not give up needs one round trip.
-        let timeout = (4 * self.settings.delta + 4 * self.clock.get_last_stall())
+        let recent_start = self.clock.now.saturating_sub(self.settings.long_stall);
+        let timeout = (4 * self.settings.delta + 4 * self.clock.get_stalled_time(recent_start))
             .min(self.settings.startup_timeout);
         let mut timeout_at = self.clock.now + timeout;
         let mut expected_peers = self.peers.get_connected();

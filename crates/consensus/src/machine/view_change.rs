@@ -9,8 +9,8 @@ use super::{
     leader::Leadership, locking::LockPublication,
 };
 use crate::{
-    BarrierToken, BlameCertificate, BlameReason, Equivocation, Event, Message, SyncToken,
-    VoteCertificate, WalRecord, availability::CertificateCache, config::Settings,
+    BarrierToken, BlameCertificate, BlameReason, Equivocation, Event, Message, SignedProposal,
+    SyncToken, VoteCertificate, WalRecord, availability::CertificateCache, config::Settings,
     turnaround::TurnaroundMonitor,
 };
 
@@ -37,6 +37,8 @@ pub(super) struct View {
     pub first_votable_round: u64,
     /// The validator may have dropped leader signatures of lower rounds (C0).
     pub first_recorded_round: u64,
+    /// Per sender, the highest unverified leader signature that was too far ahead to record.
+    pub far_proposals: BTreeMap<ValidatorIndex, SignedProposal>,
     pub abstaining_peers: ValidatorSet,
 
     /// The leader's justification of round 0.
@@ -98,6 +100,7 @@ impl View {
             equivocation: None,
             first_votable_round: 0,
             first_recorded_round: 0,
+            far_proposals: BTreeMap::new(),
             abstaining_peers: ValidatorSet::default(),
             parent_certificate: None,
             availability: CertificateCache::new(poll_capacity),
@@ -181,6 +184,8 @@ impl Consensus {
         if self.may_be_premature_replacement() {
             self.back_off.record_replacement(self.settings.delta, now);
         }
+        let has_committed = self.finality.get_committed_block().view >= self.view.number;
+        self.back_off.record_view_end(has_committed);
         let next_view = View::new(
             Some(certificate.clone()),
             &self.committee,

@@ -132,3 +132,22 @@ fn a_complaint_that_is_about_to_expire_deposes_no_leader() {
         assert_eq!(cluster.list_blame_reasons(view), [], "age {age_ms} ms");
     }
 }
+
+/// Every commit needs the slow validator, and the others' timeouts know only their own disks.
+#[test]
+fn timeouts_outgrow_a_slow_disk_when_every_view_fails() {
+    let mut cluster = Cluster::start_loaded(5);
+    let (byzantine, slow) = (cluster.list_last_leaders(2), cluster.get_leader(1));
+    cluster.validators[usize::from(slow)].sync_delay = milliseconds(300);
+    cluster.filter = Box::new(move |sender, _, message| {
+        let is_needed = matches!(
+            message,
+            Message::Heartbeat { .. } | Message::Blame { .. } | Message::Status { lock: None, .. }
+        );
+        (is_needed || !byzantine.contains(&sender)).then_some(Duration::ZERO)
+    });
+    cluster.run_for(milliseconds(1_000));
+    let get_height = |cluster: &Cluster| cluster.get_status(slow).finalized_height;
+    let height = get_height(&cluster);
+    cluster.wait_until(milliseconds(30_000), |cluster| get_height(cluster) > height);
+}

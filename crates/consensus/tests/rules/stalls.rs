@@ -187,3 +187,19 @@ fn an_unsolicited_header_is_not_hashed() {
     }
     assert!(!header.is_hashed());
 }
+
+#[test]
+fn a_short_stall_does_not_shorten_the_recovery_from_a_longer_one() {
+    let (mut subject, block) = propose_first_block();
+    subject.skip_time(700);
+    subject.apply_input(Input::Tick);
+    subject.skip_time(70);
+    subject.apply_input(Input::InputInterrupted);
+    subject.receive_lock(&block);
+    let (nonce, phase) = (1, Phase::Voting);
+    subject.receive_from_peers(3, &Message::StateEnd { nonce, phase });
+    subject.advance_time(2_000);
+    assert!(!subject.has_commit_voted(&block));
+    subject.advance_time(2_000);
+    assert!(subject.has_commit_voted(&block));
+}

@@ -278,3 +278,27 @@ fn a_series_of_rising_locks_postpones_activation_by_one_sync_only() {
     assert!(is_view_active(&subject));
     assert_eq!(subject.machine.get_status().lock, reported_lock);
 }
+
+#[test]
+fn a_current_signature_shown_to_a_lagging_validator_does_not_prolong_its_abstention() {
+    let mut subject = Subject::start_in_view_one();
+    let round = 100_000;
+    let current = subject.build_block(None, 1, round);
+    subject.receive_echoes(1, &current);
+    assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
+    subject.receive_proposal(&current);
+    subject.receive_lock(&current);
+    assert_eq!(subject.machine.get_status().phase, Phase::Voting);
+}
+
+#[test]
+fn abstention_covers_a_far_signature_that_arrived_during_an_earlier_abstention() {
+    let mut subject = Subject::start_in_view_one();
+    let [near, far] = [100_000, 100_500].map(|round| subject.build_block(None, 1, round));
+    subject.receive_echoes(1, &near);
+    subject.receive_echoes(1, &far);
+    subject.receive_lock(&near);
+    assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
+    subject.receive_lock(&far);
+    assert_eq!(subject.machine.get_status().phase, Phase::Voting);
+}

@@ -187,8 +187,9 @@ impl Cluster {
             }
             Action::SyncWal(token) => {
                 let (instance, records) = (validator.instance, validator.written_records.clone());
+                let latency = SYNC_LATENCY + validator.sync_delay;
                 self.schedule_event(
-                    self.now + SYNC_LATENCY,
+                    self.now + latency,
                     Scheduled::Sync {
                         target: index,
                         instance,

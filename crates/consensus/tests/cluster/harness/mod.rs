@@ -39,6 +39,8 @@ pub struct Validator {
     instance: u64,
     /// How far the wall clock is ahead.
     pub clock_offset_ms: u64,
+    /// Added to each sync of the write-ahead log.
+    pub sync_delay: Duration,
     written_records: Vec<WalRecord>,
     pub synced_records: Vec<WalRecord>,
     pub stored_blocks: BTreeMap<u64, BlockHeader>,
