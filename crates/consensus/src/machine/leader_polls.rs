@@ -227,10 +227,12 @@ impl Consensus {
 
     /// Extracts certificates from the retained polls, and drops those that can yield no more.
     fn certify_candidates(&mut self) {
+        let max_age_ms = self.get_max_adoption_age_ms();
         let Some(leadership) = &mut self.view.leadership else {
             return;
         };
         let polling = &mut leadership.polling;
+        (polling.tallies).retain(|tally| tally.poll.get_age_ms(self.clock.wall_ms) <= max_age_ms);
         let mut offenders = ValidatorSet::default();
         let mut certificate_count = 0;
         for mut tally in std::mem::take(&mut polling.tallies) {

@@ -1,7 +1,11 @@
 //! Rule C6: Byzantine validators can neither postpone a blame nor obtain one for an honest leader.
 
-use vatrena_consensus::{Action, Blame, Event, Input, Message, Phase};
-use vatrena_types::{BlockHeader, CommitVote, ValidatorIndex};
+use std::sync::Arc;
+
+use vatrena_consensus::{
+    Action, Attestation, Blame, Complaint, Event, Input, Message, Phase, Poll,
+};
+use vatrena_types::{BatchId, BlockHeader, CommitVote, Digest, ValidatorIndex};
 
 use crate::{subject::Subject, voting::propose_first_block};
 
@@ -86,4 +90,60 @@ fn repeated_recoveries_do_not_postpone_a_blame() {
     let is_finish = |action: &&Action| matches!(action, Action::Report(Event::RecoveryFinished));
     assert_eq!(subject.actions.iter().filter(is_finish).count(), 4);
     assert_eq!(list_blamed_views(&subject), [1]);
+}
+
+#[test]
+fn late_answers_to_an_expired_poll_do_not_displace_a_complaint() {
+    let mut subject = Subject::start_in_view_one();
+    subject.activate_view(6);
+    subject.advance_time(200);
+    let peers = subject.list_peers();
+    let announce_early = |subject: &mut Subject, lane, height| {
+        let digest = Digest::ZERO;
+        let batch = BatchId {
+            lane,
+            height,
+            digest,
+        };
+        let message = Message::AnnounceEarly(batch);
+        subject.apply_input(Input::Message {
+            peer: lane,
+            message,
+        });
+        batch
+    };
+    let tip = announce_early(&mut subject, peers[0], 2);
+    let old_poll = subject.actions.iter().find_map(|action| match action {
+        Action::Send {
+            message: Message::Poll { poll, .. },
+            ..
+        } => Some(poll.clone()),
+        _ => None,
+    });
+    subject.advance_time(9_500);
+    let attestation = Attestation::attest_all(&old_poll.unwrap());
+    for &peer in &peers[..4] {
+        let message = Message::Attest {
+            attestation: attestation.clone(),
+            signature: subject.sign_statement(peer, &attestation),
+        };
+        subject.apply_input(Input::Message { peer, message });
+    }
+    // The complaint arrives during a poll, whose conclusion looks at the late answers.
+    announce_early(&mut subject, peers[1], 1);
+    let poll = Poll {
+        timestamp_ms: subject.get_time().wall_ms,
+        candidates: vec![BatchId { height: 1, ..tip }],
+    };
+    let certificate = subject
+        .network
+        .certify_statement(Attestation::attest_all(&poll));
+    subject.receive_from_peers(
+        6,
+        &Message::Complaint(Arc::new(Complaint { poll, certificate })),
+    );
+    subject.advance_time(200);
+    assert!(subject.has_sent(|message| {
+        matches!(message, Message::Proposal { header, .. } if header.lanes[usize::from(tip.lane)].height == 1)
+    }));
 }
