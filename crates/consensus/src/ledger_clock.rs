@@ -37,8 +37,24 @@ impl LedgerClock {
     }
 
     /// Makes `time_ms` credible as the present time.
-    pub fn trust_time(&mut self, monotonic: Duration, time_ms: u64) {
-        self.read_time_ms(monotonic, 0);
+    pub fn trust_time(&mut self, monotonic: Duration, wall_ms: u64, time_ms: u64) {
+        self.read_time_ms(monotonic, wall_ms);
         self.limit = self.limit.max(Duration::from_millis(time_ms));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trusting_an_old_time_does_not_lose_the_slew_of_a_slow_monotonic_clock() {
+        let mut clock = LedgerClock::new(Now {
+            monotonic: Duration::ZERO,
+            wall_ms: 0,
+        });
+        let (monotonic, wall_ms) = (Duration::from_secs(591), 600_000);
+        clock.trust_time(monotonic, wall_ms, 0);
+        assert_eq!(clock.read_time_ms(monotonic, wall_ms), wall_ms);
     }
 }

@@ -253,6 +253,7 @@ impl Consensus {
         let proven_time_ms = tip
             .timestamp_ms
             .saturating_sub(self.settings.max_clock_skew_ms);
-        self.ledger_clock.trust_time(self.clock.now, proven_time_ms);
+        self.ledger_clock
+            .trust_time(self.clock.now, self.clock.wall_ms, proven_time_ms);
     }
 }

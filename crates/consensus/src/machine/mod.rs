@@ -395,7 +395,7 @@ impl Consensus {
     fn read_ledger_time_ms(&mut self) -> u64 {
         let (now, wall_ms) = (self.clock.now, self.clock.wall_ms);
         if now >= self.finality.progressed_at + self.settings.startup_timeout {
-            self.ledger_clock.trust_time(now, wall_ms);
+            self.ledger_clock.trust_time(now, wall_ms, wall_ms);
         }
         self.ledger_clock.read_time_ms(now, wall_ms)
     }

@@ -56,10 +56,12 @@ impl ReceiveBudget {
             bytes_per_second: BASE_MESSAGES_PER_SECOND * small_cost
                 + interval_cost * 1_000 / interval_ms
                 + complaint_cost * 1_000 / (2 * parameters.delta_ms),
-            // A burst of 2W acceptances, and of three complaints per lane.
+            // A burst of 2W acceptances, and of three complaints per lane. A leader's state, which a
+            // new connection carries twice, has a proposal and its certificate for each of 2W rounds.
             burst_bytes: BURST_MESSAGE_COUNT * large_cost
                 + 2 * parameters.window_rounds * 4 * small_cost
-                + 3 * complaint_cost,
+                + 3 * complaint_cost
+                + u64::from(is_from_leader) * 2 * 2 * parameters.window_rounds * 3 * large_cost,
         }
     }
 }
