@@ -113,3 +113,88 @@ whether it excuses more than the failure that prompted it.
 | `relays_keep_a_hot_lane_within_the_uplink_and_avoid_bad_relays` lets the bad relays fetch | Right, since they must hold a batch to acknowledge it. But they also served fetches, and nothing showed that one was ever selected | They serve nothing, and the test asserts that a forwarded batch was dropped |
 
 With these checks, seeds 0 to 99,999 pass at commit 06fa04a. The stricter checks found no bug.
+
+## Five attacks that 100,000 seeds missed
+
+A review reproduced a fork, a halt and three ways to slow the ledger, all with default settings. Each had its own reason for being missed.
+
+| Missed | Because the simulator | Now |
+|---|---|---|
+| A fork through busy commit voters | Charged no CPU time, and counted a pause as a fault | It charges CPU time, and stalls any number of control threads beside f Byzantine validators |
+| Finality that falls behind; a lane censored for 9 s | Checked only that some batch arrived within 10 s and f timeouts | Every payment has a deadline |
+| Junk headers; complaint floods | Had Byzantine validators that only filtered what honest code sends | The coordinator saves up certificates, and floods both planes |
+| Faults of the drivers, of header sync and of certification | Ran copies of the drivers, and read missing headers from a peer's memory | It runs the machines of `crates/replica` |
+
+### How CPU time is charged
+
+| Option | Verdict |
+|---|---|
+| Measured thread CPU time | Not reproducible, and real signatures make a run several times slower. Kept for the `cpu` command, as a check of the model |
+| Counting at the committee's verification calls | Not built. It would miss the cost of isolating invalid signatures, which was one of the attacks |
+| Counting where Ed25519 is called (chosen) | The real batching and isolation run, on forgeable signatures |
+
+An iteration runs at one instant on a local clock, and its writes take effect at their own times. A stall is a jump of that clock at one of the
+loop's calls to its host, so it can fall between a clock reading and its use, or between two writes.
+
+With 64 validators under all attacks for 3 s, three seeds each. The machine was oversubscribed, and one thread ran all 64 validators, so the measured
+figures include cold caches and two clock readings per event.
+
+| Leaders | CPU time | Longest iteration (Δ/5 is 10 ms) | Busiest thread, start-up included | Honest leaders replaced |
+|---|---|---|---|---|
+| Byzantine | Counted | 1.6, 1.7, 1.8 ms | 34-63% | |
+| Byzantine | Measured | 1.8, 4.1, 4.3 ms | 47-74% | |
+| Honest | Counted | 2.7, 2.9, 3.1 ms | 49-52% | 0, 0, 0 |
+| Honest | Measured | 4.5, 5.2, 6.3 ms | 53-69% | 0, 1, 1 |
+
+So the model is optimistic by up to a factor of two, and the last row is an open weakness: 31 floods at their full budgets can still saturate a leader.
+
+### The attacks under the new rules
+
+- **Busy commit voters** fork only without both the limit on verifications and the early lock. Without the limit alone an iteration exceeds 2Δ, and
+  nothing forks.
+- **The oldest certificate** cannot be withheld any more, since everyone assembles certificates. Its equivalent dates proposals far apart. With only the
+  commit timer weakened, complaints still replaced that leader within 1.2 s, so the switch also lets a mere proposal satisfy a lane's owner, as it once did.
+- **The dropped complaint** needed one validator to finalize late. Under broadcast commit votes no scripted timing achieved that in 96 seeds, nor did six
+  climbs of the search. A stall does, in about one seed of ten.
+- **The complaint flood** replaced an honest leader in two of four seeds without the limit per lane. Time slices alone absorb much of it.
+
+`search` with seven validators, three climbs of 300 steps, found 1.7, 2.4 and 2.6 s to settlement, each with three Byzantine leaders in succession. With 64
+validators, where 31 lead in succession, the longest delay among the generated seeds was 15 s. The bound is per faulty leader, and that is its price.
+
+### Holes found
+
+Each is fixed, and has a regression test unless noted.
+
+**One peer could halt a validator for good** (4 seeds in 400). A header response with an altered block and the true certificate of its height passed as
+evidence of a fork: nothing compared the certified hash with the own one.
+
+**Small valid frames deposed honest leaders** (64 validators). No iteration was long, but the leader's budgets, counted in bytes, admitted 330,000 frames a
+second, and a barrier waits for the whole backlog. Each frame now costs a further 4 KiB, which leaves about 100,000.
+
+**Requests for ancestors displaced ordered batches** (5 in 15,000, on narrow links). They shared the urgent queue at the server. They now have the lowest.
+
+**A Byzantine leader could ratchet the timestamps** (2 in 40,000) while a quorum's clocks were stepped forward. The ledger clock trusted each committed
+timestamp, which may be ahead by the skew. It now trusts that minus the skew.
+
+**A slow monotonic clock left the ledger clock behind** (2 in 50,000, after ten minutes without a quorum). Finalizing a block consumed the elapsed time
+without slewing, and the validator then deferred every proposal.
+
+**An honest leader was blamed for a complaint that round 0's parent resolved** (1 in 40,000). The lane did not count as proposed, so it lacked the commit timeout.
+
+**A leader's state exceeded its receive budget** (2 in 50,000). The simulator also reconnected without the mesh's rate limit, and now has it. By
+calculation two states of 2W rounds exceed the burst even so, which now covers them; no test isolates that.
+
+### Failures that changed the simulator
+
+| Failure | Why it is not a bug | Change |
+|---|---|---|
+| Two conflicting certificates | A pause outlived a power loss, and cut the restarted validator off without counting it as faulty | A stall ends with its process |
+| A timely leader was blamed | It was waiting for its peers' states after a long stall | That wait counts as a disturbance |
+| A future timestamp | Consensus takes its wall clock as it is at a start, and after `startup_timeout_ms` without finality | Allowed in exactly those cases, and listed in `docs/testing.md` |
+| Timely leaders were blamed for 5 s | A validator had started with its clock behind, so the correction was a forward step | Excused for `startup_timeout_ms` after the correction |
+| A late payment | Bulk messages that a fault had slowed were still in transit | The disturbance lasts until they arrive |
+
+Two restrictions are deliberate. No stall outlasts a peer's wait for states, since the protocol counts that validator as faulty. And blames are checked only
+where a link leaves time to handle a message within Δ; the runs that aim at forks use the whole Δ.
+
+A seed now takes about 70 ms: 28,000 events and 6 s of simulated time.

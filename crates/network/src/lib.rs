@@ -51,7 +51,7 @@ pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
 pub use listen::bind_tcp_listener;
-pub use mesh::{Event, Mesh, Waker};
+pub use mesh::{CONNECTION_LIMIT, Event, Mesh, Waker};
 pub use peer::PeerStatistics;
 
 pub use preface::encode_dialer_preface;

@@ -115,35 +115,43 @@ fn junk_batch_headers_do_not_stop_settlement() {
     }));
 }
 
+fn build_complaint_flood(seed: u64) -> Scenario {
+    let scenario = build_scenario(seed, 64);
+    Scenario {
+        first_byzantine_view: Some(33),
+        behaviors: vec![Behavior::ComplaintFlood],
+        cpu_model: CpuModel::Counted { slowdown: 2 },
+        batch_interval: Duration::from_millis(200),
+        time_limit: Some(Duration::from_millis(2_700)),
+        attack: AttackSettings {
+            hoard_depth: 28,
+            ..scenario.attack
+        },
+        ..scenario
+    }
+}
+
+fn has_view_change(report: &Report) -> bool {
+    report.coverage.get_count(Mark::ViewChanged) > 0
+}
+
 #[test]
 fn complaint_flood_deposes_no_honest_leader() {
-    let build = |seed| {
-        let scenario = build_scenario(seed, 64);
-        Scenario {
-            first_byzantine_view: Some(33),
-            behaviors: vec![Behavior::ComplaintFlood],
-            cpu_model: CpuModel::Counted { slowdown: 2 },
-            batch_interval: Duration::from_millis(200),
-            time_limit: Some(Duration::from_millis(2_700)),
-            attack: AttackSettings {
-                hoard_depth: 28,
-                ..scenario.attack
-            },
-            ..scenario
-        }
-    };
-    let has_view_change = |report: &Report| report.coverage.get_count(Mark::ViewChanged) > 0;
-    assert!(!find_report(0..4, build, |report| {
+    assert!(!find_report(0..4, build_complaint_flood, |report| {
         report.outcome.is_err()
             || report.coverage.get_count(Mark::ComplaintsFlooded) == 0
             || has_view_change(report)
     }));
-    let build_unlimited = |seed| Scenario {
+}
+
+#[test]
+fn complaint_flood_deposes_an_honest_leader_without_the_limit_per_lane() {
+    let build = |seed| Scenario {
         removed_rules: &[RemovedRule::ComplaintLimit],
         failure_filter: |_| false,
-        ..build(seed)
+        ..build_complaint_flood(seed)
     };
-    assert!(find_report(0..4, build_unlimited, has_view_change));
+    assert!(find_report(0..4, build, has_view_change));
 }
 
 /// A stall makes one validator receive a complaint before it has finalized the previous one.
@@ -200,7 +208,7 @@ fn no_iteration_exceeds_a_fifth_of_delta_under_byzantine_leaders_of_64() {
 #[test]
 fn flooded_honest_leader_of_64_keeps_its_iterations_short_and_stays_in_office() {
     let report = run_combined_attacks(1, &[Mark::ComplaintsFlooded]);
-    assert_eq!(report.coverage.get_count(Mark::ViewChanged), 0);
+    assert!(!has_view_change(&report));
 }
 
 #[test]

@@ -34,7 +34,7 @@ use crate::probe::QueueingDelay;
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The connections of one peer. Each makes the owner of the mesh send its whole state.
-const CONNECTION_LIMIT: RateLimit = RateLimit::per_second(1, 4);
+pub const CONNECTION_LIMIT: RateLimit = RateLimit::per_second(1, 4);
 /// The control plane rounds a wait up to this, so that close deadlines share a wake-up.
 const CONTROL_TIMER_RESOLUTION_US: u128 = 250;
 /// Period of timeout checks. One timer for all peers keeps wake-ups few.

@@ -1,7 +1,8 @@
 //! The safety checks, which run throughout a simulation.
 //!
-//! A block counts as committed as soon as the honest commit votes and the Byzantine validators' keys suffice for
-//! a certificate, whether or not anyone assembles it: Byzantine validators could hand it to a client at any time.
+//! A block counts as committed as soon as the honest commit votes and the Byzantine validators' keys
+//! suffice for a certificate, whether or not anyone assembles it: they could hand it to a client at
+//! any time.
 
 use std::{collections::BTreeMap, time::Duration};
 

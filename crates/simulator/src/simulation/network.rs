@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use vatrena_flow::RateLimiter;
+use vatrena_network::CONNECTION_LIMIT;
 use vatrena_replica::{bulk_plane::Input, control_plane::ControlEvent, routing::PeerEvent};
 use vatrena_types::ValidatorIndex;
 
@@ -39,6 +41,8 @@ struct Channel {
     max_delay: Duration,
     /// The last arrival for each priority. Only messages of one priority stay in order.
     last_arrivals: [Duration; 3],
+    /// The limit on new connections, with the incarnations of the two processes that it is for.
+    limiter: Option<([u32; 2], RateLimiter)>,
 }
 
 pub(super) struct Network {
@@ -144,6 +148,18 @@ impl World {
         let [first, second] = hosts;
         if !self.can_connect(hosts) || self.network.get_channel(plane, first, second).is_open {
             return;
+        }
+        let ordered_hosts = [first.min(second), first.max(second)];
+        let incarnations = ordered_hosts.map(|host| self.hosts[host].incarnation);
+        let limiter = &mut (self.network)
+            .get_channel(plane, ordered_hosts[0], ordered_hosts[1])
+            .limiter;
+        limiter.take_if(|(known, _)| *known != incarnations);
+        let (_, limiter) =
+            limiter.get_or_insert((incarnations, RateLimiter::new(CONNECTION_LIMIT)));
+        if !limiter.try_consume_tokens(self.now, 1) {
+            return (self.queue)
+                .push_event(limiter.get_ready_time(1), Event::OpenLink { plane, hosts });
         }
         for (from, to) in [(first, second), (second, first)] {
             let channel = self.network.get_channel(plane, from, to);

@@ -194,7 +194,8 @@ impl World {
                 .any(|block| block.view == view)
     }
 
-    /// P4 and C6: neither Byzantine validators nor slow bulk data make a timely validator blame a timely leader.
+    /// P4 and C6: neither Byzantine validators nor slow bulk data make a timely validator blame a
+    /// timely leader.
     pub fn check_blame(&mut self, host: HostIndex, view: u64, reason: BlameReason) {
         self.coverage.add_blame(reason);
         let leader = self.committee.get_leader(view);

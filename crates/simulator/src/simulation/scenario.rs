@@ -15,8 +15,8 @@ const NARROW_LINK_BYTES_PER_SECOND: f64 = 1e6;
 pub enum FaultModel {
     /// At most f validators are faulty at a time, Byzantine validators included. All may lose power at once.
     Hybrid,
-    /// P7: any number of validators is down, paused, slow or cut off. There is no Byzantine validator and no lost
-    /// disk, except for one of either in an even committee.
+    /// P7: any number of validators is down, paused, slow or cut off. There is no Byzantine
+    /// validator and no lost disk, except for one of either in an even committee.
     Asynchronous,
 }
 
