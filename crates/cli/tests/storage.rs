@@ -4,14 +4,15 @@ mod harness;
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::process::Command;
 
-use harness::cluster::Cluster;
+use harness::cluster::{Cluster, overwrite_range};
 use harness::{Process, Signal};
 use rustix::fs::{CWD, Mode};
 use vatrena_node::config::read_genesis;
+use vatrena_node::key_file::read_secret_key;
+use vatrena_storage::BatchStore;
+use vatrena_types::{Batch, Digest, Signer, Transaction, testing::TestNetwork};
 
 const DAMAGED: &str = "validator-0";
 
@@ -22,11 +23,6 @@ fn start_loaded_cluster() -> Cluster {
     cluster.send_payments(400);
     cluster.assert_serves_payments(DAMAGED);
     cluster
-}
-
-fn overwrite_range(path: &Path, offset: u64, length: usize) {
-    let file = File::options().write(true).open(path).unwrap();
-    file.write_all_at(&vec![0x5a; length], offset).unwrap();
 }
 
 #[test]
@@ -108,9 +104,9 @@ fn full_disk_stops_the_validator_until_it_restarts_with_space() {
 fn wiped_validator_gets_the_whole_log_from_archived_segments() {
     let mut cluster = start_loaded_cluster();
     for name in ["validator-1", "validator-2"] {
-        cluster.assert_serves_payments(name);
-        let command = format!("archive --dir {name} --to archive/{name} --keep 0");
-        cluster.run_command(&command).assert_exit(0);
+        cluster.cover_payments(name);
+        cluster.archive_segments(name, "archive");
+        let command = format!("archive --dir {name} --to archive --keep 0");
         cluster
             .run_command(&command)
             .assert_exit(0)
@@ -126,16 +122,18 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
         cluster.stop_node(name, Signal::TERM);
         cluster.start_node(name);
     }
-    cluster
-        .run_command("archive --dir validator-0 --to archive/validator-1 --keep 0")
-        .assert_exit(1)
-        .assert_contains("is not a copy");
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
 
     cluster.stop_node(DAMAGED, Signal::KILL);
     fs::remove_dir_all(cluster.get_path("validator-0/data")).unwrap();
     cluster.start_node(DAMAGED);
     cluster.send_payments(10);
     cluster.assert_serves_payments(DAMAGED);
+    // The new disk's segments have the numbers of the old disk's.
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    assert!(cluster.list_files("validator-0/data/batches/segments")[0].is_symlink());
     cluster.assert_passes_audit(DAMAGED);
     cluster.assert_passes_audit("validator-1");
 
@@ -144,6 +142,120 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
         .run_command("audit --genesis genesis.toml validator-1")
         .assert_exit(1)
         .assert_contains("mount the archive");
+}
+
+#[test]
+fn lone_validator_restarts_without_its_archive() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.send_payments(300);
+    let command = "archive --dir validator-0 --to archive --keep 0";
+    let output = cluster.run_command(command).assert_exit(0);
+    output
+        .assert_contains("archived 0 segments")
+        .assert_contains("which a restart would read");
+
+    cluster.cover_payments(DAMAGED);
+    // No file can grow beyond 512 KiB, as on a full archive.
+    let script = format!("trap '' XFSZ; ulimit -f 1024; exec \"$0\" {command}");
+    let mut limited = Command::new("sh");
+    limited.args(["-c", &script, env!("CARGO_BIN_EXE_vatrena")]);
+    let output = harness::Output::capture_command(limited.current_dir(cluster.get_path("")));
+    output.assert_exit(1).assert_contains("disk full");
+    assert!(cluster.list_files("archive").is_empty());
+
+    cluster.send_payments(300);
+    let output = cluster.run_command(command).assert_exit(0);
+    output.assert_contains("which a restart would read");
+    assert!(cluster.list_files("validator-0/data/batches/segments")[0].is_symlink());
+
+    cluster.stop_node(DAMAGED, Signal::KILL);
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    fs::create_dir(cluster.get_path("archive")).unwrap();
+    cluster.start_node(DAMAGED);
+    cluster.send_payments(10);
+    let report = cluster.wait_for_report(DAMAGED, "the scan ends", |report| {
+        report.scan.pass_count > 0
+    });
+    assert!(report.scan.unavailable_batch_count > 0);
+    assert!(
+        report
+            .scan
+            .damage
+            .values()
+            .all(|counts| counts.found_count == 0)
+    );
+    let output = cluster.run_command(command).assert_exit(1);
+    output.assert_contains("mount the archive");
+
+    fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
+    cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn validator_that_needs_its_unmounted_archive_fetches_from_peers() {
+    let mut cluster = start_loaded_cluster();
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    cluster.stop_node(DAMAGED, Signal::KILL);
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    fs::remove_dir_all(cluster.get_path("validator-0/data/snapshots")).unwrap();
+
+    cluster.start_node(DAMAGED);
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
+fn stored_batch_with_a_forged_transaction_is_not_ordered_after_a_restart() {
+    const LANE: u16 = 1;
+    let mut cluster = Cluster::create_stopped(3);
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let network = TestNetwork {
+        committee: genesis.build_committee().into(),
+        genesis,
+        signers: Vec::new(),
+    };
+    let owner_key = read_secret_key(&cluster.get_path("validator-1/node.key")).unwrap();
+    let owner = Signer::new(network.committee.clone(), owner_key).unwrap();
+    let mut forged_bytes = network
+        .sign_payment("carol", 1, "bob", 1)
+        .get_bytes()
+        .to_vec();
+    *forged_bytes.iter_mut().nth_back(40).unwrap() ^= 1;
+    let forged = Transaction::decode(forged_bytes.into()).unwrap();
+    let genuine = network.sign_payment("carol", 0, "bob", 1);
+    let first = Batch::seal_transactions(&owner, 1, Digest::ZERO, vec![genuine]);
+    let second = Batch::seal_transactions(&owner, 2, first.get_id().digest, vec![forged]);
+
+    // A quorum stored both batches, and crashed before it had checked their transactions.
+    let quorum = ["validator-0", "validator-2"];
+    for name in quorum {
+        let directory = cluster.get_path(format!("{name}/data/batches"));
+        let (mut writer, ..) = BatchStore::open(&directory, 3).unwrap();
+        writer.append_batch(&first).unwrap();
+        writer.append_batch(&second).unwrap();
+        writer.sync_batches().unwrap();
+    }
+    quorum.iter().for_each(|name| cluster.start_node(name));
+    let lane = usize::from(LANE);
+    for name in quorum {
+        let report = cluster.wait_for_report(name, "a held batch", |report| {
+            (report.members.get(lane)).is_some_and(|member| member.lane_held_height > 0)
+        });
+        assert_eq!(report.members[lane].lane_held_height, 1);
+    }
+    // The owner continues its lane from what the others hold.
+    cluster.start_node("validator-1");
+    cluster.wait_for_report(DAMAGED, "an ordered batch", |report| {
+        report.members[lane].lane_finalized_height > 0
+    });
+    cluster.send_payments(10);
+    let log = cluster.stop_node("validator-2", Signal::TERM);
+    assert_eq!(log.matches("ignoring a stored batch").count(), 1, "{log}");
+    cluster.assert_passes_audit(DAMAGED);
 }
 
 #[test]

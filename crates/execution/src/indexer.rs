@@ -75,7 +75,10 @@ fn read_entries(
     };
     let (mut entries, mut ordinal) = (Vec::new(), 0);
     for results in block.get_batches() {
-        let batch = match context.log.read_batch(results.lane, results.lane_height) {
+        let batch = match context
+            .log
+            .read_required_batch(results.lane, results.lane_height)
+        {
             Err(LogError::Unavailable { .. }) => return Ok(None),
             batch => batch?,
         };

@@ -29,12 +29,15 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{
+    fs::File,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use anyhow::{Context as _, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use vatrena_ledger::{Ledger, StateTree, accounts_file};
+use vatrena_ledger::{Ledger, StateTree};
 use vatrena_runtime::{STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
     NodeDirectory, ResultStore, sequence_index::SequenceIndex, snapshot_store::load_snapshot,
@@ -58,6 +61,7 @@ struct Shared {
     index: SequenceIndex,
     results: ResultStore,
     backlog: Backlog,
+    is_snapshot_requested: AtomicBool,
     /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
     certified_state: RwLock<CertifiedState>,
@@ -103,6 +107,7 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         index: SequenceIndex::open(context.directory.get_sequence_index_directory(), height + 1)?,
         results,
         backlog: Backlog::default(),
+        is_snapshot_requested: AtomicBool::new(false),
         executed_bytes: Mutex::new(vec![0; context.genesis.validators.len() + 1]),
         certified_state: RwLock::new(CertifiedState::new(
             ledger.get_accounts().to_vec(),
@@ -151,14 +156,13 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
 /// Returns the state at height 0, with the opening accounts of `directory` if the genesis file pins any.
 pub(crate) fn load_genesis_ledger(genesis: &Genesis, directory: &NodeDirectory) -> Result<Ledger> {
     let path = directory.get_accounts_path();
-    let contents = genesis
+    let file = genesis
         .accounts_sha256
-        .map(|_| vatrena_storage::read_bounded(&path, accounts_file::MAX_FILE_BYTES))
+        .map(|_| File::open(&path))
         .transpose();
-    let contents = contents
-        .with_context(|| format!("cannot read the opening accounts in {}", path.display()))?;
-    Ledger::create_genesis(genesis, contents.as_deref())
-        .with_context(|| format!("cannot use {}", path.display()))
+    let file =
+        file.with_context(|| format!("cannot read the opening accounts in {}", path.display()))?;
+    Ledger::read_genesis(genesis, file).with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Blocks until `receiver` has an item. Returns `None` when the node stops.

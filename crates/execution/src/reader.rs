@@ -57,7 +57,7 @@ fn send_block(context: &ExecutionContext, height: u64, sender: &Sender<Chunk>) -
     };
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
     for (lane, lane_height) in header.iter_batches() {
-        let read_batch = || match context.log.read_batch(lane, lane_height) {
+        let read_batch = || match context.log.read_required_batch(lane, lane_height) {
             Err(LogError::Unavailable { .. }) => Ok(None),
             result => Ok(Some(result?)),
         };

@@ -1,13 +1,16 @@
 //! The handle through which the API reads certified outcomes and balances.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vatrena_ledger::{AccountIndex, BatchProver, Ledger, SettledBlock};
 use vatrena_storage::{
-    FinalizedLog, LanePosition, LogError,
-    sequence_index::{Key, Lookup, Position},
+    FinalizedLog, LanePosition, LogError, ResultStore,
+    sequence_index::{Key, Lookup, Position, SequenceIndex},
 };
 use vatrena_types::{AccountProof, Batch, Claim, IdDigest, SettlementReceipt, Transaction};
 
@@ -44,6 +47,16 @@ impl Settlements {
             shared,
             provers: Arc::default(),
         }
+    }
+
+    /// For the background scan.
+    pub fn get_stores(&self) -> (&ResultStore, &SequenceIndex) {
+        (&self.shared.results, &self.shared.index)
+    }
+
+    /// Has a snapshot taken at the next complete checkpoint.
+    pub fn request_snapshot(&self) {
+        (self.shared.is_snapshot_requested).store(true, Ordering::Relaxed);
     }
 
     /// Returns the height up to which the results of every block are certified.
@@ -164,6 +177,9 @@ impl Settlements {
             .read_batch(position.0, position.1)
             .map_err(|error| match error {
                 LogError::Unavailable { .. } => LookupError::Unavailable("batch"),
+                LogError::Storage(error) if error.is_archive_unavailable() => {
+                    LookupError::Unavailable("archive")
+                }
                 error => LookupError::Internal(error.into()),
             })?;
         Ok(block.create_prover(&batch).map(|prover| {

@@ -22,6 +22,7 @@ const MIN_INTERVAL_TRANSACTIONS: u64 = 1_000_000;
 pub struct SnapshotScheduler {
     /// Takes the height and the contents.
     writer: Sender<(u64, Vec<u8>)>,
+    shared: Arc<Shared>,
     is_writing: Arc<AtomicBool>,
     last_height: u64,
     last_transaction_count: u64,
@@ -41,8 +42,10 @@ impl SnapshotScheduler {
         let interval_transactions = (accounts.len() as u64 * INTERVAL_TRANSACTIONS_PER_ACCOUNT)
             .max(MIN_INTERVAL_TRANSACTIONS);
         let is_due = transaction_count - self.last_transaction_count >= interval_transactions
-            || height - self.last_height >= context.snapshot_interval_blocks;
+            || height - self.last_height >= context.snapshot_interval_blocks
+            || self.shared.is_snapshot_requested.load(Ordering::Relaxed);
         if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {
+            (self.shared.is_snapshot_requested).store(false, Ordering::Relaxed);
             (self.last_height, self.last_transaction_count) = (height, transaction_count);
             // The receiver is gone only when the node stops.
             _ = self
@@ -62,6 +65,7 @@ pub fn start_thread(
     let last_height = shared.results.get_certified_height();
     let scheduler = SnapshotScheduler {
         writer,
+        shared: shared.clone(),
         is_writing: is_writing.clone(),
         last_height,
         last_transaction_count: 0,

@@ -9,20 +9,23 @@
 //! issued by the currency's issuer. The genesis file pins the file's bytes with `accounts_sha256`.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 
 use csv::StringRecord;
 use foldhash::HashMap;
+use sha2::{Digest as _, Sha256};
 use vatrena_types::{
     AccountId, CurrencyCode, Digest, Genesis, PublicKey, Role, ValidatorIndex, format_amount,
     parse_amount,
 };
 
 use crate::operations::transfer_funds;
-use crate::{AccountState, Ledger, LedgerError};
+use crate::{AccountState, Ledger, LedgerError, salts};
 
-/// About ten million accounts.
-pub const MAX_FILE_BYTES: u64 = 1 << 30;
+/// Over ten million of the longest rows. The file is never in memory as a whole.
+pub const MAX_FILE_BYTES: u64 = 4 << 30;
+pub const MAX_LINE_BYTES: u64 = 64 << 10;
+const BUFFER_BYTES: usize = 64 << 10;
 
 const FILE_NAME: &str = "accounts.csv";
 
@@ -47,6 +50,12 @@ pub enum AccountsFileError {
     DigestMismatch { actual: Digest, expected: Digest },
     #[error("{FILE_NAME} has no column {0}: expected the comma-separated header {header}", header = COLUMNS.join(","))]
     MissingColumn(&'static str),
+    #[error("cannot read {FILE_NAME}: {0}")]
+    Read(#[from] io::Error),
+    #[error("cannot read {FILE_NAME}: it has more than {MAX_FILE_BYTES} bytes")]
+    TooLarge,
+    #[error("{FILE_NAME} line {0}: it has more than {MAX_LINE_BYTES} bytes")]
+    LongLine(u64),
     #[error("{FILE_NAME} is malformed: {0}")]
     Syntax(csv::Error),
     #[error("{FILE_NAME} line {line}: {reason}")]
@@ -112,24 +121,64 @@ pub fn compute_sha256(contents: &[u8]) -> Digest {
     Digest::hash_parts(&[contents])
 }
 
+/// Computes the SHA-256 of the bytes that pass through it.
+struct HashingReader<R>(R, Sha256);
+
+impl<R: Read> Read for HashingReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.1.update(&buffer[..length]);
+        Ok(length)
+    }
+}
+
+impl<R> HashingReader<R> {
+    fn check_digest(self, expected: Digest) -> Result<(), AccountsFileError> {
+        let actual = Digest(self.1.finalize().into());
+        if actual == expected {
+            return Ok(());
+        }
+        Err(AccountsFileError::DigestMismatch { actual, expected })
+    }
+}
+
+/// Checks the limits and the digest of `file`, and returns an upper bound on its rows.
+fn count_rows(file: impl Read, expected: Digest) -> Result<usize, AccountsFileError> {
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, HashingReader(file, Sha256::new()));
+    let (mut size_bytes, mut row_count) = (0, 0);
+    for line in 1.. {
+        let length = (&mut reader).take(MAX_LINE_BYTES + 1).skip_until(b'\n')?;
+        size_bytes += length as u64;
+        row_count += usize::from(length >= MIN_ROW_BYTES);
+        match length as u64 {
+            0 => break,
+            _ if size_bytes > MAX_FILE_BYTES => return Err(AccountsFileError::TooLarge),
+            1..=MAX_LINE_BYTES => {}
+            _ => return Err(AccountsFileError::LongLine(line)),
+        }
+    }
+    reader.into_inner().check_digest(expected)?;
+    Ok(row_count)
+}
+
 /// Checks `contents` against the genesis file and adds its accounts to `ledger`.
 pub(crate) fn open_accounts(
     ledger: &mut Ledger,
     genesis: &Genesis,
-    contents: Option<&[u8]>,
+    contents: Option<impl Read + Seek>,
 ) -> Result<(), AccountsFileError> {
-    let (contents, expected) = match (contents, genesis.accounts_sha256) {
+    let (mut contents, expected) = match (contents, genesis.accounts_sha256) {
         (None, None) => return Ok(()),
         (None, Some(expected)) => return Err(AccountsFileError::Missing(expected)),
         (Some(_), None) => return Err(AccountsFileError::NotPinned),
         (Some(contents), Some(expected)) => (contents, expected),
     };
-    let actual = compute_sha256(contents);
-    if actual != expected {
-        return Err(AccountsFileError::DigestMismatch { actual, expected });
+    if contents.seek(io::SeekFrom::End(0))? > MAX_FILE_BYTES {
+        return Err(AccountsFileError::TooLarge);
     }
-    let line_count = contents.iter().filter(|&&byte| byte == b'\n').count();
-    ledger.reserve_accounts(line_count.min(contents.len() / MIN_ROW_BYTES));
+    contents.rewind()?;
+    ledger.reserve_accounts(count_rows(&mut contents, expected)?);
+    contents.rewind()?;
 
     let members = genesis
         .validators
@@ -137,19 +186,34 @@ pub(crate) fn open_accounts(
         .map(|validator| validator.name.as_str())
         .zip(0..)
         .collect();
-    let mut reader = csv::Reader::from_reader(contents);
+    // The limit is renewed for each record, since an unclosed quote joins any number of lines.
+    let max_record_bytes = MAX_LINE_BYTES + BUFFER_BYTES as u64;
+    let mut seed_reader = HashingReader(contents, salts::create_seed_hasher());
+    let source = HashingReader(&mut seed_reader, Sha256::new()).take(max_record_bytes);
+    let mut reader = csv::Reader::from_reader(source);
     let column_indexes = find_columns(reader.headers().map_err(AccountsFileError::Syntax)?)?;
     let mut record = StringRecord::new();
-    while reader
-        .read_record(&mut record)
-        .map_err(AccountsFileError::Syntax)?
-    {
+    loop {
+        reader.get_mut().set_limit(max_record_bytes);
+        let line = reader.position().line();
+        let has_record = reader.read_record(&mut record);
+        if reader.get_ref().limit() == 0 {
+            return Err(AccountsFileError::LongLine(line));
+        }
+        if !has_record.map_err(AccountsFileError::Syntax)? {
+            break;
+        }
         let fields = column_indexes.map(|index| record[index].trim());
         if fields.iter().any(|field| !field.is_empty()) {
             let line = record.position().map_or(0, csv::Position::line);
             open_account(ledger, genesis, &members, fields)
                 .map_err(|reason| AccountsFileError::Row { line, reason })?;
         }
+    }
+    // The file may have changed since its rows were counted.
+    reader.into_inner().into_inner().check_digest(expected)?;
+    if ledger.get_directory().is_some() {
+        salts::salt_opening_accounts(ledger, seed_reader.1);
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use vatrena_types::{
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::members::{self, Members};
-use crate::{AccountIndex, AccountState, operations, salts};
+use crate::{AccountIndex, AccountState, operations};
 
 /// The accounts of this many transactions fit the L1 cache.
 const PREFETCH_TRANSACTIONS: usize = 32;
@@ -58,6 +58,14 @@ impl Ledger {
         genesis: &Genesis,
         accounts_file: Option<&[u8]>,
     ) -> Result<Self, AccountsFileError> {
+        Self::read_genesis(genesis, accounts_file.map(std::io::Cursor::new))
+    }
+
+    /// Like [`Self::create_genesis`], but reads `accounts_file` in constant memory.
+    pub fn read_genesis(
+        genesis: &Genesis,
+        accounts_file: Option<impl std::io::Read + std::io::Seek>,
+    ) -> Result<Self, AccountsFileError> {
         let members = genesis
             .validators
             .iter()
@@ -85,9 +93,6 @@ impl Ledger {
             members::adopt_directory(&mut ledger, &directory);
         }
         accounts_file::open_accounts(&mut ledger, genesis, accounts_file)?;
-        if let Some(contents) = accounts_file.filter(|_| ledger.get_directory().is_some()) {
-            salts::salt_opening_accounts(&mut ledger, contents);
-        }
         ledger.changed_bitmap.fill(0);
         Ok(ledger)
     }

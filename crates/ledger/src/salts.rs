@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use sha2::{Digest as _, Sha256};
 use vatrena_types::{AccountStatus, Digest, Transaction};
 
 use crate::{AccountIndex, Ledger};
@@ -14,9 +15,15 @@ const SALT_DOMAIN: &str = "vatrena/2/salt";
 /// Bounds the memory of hashing many accounts.
 const GROUP_ACCOUNT_COUNT: usize = 4_096;
 
-/// Salts the customers at height 0. The genesis file has only the plain SHA-256 of `accounts_file`.
-pub(crate) fn salt_opening_accounts(ledger: &mut Ledger, accounts_file: &[u8]) {
-    let seed = Digest::hash_bytes(SEED_DOMAIN, accounts_file);
+/// Returns a hasher that computes [`Digest::hash_bytes`] under the seed's domain, for a stream.
+pub(crate) fn create_seed_hasher() -> Sha256 {
+    Sha256::new_with_prefix([SEED_DOMAIN.len() as u8]).chain_update(SEED_DOMAIN)
+}
+
+/// Salts the customers at height 0. `seed_hasher` has read the accounts file, of which the genesis file
+/// has only the plain SHA-256.
+pub(crate) fn salt_opening_accounts(ledger: &mut Ledger, seed_hasher: Sha256) {
+    let seed = Digest(seed_hasher.finalize().into());
     salt_accounts(ledger, 0..ledger.get_accounts().len(), seed);
 }
 
@@ -47,5 +54,16 @@ fn salt_accounts(ledger: &mut Ledger, indexes: Range<usize>, seed: Digest) {
                 salt: std::array::from_fn(|index| digest[index]),
             };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn streamed_seed_equals_the_digest_of_the_bytes() {
+        let seed = Digest(create_seed_hasher().chain_update(b"rows").finalize().into());
+        assert_eq!(seed, Digest::hash_bytes(SEED_DOMAIN, b"rows"));
     }
 }

@@ -41,6 +41,10 @@ pub struct NodeConfig {
     pub batch_cache_mib: usize,
     /// The size at which a batch segment is sealed, and can then be archived.
     pub segment_mib: u32,
+    /// The rate at which the background scan reads the stored files.
+    pub scan_mib_s: u64,
+    /// The time between the end of one pass of the scan and the start of the next.
+    pub scan_interval_s: u64,
     /// The threads that serve client connections. Each payment costs them 25 to 120 µs, the
     /// less the busier they are.
     pub api_threads: usize,
@@ -79,6 +83,8 @@ impl Default for NodeConfig {
             acknowledgement_delay_ms: 30,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
+            scan_mib_s: 16,
+            scan_interval_s: 600,
             api_threads: 4,
             anonymous_access: false,
             member_quota_mib_s: 64,
@@ -151,6 +157,8 @@ impl NodeConfig {
                 1 << 20,
             ),
             ("api_buffer_mib", self.api_buffer_mib as u64, 1 << 20),
+            ("scan_mib_s", self.scan_mib_s, 1 << 14),
+            ("scan_interval_s", self.scan_interval_s, 1 << 25),
             ("segment_mib", self.segment_mib.into(), 2_048),
             ("batch_cache_mib", self.batch_cache_mib as u64, 1 << 20),
         ] {

@@ -13,6 +13,7 @@ mod identity;
 pub mod key_file;
 mod node;
 pub mod operator;
+pub mod scan;
 pub mod setup;
 pub mod signals;
 pub mod status;

@@ -19,7 +19,7 @@ use crate::{
     wiring::{Stores, start_subsystems},
 };
 
-const CHAIN_ID_FILE_VERSION: u32 = 1;
+pub(crate) const CHAIN_ID_FILE_VERSION: u32 = 1;
 
 /// A running validator or follower.
 pub struct Node {

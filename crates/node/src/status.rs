@@ -82,6 +82,9 @@ pub struct Status {
     pub api: Arc<vatrena_api::ApiMetrics>,
     pub stages: Arc<crate::stages::StageLatencies>,
 
+    // Scan threads.
+    pub scan: Mutex<crate::scan::ScanReport>,
+
     // Execution thread.
     pub executed_height: Gauge,
     pub executed_timestamp_ms: Gauge,

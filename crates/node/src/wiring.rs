@@ -18,6 +18,7 @@ use crate::{
     finality::FinalityPublisher,
     identity::Identity,
     operator::{self, OperatorContext},
+    scan::{self, ScanContext},
     status::Status,
 };
 
@@ -182,6 +183,15 @@ pub(crate) fn start_subsystems(
             chain: to_chain,
         },
     )?;
+    scan::start_threads(ScanContext {
+        supervisor: supervisor.clone(),
+        directory: directory.clone(),
+        config: config.clone(),
+        chain_id: committee.get_chain_id(),
+        log: log.clone(),
+        settlements: settlements.clone(),
+        status: status.clone(),
+    })?;
     let api_context = ApiContext {
         supervisor: supervisor.clone(),
         config: ApiConfig {

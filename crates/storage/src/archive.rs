@@ -5,22 +5,46 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
-use crate::SEGMENT_DIRECTORY;
+use crc_fast::{CrcAlgorithm, Digest};
+
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{create_directory, replace_file, sync_directory};
+use crate::files::{create_directory, evict_pages, replace_file};
 use crate::record_log::RecordReader;
+use crate::restart_set::RestartSet;
+use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 
 const COMPARISON_BUFFER_BYTES: u64 = 1 << 20;
 
 /// A sealed segment that is still in its store's directory.
 #[derive(Clone, Debug)]
 pub struct SealedSegment {
+    pub number: u32,
     pub path: PathBuf,
     pub size_bytes: u64,
+}
+
+/// The sealed segments that are not archived, oldest first.
+#[derive(Debug)]
+pub struct ArchivePlan {
+    pub segments: Vec<SealedSegment>,
+    /// The number of further segments that stay because a restart would read them.
+    pub required_count: usize,
+}
+
+/// Selects the batch segments to archive: neither the newest `keep_count` sealed ones, nor any that
+/// a restart would read. The node may be running.
+pub fn plan_archive(node: &NodeDirectory, keep_count: usize) -> Result<ArchivePlan> {
+    let mut segments = list_sealed_segments(&node.get_batches_directory(), keep_count)?;
+    let (sealed_count, restart_set) = (segments.len(), RestartSet::read_directory(node)?);
+    segments.retain(|segment| !restart_set.contains_segment(segment.number));
+    Ok(ArchivePlan {
+        required_count: sealed_count - segments.len(),
+        segments,
+    })
 }
 
 /// Lists the sealed segments of the store in `directory` that are not archived, oldest first,
@@ -30,10 +54,12 @@ pub fn list_sealed_segments(directory: &Path, keep_count: usize) -> Result<Vec<S
     let mut numbers = files.list_numbers()?;
     numbers.truncate(numbers.len().saturating_sub(keep_count.saturating_add(1)));
     let mut segments = Vec::new();
-    for path in numbers.into_iter().map(|number| files.get_path(number)) {
+    for number in numbers {
+        let path = files.get_path(number);
         let metadata = path.symlink_metadata().with_path("inspect", &path)?;
         if metadata.is_file() {
             segments.push(SealedSegment {
+                number,
                 path,
                 size_bytes: metadata.len(),
             });
@@ -55,45 +81,65 @@ pub fn list_unavailable_archives(directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(newest_targets.into_keys().collect())
 }
 
+/// Fails if the store in `directory` has segments in `archive_directory` and the archive is not there.
+/// New copies would then fill the mount point's own file system, and be hidden by the next mount.
+pub fn check_archive_mounted(directory: &Path, archive_directory: &Path) -> Result<()> {
+    let files = RecordReader::new(&directory.join(SEGMENT_DIRECTORY)).files;
+    let archive_directory = resolve_existing_prefix(archive_directory)?;
+    let newest_number = files.list_numbers()?.into_iter().rfind(|&number| {
+        fs::read_link(files.get_path(number))
+            .is_ok_and(|target| target.parent() == Some(&archive_directory))
+    });
+    match newest_number.map(|number| files.open_file(number)) {
+        Some(Err(error)) if !error.is_corruption() => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the canonical form of `path`, whose last components need not exist.
+fn resolve_existing_prefix(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path).with_path("resolve", path)?;
+    let resolved = path.ancestors().find_map(|ancestor| {
+        let suffix = path.strip_prefix(ancestor).ok()?;
+        Some(ancestor.canonicalize().ok()?.join(suffix))
+    });
+    Ok(resolved.unwrap_or(path))
+}
+
 /// Copies `segment` into `archive_directory`, compares the copy, and replaces the segment with a
-/// link to it. It can be repeated after a crash, and never overwrites a file in the archive.
+/// link to it. It can be repeated after a crash or a full disk.
+///
+/// The copy is named by number and content, so the segments of another node or of an earlier disk
+/// never collide with it, and a file of that name with other content is a damaged copy.
 pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Result<()> {
     create_directory(archive_directory)?;
     let archive_directory = archive_directory
         .canonicalize()
         .with_path("resolve", archive_directory)?;
-    let target = archive_directory.join(segment.path.file_name().unwrap_or_default());
-    if target
-        == segment
-            .path
-            .canonicalize()
-            .with_path("resolve", &segment.path)?
-    {
-        return Err(StorageError::ArchiveConflict {
-            path: segment.path.clone(),
-            target,
-        });
-    }
-    if !target.try_exists().with_path("inspect", &target)? {
-        replace_file(&target, |temporary_path| {
-            fs::copy(&segment.path, temporary_path)
-                .with_path("copy a segment to", temporary_path)?;
-            File::open(temporary_path)
-                .and_then(|file| file.sync_all())
-                .with_path("sync", temporary_path)
-        })?;
-    }
-    if !compare_files(&segment.path, &target)? {
-        return Err(StorageError::ArchiveConflict {
-            path: segment.path.clone(),
-            target,
-        });
-    }
-    // An interrupted earlier run may have renamed the copy without syncing the directory.
-    sync_directory(&archive_directory)?;
+    let checksum = compute_checksum(&segment.path).with_path("read", &segment.path)?;
+    let target = archive_directory.join(format!("{:010}-{checksum:016x}.segment", segment.number));
+    replace_file(&target, |temporary_path| {
+        fs::copy(&segment.path, temporary_path).with_path("copy a segment to", temporary_path)?;
+        let copy = File::open(temporary_path).with_path("open", temporary_path)?;
+        copy.sync_all().with_path("sync", temporary_path)?;
+        // The comparison must read the archive's disk, and must not leave the copy in the cache.
+        evict_pages(&copy);
+        let is_equal = compare_files(&segment.path, temporary_path)?;
+        evict_pages(&copy);
+        is_equal.then_some(()).ok_or_else(|| {
+            StorageError::new_corrupt(temporary_path, "the copy differs from the segment")
+        })
+    })?;
     replace_file(&segment.path, |link_path| {
         symlink(&target, link_path).with_path("create link", link_path)
     })
+}
+
+fn compute_checksum(path: &Path) -> io::Result<u64> {
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    let mut reader = BufReader::with_capacity(COMPARISON_BUFFER_BYTES as usize, File::open(path)?);
+    io::copy(&mut reader, &mut digest)?;
+    Ok(digest.finalize())
 }
 
 /// Returns true if the files have the same contents.

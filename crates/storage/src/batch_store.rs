@@ -19,7 +19,8 @@ use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
 use crate::index::LocationIndex;
 use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
-use crate::{CHECKPOINT_FILE, SEGMENT_DIRECTORY};
+use crate::restart_set::RestartSet;
+use crate::{CHECKPOINT_FILE, DirectReader, SEGMENT_DIRECTORY};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -74,7 +75,8 @@ impl BatchStore {
         segment_bytes: u32,
     ) -> Result<(BatchWriter, BatchReader, Recovered)> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
-        let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
+        let (shared, mut recovered, replay_from) =
+            Shared::load_checkpoint(directory, lane_count, true)?;
         let (log, _) = RecordLog::open(
             &directory.join(SEGMENT_DIRECTORY),
             segment_bytes,
@@ -115,7 +117,8 @@ impl BatchStore {
     /// Opens the store of a stopped node without modifying any file.
     pub fn open_read_only(directory: &Path, lane_count: usize) -> Result<(BatchReader, Recovered)> {
         let lock = Arc::new(DirectoryLock::acquire_shared(directory)?);
-        let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
+        let (shared, mut recovered, replay_from) =
+            Shared::load_checkpoint(directory, lane_count, false)?;
         shared
             .records
             .scan_records(replay_from, |location, record| {
@@ -131,6 +134,33 @@ impl BatchStore {
     }
 }
 
+/// Returns the segments that the store in `directory` reads when it opens, and those of the ordered
+/// batches above `executed_lane_heights`.
+pub(crate) fn read_restart_set(
+    directory: &Path,
+    executed_lane_heights: &[u64],
+) -> Result<RestartSet> {
+    let path = directory.join(CHECKPOINT_FILE);
+    let Some(checkpoint) = read_checkpoint::<Checkpoint>(&path, CHECKPOINT_VERSION)? else {
+        return Ok(RestartSet::ALL);
+    };
+    let index = LocationIndex::new(directory, checkpoint.lane_heights.len());
+    let pending = checkpoint.pending.iter();
+    let mut numbers: BTreeSet<_> = pending
+        .map(|batch| batch.location.position.segment)
+        .collect();
+    let ranges = executed_lane_heights.iter().zip(&checkpoint.lane_heights);
+    for (lane, (&executed_height, &assembled_height)) in ranges.enumerate() {
+        for height in executed_height + 1..=assembled_height {
+            numbers.insert(index.get_entry(lane, height)?.position.segment);
+        }
+    }
+    Ok(RestartSet {
+        first_scanned: checkpoint.replay_from.segment,
+        numbers,
+    })
+}
+
 #[derive(Debug)]
 struct Shared {
     directory: PathBuf,
@@ -141,7 +171,12 @@ struct Shared {
 }
 
 impl Shared {
-    fn load_checkpoint(directory: &Path, lane_count: usize) -> Result<(Self, Recovered, Position)> {
+    /// If `skips_unavailable`, a pending batch in an unavailable archive counts as lost.
+    fn load_checkpoint(
+        directory: &Path,
+        lane_count: usize,
+        skips_unavailable: bool,
+    ) -> Result<(Self, Recovered, Position)> {
         let path = directory.join(CHECKPOINT_FILE);
         let index = LocationIndex::new(directory, lane_count);
         let create_empty = || Checkpoint {
@@ -188,8 +223,11 @@ impl Shared {
         {
             match shared.records.read_record(location) {
                 Ok(record) => shared.recover_batch(&mut recovered, location, &record)?,
-                Err(error) if error.is_corruption() => {
-                    tracing::warn!(lane, height, %error, "dropping a corrupt pending batch");
+                Err(error)
+                    if error.is_corruption()
+                        || skips_unavailable && error.is_archive_unavailable() =>
+                {
+                    tracing::warn!(lane, height, %error, "dropping an unreadable pending batch");
                 }
                 Err(error) => return Err(error),
             }
@@ -364,6 +402,20 @@ impl BatchReader {
         self.shared
             .index
             .insert_entry(lane.into(), lane_height, location);
+    }
+
+    /// Returns whether the disk has the ordered batch and its index entry intact. If not,
+    /// [`Self::read_ordered`] reads the disk too, and tells what is wrong.
+    pub fn verify_ordered(
+        &self,
+        reader: &mut DirectReader,
+        lane: ValidatorIndex,
+        lane_height: u64,
+    ) -> bool {
+        let Shared { index, records, .. } = &*self.shared;
+        reader
+            .read_indexed(index, records, (lane.into(), lane_height))
+            .is_some()
     }
 
     /// Returns the encoded batch at `location`, or [`StorageError::Corrupt`].

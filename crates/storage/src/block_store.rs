@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use vatrena_types::{FinalizedBlock, HeightSet, decode, encode};
 
+use crate::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::height_store::HeightStore;
 
@@ -86,6 +87,39 @@ impl BlockStore {
                 format!("height {height}: {error}"),
             )
         })
+    }
+
+    /// Returns the block at `height` as the disk has it. A damaged one is an error: it is written again
+    /// at once if memory has it, and is otherwise listed by [`Self::get_corrupt_heights`].
+    pub fn verify_block(
+        &self,
+        reader: &mut DirectReader,
+        height: u64,
+    ) -> Result<Option<FinalizedBlock>> {
+        let store = &self.0.store;
+        let bytes = store.read_direct(reader, height);
+        if let Some(block) = bytes.and_then(|bytes| decode(&bytes).ok()) {
+            return Ok(Some(block));
+        }
+        if let Err(error) = store.get_record(height) {
+            self.rewrite_cached(height)?;
+            return Err(error);
+        }
+        self.get_block(height)
+    }
+
+    /// [`Self::put_block`] would compare a peer's copy with the cached block, and not store it.
+    fn rewrite_cached(&self, height: u64) -> Result<()> {
+        let _guard = self.0.put_mutex.lock();
+        let block = self.0.recent_blocks.lock().get(&height).cloned();
+        block.map_or(Ok(()), |block| {
+            self.0.store.put_record(height, &encode(&block))
+        })
+    }
+
+    /// See [`HeightStore::repair_checkpoint`].
+    pub fn repair_checkpoint(&self) -> Result<bool> {
+        self.0.store.repair_checkpoint()
     }
 
     /// Makes every block stored before this call durable. It blocks neither reads nor writes.

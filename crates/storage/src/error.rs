@@ -55,14 +55,13 @@ pub enum StorageError {
     /// Another process, or another handle in this one, has the directory open.
     #[error("{path} is locked by another process; stop the node that uses it")]
     Locked { path: PathBuf },
-    /// An archived segment's symbolic link has no target.
-    #[error("{path} is archived at {target}, which does not exist; mount the archive")]
-    ArchiveUnavailable { path: PathBuf, target: PathBuf },
-    /// The archive already has another file, or the segment itself, under the segment's name.
-    #[error(
-        "cannot archive {path}: {target} exists and is not a copy of it; use a separate archive directory for each node"
-    )]
-    ArchiveConflict { path: PathBuf, target: PathBuf },
+    /// An archived segment's symbolic link cannot be followed.
+    #[error("{path} is archived at {target}, which cannot be read: {cause}; mount the archive")]
+    ArchiveUnavailable {
+        path: PathBuf,
+        target: PathBuf,
+        cause: Arc<io::Error>,
+    },
     /// The payload exceeds [`MAX_RECORD_BYTES`](crate::MAX_RECORD_BYTES).
     #[error(
         "record of {size_bytes} bytes exceeds the limit of {} bytes",
@@ -80,12 +79,49 @@ impl StorageError {
         matches!(self, Self::Corrupt { .. })
     }
 
+    /// Returns true if the data is in an archive that is not mounted or does not work.
+    pub fn is_archive_unavailable(&self) -> bool {
+        matches!(self, Self::ArchiveUnavailable { .. })
+    }
+
+    /// Classifies the failure to open or read the numbered file at `path`, which may be archived.
+    pub(crate) fn from_failed_read(path: &Path, cause: io::Error) -> Self {
+        let is_missing = cause.kind() == ErrorKind::NotFound;
+        let (path, cause) = (path.to_owned(), Arc::new(cause));
+        match std::fs::read_link(&path) {
+            Ok(target) if !(is_missing && has_sibling_segment(&target)) => {
+                Self::ArchiveUnavailable {
+                    path,
+                    target,
+                    cause,
+                }
+            }
+            _ if is_missing => Self::new_corrupt(&path, "the file is missing"),
+            _ if cause.raw_os_error() == Some(libc::EIO) => {
+                Self::new_corrupt(&path, cause.to_string())
+            }
+            _ => Self::Io {
+                operation: "read",
+                path,
+                cause,
+            },
+        }
+    }
+
     pub(crate) fn new_corrupt(path: &Path, reason: impl Into<String>) -> Self {
         Self::Corrupt {
             path: path.to_owned(),
             reason: reason.into(),
         }
     }
+}
+
+/// Distinguishes a file that a mounted archive has lost from an archive that is not mounted.
+fn has_sibling_segment(target: &Path) -> bool {
+    let entries = target.parent().and_then(|parent| parent.read_dir().ok());
+    entries.into_iter().flatten().flatten().any(|entry| {
+        entry.path().extension() == Some(crate::record_log::SEGMENT_EXTENSION.as_ref())
+    })
 }
 
 /// Adds the operation and the path to an [`io::Error`].

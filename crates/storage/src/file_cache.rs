@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -82,15 +81,9 @@ impl FileCache {
             return Ok(open.file.clone());
         }
         let path = self.get_path(number);
-        let file = match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                return Err(match fs::read_link(&path) {
-                    Ok(target) => StorageError::ArchiveUnavailable { path, target },
-                    Err(_) => StorageError::new_corrupt(&path, "the file is missing"),
-                });
-            }
-            file => Arc::new(file.with_path("open", &path)?),
-        };
+        let file =
+            File::open(&path).map_err(|cause| StorageError::from_failed_read(&path, cause))?;
+        let file = Arc::new(file);
         let mut open_files = self.open_files.lock();
         if open_files.len() == MAX_OPEN_FILES {
             open_files.pop_front();

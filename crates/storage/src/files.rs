@@ -37,6 +37,13 @@ pub(crate) fn discard_cached_pages(file: &File, path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Advises the kernel to drop the clean cached pages of the file at `path`, if it can be opened.
+pub(crate) fn evict_file(path: &Path) {
+    if let Ok(file) = File::open(path) {
+        evict_pages(&file);
+    }
+}
+
 /// Advises the kernel to drop the clean cached pages of `file`.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub(crate) fn evict_pages(file: &File) {

@@ -125,6 +125,21 @@ impl FinalizedLog {
         }
     }
 
+    /// Like [`Self::read_batch`], for a batch without which the node cannot proceed. If its archive is
+    /// unavailable, it is fetched from peers. A client's read never causes that, since it could fill the disk.
+    pub fn read_required_batch(
+        &self,
+        lane: ValidatorIndex,
+        height: u64,
+    ) -> Result<Arc<Batch>, LogError> {
+        self.read_batch(lane, height).map_err(|error| match error {
+            LogError::Storage(error) if error.is_archive_unavailable() => {
+                self.request_repair(lane, height)
+            }
+            error => error,
+        })
+    }
+
     /// Returns the encoding of [`FinalizedLog::read_batch`], without parsing or hashing it.
     pub fn read_batch_bytes(&self, lane: ValidatorIndex, height: u64) -> Result<Bytes, LogError> {
         let cached = self.cache.lock().get_ordered((lane, height));
@@ -142,7 +157,8 @@ impl FinalizedLog {
         }
     }
 
-    fn request_repair(&self, lane: ValidatorIndex, height: u64) -> LogError {
+    /// Has the batch fetched from peers if its stored copy is unreadable.
+    pub fn request_repair(&self, lane: ValidatorIndex, height: u64) -> LogError {
         let mut corrupt_batches = self.corrupt_batches.lock();
         if corrupt_batches.len() < MAX_PENDING_REPAIRS {
             corrupt_batches.insert((lane, height));

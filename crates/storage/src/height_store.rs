@@ -9,10 +9,12 @@ use parking_lot::{Mutex, MutexGuard};
 use vatrena_types::HeightSet;
 
 use crate::error::{Result, StorageError};
-use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
+use crate::files::{
+    DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
+};
 use crate::index::LocationIndex;
 use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
-use crate::{CHECKPOINT_FILE, SEGMENT_DIRECTORY};
+use crate::{CHECKPOINT_FILE, DirectReader, SEGMENT_DIRECTORY};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -44,14 +46,14 @@ pub struct HeightStore {
     heights: Mutex<HeightSet>,
     corrupt_heights: Mutex<BTreeSet<u64>>,
     checkpoint_mutex: Mutex<()>,
-    _lock: DirectoryLock,
+    _lock: Option<DirectoryLock>,
 }
 
 impl HeightStore {
     /// Opens or creates the store. A missing or damaged index is rebuilt from the segments.
     pub fn open(directory: &Path) -> Result<Self> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
-        let (mut store, replay_from) = Self::load_checkpoint(directory, lock)?;
+        let (mut store, replay_from) = Self::load_checkpoint(directory, Some(lock))?;
         let (log, _) = RecordLog::open(
             &directory.join(SEGMENT_DIRECTORY),
             DEFAULT_SEGMENT_BYTES,
@@ -64,7 +66,15 @@ impl HeightStore {
 
     /// Opens the store of a stopped node without modifying any file.
     pub fn open_read_only(directory: &Path) -> Result<Self> {
-        let lock = DirectoryLock::acquire_shared(directory)?;
+        Self::scan_tail(directory, Some(DirectoryLock::acquire_shared(directory)?))
+    }
+
+    /// Opens a read-only view of the values that a possibly running node has stored so far.
+    pub(crate) fn open_unlocked(directory: &Path) -> Result<Self> {
+        Self::scan_tail(directory, None)
+    }
+
+    fn scan_tail(directory: &Path, lock: Option<DirectoryLock>) -> Result<Self> {
         let (store, replay_from) = Self::load_checkpoint(directory, lock)?;
         store.reader.scan_records(replay_from, |location, record| {
             store.replay_record(location, record)
@@ -108,11 +118,38 @@ impl HeightStore {
 
     /// Makes every value stored before this call durable.
     pub fn sync_records(&self) -> Result<()> {
+        self.sync_log(CHECKPOINT_INTERVAL_COUNT)
+    }
+
+    /// Returns whether the disk has the value at `height` and its index entry intact, or no value is
+    /// stored. A corrupt one is listed by [`Self::get_corrupt_heights`].
+    pub fn verify_record(&self, reader: &mut DirectReader, height: u64) -> bool {
+        self.read_direct(reader, height).is_some() || self.get_record(height).is_ok()
+    }
+
+    pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: u64) -> Option<Bytes> {
+        let record = reader.read_indexed(&self.index, &self.reader, (0, height))?;
+        Some(Bytes::from(record).slice(HEIGHT_BYTES..))
+    }
+
+    /// Writes the checkpoint again if it is corrupt, and returns whether it was.
+    pub fn repair_checkpoint(&self) -> Result<bool> {
+        let path = self.directory.join(CHECKPOINT_FILE);
+        evict_file(&path);
+        let is_corrupt = read_checksummed::<Checkpoint>(&path, CHECKPOINT_VERSION).is_err();
+        if is_corrupt {
+            self.sync_log(0)?;
+        }
+        Ok(is_corrupt)
+    }
+
+    /// Syncs the log, and writes a checkpoint if at least `min_unflushed_count` entries await one.
+    fn sync_log(&self, min_unflushed_count: usize) -> Result<()> {
         let _guard = self.checkpoint_mutex.lock();
         let log = self.lock_log()?;
         let (pending_sync, latch) = (log.prepare_sync(), log.get_latch());
         let checkpoint =
-            (self.index.get_unflushed_count() >= CHECKPOINT_INTERVAL_COUNT).then(|| Checkpoint {
+            (self.index.get_unflushed_count() >= min_unflushed_count).then(|| Checkpoint {
                 replay_from: log.get_end(),
                 heights: self.get_heights(),
             });
@@ -154,7 +191,7 @@ impl HeightStore {
         &self.directory
     }
 
-    fn load_checkpoint(directory: &Path, lock: DirectoryLock) -> Result<(Self, Position)> {
+    fn load_checkpoint(directory: &Path, lock: Option<DirectoryLock>) -> Result<(Self, Position)> {
         let index = LocationIndex::new(directory, 1);
         let mut checkpoint: Checkpoint =
             read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?

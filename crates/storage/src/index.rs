@@ -26,13 +26,13 @@ use crate::files::sync_directory;
 use crate::record_log::{Location, Position};
 
 const FORMAT_VERSION: u32 = 1;
-const ENTRY_BYTES: usize = 20;
+pub(crate) const ENTRY_BYTES: usize = 20;
 const PAGE_BYTES: u64 = 4096;
 const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
 const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * 4096;
 
 /// (stream, height)
-type Key = (usize, u64);
+pub(crate) type Key = (usize, u64);
 
 /// Encoded entries for consecutive offsets of one file.
 struct Run {
@@ -42,7 +42,7 @@ struct Run {
 
 #[derive(Debug)]
 pub(crate) struct LocationIndex {
-    files: FileCache,
+    pub(crate) files: FileCache,
     stream_count: usize,
     unflushed: Mutex<BTreeMap<Key, Location>>,
 }
@@ -69,10 +69,14 @@ impl LocationIndex {
         self.unflushed.lock().len()
     }
 
+    pub(crate) fn get_unflushed(&self, key: Key) -> Option<Location> {
+        self.unflushed.lock().get(&key).copied()
+    }
+
     /// Returns the entry, or [`StorageError::Corrupt`] if it is damaged or was never inserted.
     pub(crate) fn get_entry(&self, stream: usize, height: u64) -> Result<Location> {
-        if let Some(location) = self.unflushed.lock().get(&(stream, height)) {
-            return Ok(*location);
+        if let Some(location) = self.get_unflushed((stream, height)) {
+            return Ok(location);
         }
         let (number, offset) = self.get_address((stream, height));
         let mut entry = [0; ENTRY_BYTES];
@@ -82,17 +86,19 @@ impl LocationIndex {
             .read_exact_at(&mut entry, offset)
         {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
-            Err(error) => return Err(error).with_path("read", &self.files.get_path(number)),
+            Err(cause) => {
+                return Err(StorageError::from_failed_read(
+                    &self.files.get_path(number),
+                    cause,
+                ));
+            }
             Ok(()) => {}
         }
-        borsh::from_slice(&entry[..ENTRY_BYTES - 4])
-            .ok()
-            .filter(|location| encode_entry((stream, height), *location) == entry)
-            .ok_or_else(|| {
-                let reason =
-                    format!("the entry for stream {stream}, height {height} fails its checksum");
-                StorageError::new_corrupt(&self.files.get_path(number), reason)
-            })
+        decode_entry((stream, height), &entry).ok_or_else(|| {
+            let reason =
+                format!("the entry for stream {stream}, height {height} fails its checksum");
+            StorageError::new_corrupt(&self.files.get_path(number), reason)
+        })
     }
 
     /// Returns false if a file that holds heights `1..=last_height` of `stream` is missing,
@@ -158,7 +164,7 @@ impl LocationIndex {
     }
 
     /// Returns the number of the entry's file and its offset there.
-    fn get_address(&self, (stream, height): Key) -> (u32, u64) {
+    pub(crate) fn get_address(&self, (stream, height): Key) -> (u32, u64) {
         let number = u32::try_from(height / HEIGHTS_PER_FILE).unwrap_or(u32::MAX);
         let page =
             height % HEIGHTS_PER_FILE / ENTRIES_PER_PAGE * self.stream_count as u64 + stream as u64;
@@ -167,6 +173,12 @@ impl LocationIndex {
             page * PAGE_BYTES + height % ENTRIES_PER_PAGE * ENTRY_BYTES as u64,
         )
     }
+}
+
+pub(crate) fn decode_entry(key: Key, entry: &[u8]) -> Option<Location> {
+    borsh::from_slice(entry.get(..ENTRY_BYTES - 4)?)
+        .ok()
+        .filter(|location| encode_entry(key, *location) == entry)
 }
 
 fn encode_entry((stream, height): Key, location: Location) -> Vec<u8> {

@@ -26,6 +26,7 @@ mod archive;
 mod batch_store;
 mod block_store;
 mod bounded_read;
+mod direct_reader;
 mod error;
 mod file_cache;
 mod files;
@@ -34,6 +35,7 @@ mod height_store;
 mod index;
 mod node_directory;
 mod record_log;
+mod restart_set;
 mod result_store;
 mod segment;
 pub mod sequence_index;
@@ -41,11 +43,13 @@ pub mod snapshot_store;
 mod wal;
 
 pub use archive::{
-    SealedSegment, archive_segment, list_sealed_segments, list_unavailable_archives,
+    ArchivePlan, SealedSegment, archive_segment, check_archive_mounted, list_sealed_segments,
+    list_unavailable_archives, plan_archive,
 };
 pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};
+pub use direct_reader::{DirectReader, lower_io_priority};
 pub use error::{Result, StorageError};
 pub use files::{
     DirectoryLock, create_directory, read_checksummed, sync_directory, write_atomically,

@@ -55,6 +55,11 @@ impl NodeDirectory {
         self.get_data_directory().join("sequence-index")
     }
 
+    /// The directory that holds the positions of the background scan.
+    pub fn get_scan_directory(&self) -> PathBuf {
+        self.get_data_directory().join("scan")
+    }
+
     pub fn get_evidence_directory(&self) -> PathBuf {
         self.get_data_directory().join("evidence")
     }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
-use crate::files::{DirectoryLock, discard_cached_pages, evict_pages, sync_directory};
+use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
@@ -20,7 +20,7 @@ pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
 /// With one more record of the largest size, offsets still fit in 32 bits.
 const MAX_SEGMENT_BYTES: u32 = 2 << 30;
 
-const SEGMENT_EXTENSION: &str = "segment";
+pub(crate) const SEGMENT_EXTENSION: &str = "segment";
 
 /// A byte position in a log. Later records have greater positions.
 #[derive(
@@ -130,7 +130,10 @@ impl RecordLog {
     ) -> Result<(Self, Vec<Damage>)> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
         let reader = RecordReader::new(directory);
-        if let Some(&number) = reader.files.list_numbers()?.last() {
+        let last_number = reader.files.list_numbers()?.last().copied();
+        // An archived segment is last only if the later ones were lost. It is never written again.
+        let writable_number = last_number.filter(|&number| !reader.is_archived(number));
+        if let Some(number) = writable_number {
             discard_cached_pages(
                 &*reader.files.open_file(number)?,
                 &reader.files.get_path(number),
@@ -139,7 +142,8 @@ impl RecordLog {
         let LogScan {
             damage,
             last_segment,
-        } = reader.scan_segments(replay_from, visit)?;
+        } = reader.scan_segments(replay_from, true, visit)?;
+        let last_segment = last_segment.filter(|(number, _)| Some(*number) == writable_number);
         let (segment_number, resumed) = match last_segment {
             Some((number, scan)) => {
                 match SegmentWriter::resume_file(&reader.files.get_path(number), &scan)? {
@@ -147,9 +151,9 @@ impl RecordLog {
                     None => (number + 1, None),
                 }
             }
-            None if replay_from == Position::START => (0, None),
+            None if replay_from == Position::START && last_number.is_none() => (0, None),
             // The segment of `replay_from` is missing. Its number is not reused.
-            None => (replay_from.segment + 1, None),
+            None => (replay_from.segment.max(last_number.unwrap_or(0)) + 1, None),
         };
         let segment = match resumed {
             Some(segment) => segment,
@@ -176,7 +180,7 @@ impl RecordLog {
 
     /// Appends the concatenation of `parts` as one record, without copying them.
     pub fn append_parts(&mut self, parts: &[&[u8]]) -> Result<Location> {
-        if self.segment.end_offset >= u64::from(self.segment_bytes) {
+        if self.segment.end_offset >= u64::from(self.segment_bytes) || self.segment.is_deleted() {
             self.seal_segment()?;
         }
         let extent = self
@@ -289,7 +293,7 @@ impl RecordReader {
             return Ok(payload);
         }
         let path = self.files.get_path(segment);
-        payload.with_path("read", &path)?;
+        payload.map_err(|cause| StorageError::from_failed_read(&path, cause))?;
         let reason = format!("the record of {length} bytes at offset {offset} fails its checksum");
         Err(StorageError::new_corrupt(&path, reason))
     }
@@ -300,12 +304,18 @@ impl RecordReader {
         start: Position,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<Vec<Damage>> {
-        Ok(self.scan_segments(start, visit)?.damage)
+        Ok(self.scan_segments(start, false, visit)?.damage)
     }
 
+    fn is_archived(&self, number: u32) -> bool {
+        self.files.get_path(number).is_symlink()
+    }
+
+    /// If `skips_unavailable`, an archived segment that cannot be opened counts as lost.
     fn scan_segments(
         &self,
         start: Position,
+        skips_unavailable: bool,
         mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<LogScan> {
         let mut numbers = self.files.list_numbers()?;
@@ -315,7 +325,13 @@ impl RecordReader {
             last_segment: None,
         };
         for (index, &number) in numbers.iter().enumerate() {
-            let (file, path) = (self.files.open_file(number)?, self.files.get_path(number));
+            let (file, path) = match self.files.open_file(number) {
+                Err(error) if skips_unavailable && self.is_archived(number) => {
+                    tracing::warn!(%error, "skipping a segment; its batches are fetched from peers");
+                    continue;
+                }
+                file => (file?, self.files.get_path(number)),
+            };
             let start_offset = if number == start.segment {
                 start.offset.into()
             } else {
@@ -340,8 +356,6 @@ impl RecordReader {
 
     /// Advises the kernel to drop the cached pages of `segment`. Failure costs only memory.
     pub(crate) fn evict_segment(&self, segment: u32) {
-        if let Ok(file) = File::open(self.files.get_path(segment)) {
-            evict_pages(&file);
-        }
+        evict_file(&self.files.get_path(segment));
     }
 }

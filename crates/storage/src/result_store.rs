@@ -56,6 +56,10 @@ impl ResultStore {
         })
     }
 
+    pub fn get_height_store(&self) -> &HeightStore {
+        &self.store
+    }
+
     /// Declares the blocks up to the snapshot at `height` certified.
     pub fn resume_after(&self, height: u64) {
         self.certified_height.send_replace(height);

@@ -13,7 +13,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -126,6 +126,11 @@ impl SegmentWriter {
         write_slices(&self.file, &mut slices).with_path("write", &self.path)?;
         self.end_offset += u64::from(record_bytes);
         Ok(extent)
+    }
+
+    /// Returns true if the file has no name any more, so that no reader could find a new record.
+    pub(crate) fn is_deleted(&self) -> bool {
+        (self.file.metadata()).is_ok_and(|metadata| metadata.nlink() == 0) && !self.path.exists()
     }
 
     pub(crate) fn sync_file(&self) -> Result<()> {

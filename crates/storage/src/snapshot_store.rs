@@ -1,25 +1,29 @@
 //! Certified snapshots of the accounts, which bound the replay at start-up.
 //!
-//! A file is a version byte, a state certificate and the accounts. It has no checksum: the loader
-//! verifies the certificate and recomputes the state root, which covers every other byte.
+//! A file is a version byte, a state certificate, the accounts and a CRC-32C. The loader verifies the
+//! certificate and recomputes the state root; the checksum lets the scan do without that.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, BufReader, ErrorKind, Write},
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use vatrena_ledger::{AccountState, Ledger, StateTree};
 use vatrena_types::{Committee, StateCertificate, decode};
 
-use crate::{create_directory, sync_directory};
+use crate::{DirectReader, create_directory, direct_reader::WINDOW_BYTES, sync_directory};
 
-/// Version 2 adds the members' records; a file of version 1 is a valid one without any.
-const FORMAT_VERSION: u8 = 2;
+/// Version 2 adds the members' records; a file of version 1 is a valid one without any. Version 3
+/// adds the checksum.
+const FORMAT_VERSION: u8 = 3;
+const CHECKSUM_BYTES: usize = 4;
 const CURRENT_FILE: &str = "current";
 /// Used if the current snapshot is corrupt.
 const PREVIOUS_FILE: &str = "previous";
@@ -60,8 +64,16 @@ pub fn decode_snapshot(
     committee: &Committee,
     max_height: u64,
 ) -> Result<Snapshot> {
-    let [1..=FORMAT_VERSION, encoding @ ..] = &contents[..] else {
-        bail!("its format version is not between 1 and {FORMAT_VERSION}");
+    let encoding = match (&contents[..], contents.split_last_chunk::<CHECKSUM_BYTES>()) {
+        ([1..FORMAT_VERSION, encoding @ ..], _) => encoding,
+        (_, Some((body @ [FORMAT_VERSION, encoding @ ..], checksum))) => {
+            ensure!(
+                crc32_iscsi(body).to_le_bytes() == *checksum,
+                "it fails its checksum"
+            );
+            encoding
+        }
+        _ => bail!("its format version is not between 1 and {FORMAT_VERSION}"),
     };
     let (certificate, accounts): (Arc<StateCertificate>, Vec<AccountState>) = decode(encoding)?;
     drop(contents);
@@ -88,7 +100,83 @@ pub fn encode_snapshot(certificate: &StateCertificate, accounts: &[AccountState]
     (FORMAT_VERSION, certificate, accounts)
         .serialize(&mut contents)
         .expect("writing to a vector succeeds");
+    contents.extend(crc32_iscsi(&contents).to_le_bytes());
     contents
+}
+
+/// Returns the height of the oldest snapshot, at which a restart may resume, or 0. It verifies nothing.
+pub(crate) fn read_lowest_height(directory: &Path) -> u64 {
+    let read_height = |name| {
+        let mut reader = BufReader::new(File::open(directory.join(name)).ok()?);
+        let (_, certificate) = <(u8, StateCertificate)>::deserialize_reader(&mut reader).ok()?;
+        Some(certificate.statement.height)
+    };
+    let heights = [PREVIOUS_FILE, CURRENT_FILE]
+        .into_iter()
+        .filter_map(read_height);
+    heights.min().unwrap_or(0)
+}
+
+/// What [`verify_snapshots`] found. Unless it is the default, a new snapshot is needed.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct SnapshotFaults {
+    /// The files that failed their checksum. They have been deleted.
+    pub corrupt_count: u64,
+    pub lacks_current: bool,
+    /// A file of an earlier version cannot be verified.
+    pub lacks_checksum: bool,
+}
+
+/// Checks both snapshots on the disk. It stops early once `is_cancelled` returns true.
+pub fn verify_snapshots(
+    directory: &Path,
+    reader: &mut DirectReader,
+    is_cancelled: impl Fn() -> bool,
+) -> SnapshotFaults {
+    let mut faults = SnapshotFaults::default();
+    for name in [CURRENT_FILE, PREVIOUS_FILE] {
+        let path = directory.join(name);
+        // While the file is open, no other file gets its inode.
+        let Ok((metadata, _file)) = File::open(&path).and_then(|file| Ok((file.metadata()?, file)))
+        else {
+            faults.lacks_current |=
+                name == CURRENT_FILE && !directory.join(TEMPORARY_FILE).exists() && !path.exists();
+            continue;
+        };
+        reader.clear_windows();
+        if let Some([1..FORMAT_VERSION]) = reader.read_range(&path, 0, 1).as_deref() {
+            faults.lacks_checksum = true;
+            continue;
+        }
+        let is_intact = verify_checksum(&path, metadata.len(), reader, &is_cancelled).is_some();
+        let is_same_file = || path.metadata().is_ok_and(|now| now.ino() == metadata.ino());
+        if !is_intact && !is_cancelled() && is_same_file() {
+            tracing::warn!(path = %path.display(), "deleting a corrupt snapshot");
+            // If it stays, the next snapshots replace it.
+            _ = fs::remove_file(&path);
+            faults.corrupt_count += 1;
+        }
+    }
+    faults
+}
+
+fn verify_checksum(
+    path: &Path,
+    file_bytes: u64,
+    reader: &mut DirectReader,
+    is_cancelled: impl Fn() -> bool,
+) -> Option<()> {
+    let body_bytes = file_bytes.checked_sub(CHECKSUM_BYTES as u64)?;
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    for offset in (0..body_bytes)
+        .step_by(WINDOW_BYTES)
+        .take_while(|_| !is_cancelled())
+    {
+        let length = (body_bytes - offset).min(WINDOW_BYTES as u64);
+        digest.update(&reader.read_range(path, offset, length as usize)?);
+    }
+    let checksum = reader.read_range(path, body_bytes, CHECKSUM_BYTES)?;
+    (checksum == (digest.finalize() as u32).to_le_bytes()).then_some(())
 }
 
 /// Durably replaces the current snapshot with `contents`. It stops pausing once `is_urgent` returns true.

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use indicatif::HumanBytes;
 use vatrena_node::config::NodeDirectory;
-use vatrena_storage::{DirectoryLock, archive_segment, list_sealed_segments};
+use vatrena_storage::{
+    ArchivePlan, DirectoryLock, archive_segment, check_archive_mounted, plan_archive,
+};
 
 use crate::output::{Exit, create_progress_bar, print_diagnostic, print_line};
 
@@ -15,7 +17,7 @@ pub struct Arguments {
     /// The node's directory; the node may be running
     #[arg(long)]
     dir: PathBuf,
-    /// This node's archive directory, which must stay mounted
+    /// The archive directory; while it is not mounted, the node serves only the rest of the log
     #[arg(long, value_name = "DIRECTORY")]
     to: PathBuf,
     /// The number of newest sealed segments that stay on the node's disk
@@ -27,10 +29,14 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let node_directory = NodeDirectory(arguments.dir);
     let batches_directory = node_directory.get_batches_directory();
     let source_device = get_device(&batches_directory)?;
-    // The node does not use this lock; it excludes a second run of this command.
-    let _lock = DirectoryLock::acquire_exclusive(&batches_directory.join("archive.lock"))
+    // The node locks only the directories below this one. Locking it needs no space on a full disk.
+    let _lock = DirectoryLock::acquire_exclusive(&node_directory.get_data_directory())
         .context("cannot exclude another run of `vatrena archive`")?;
-    let segments = list_sealed_segments(&batches_directory, arguments.keep)?;
+    check_archive_mounted(&batches_directory, &arguments.to)?;
+    let ArchivePlan {
+        segments,
+        required_count,
+    } = plan_archive(&node_directory, arguments.keep)?;
     let progress = create_progress_bar(segments.len() as u64, "segments");
     for segment in progress.wrap_iter(segments.iter()) {
         archive_segment(segment, &arguments.to)?;
@@ -46,6 +52,11 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         HumanBytes(segments.iter().map(|segment| segment.size_bytes).sum()),
         arguments.to.display()
     ))?;
+    if required_count > 0 {
+        print_line(format_args!(
+            "kept {required_count} more segments, which a restart would read; a later run archives them"
+        ))?;
+    }
     Ok(Exit::Success)
 }
 

@@ -152,6 +152,60 @@ impl Cluster {
         );
     }
 
+    #[track_caller]
+    pub fn wait_for_report(
+        &self,
+        name: &str,
+        description: &str,
+        mut condition: impl FnMut(&StatusReport) -> bool,
+    ) -> StatusReport {
+        let mut last_report = LastReport(None);
+        wait_until(&format!("{name} reports {description}"), || {
+            last_report.0 = self.read_status(name);
+            last_report.0.as_ref().is_some_and(&mut condition)
+        });
+        last_report.0.take().unwrap()
+    }
+
+    /// Restarts a node until both snapshots and a run of the sequence index cover every payment so far.
+    pub fn cover_payments(&mut self, name: &str) {
+        self.assert_serves_payments(name);
+        let mut height = self.read_status(name).unwrap().assembled.height;
+        let interval_blocks = self.read_config(name).snapshot_interval_blocks;
+        self.stop_node(name, Signal::TERM);
+        self.edit_config(name, |config| config.snapshot_interval_blocks = 1);
+        self.start_node(name);
+        for _ in 0..2 {
+            let is_newer = |report: &StatusReport| report.snapshot_height > height;
+            height = self
+                .wait_for_report(name, "a snapshot is taken", is_newer)
+                .snapshot_height;
+        }
+        self.stop_node(name, Signal::TERM);
+        self.edit_config(name, |config| {
+            config.snapshot_interval_blocks = interval_blocks
+        });
+        self.start_node(name);
+        wait_until("the sequence index has a run", || {
+            let paths = self.list_files(&format!("{name}/data/sequence-index"));
+            paths
+                .iter()
+                .any(|path| path.extension() == Some("run".as_ref()))
+        });
+    }
+
+    /// Archives every sealed segment of a node whose payments are [covered](Self::cover_payments).
+    pub fn archive_segments(&self, name: &str, archive_directory: &str) {
+        let command = format!("archive --dir {name} --to {archive_directory} --keep 0");
+        wait_until("every sealed segment is archived", || {
+            !self
+                .run_command(&command)
+                .assert_exit(0)
+                .stdout
+                .contains("kept")
+        });
+    }
+
     /// Stops a node and audits its whole log.
     #[track_caller]
     pub fn assert_passes_audit(&mut self, name: &str) {
@@ -167,6 +221,22 @@ impl Cluster {
         paths.sort();
         paths
     }
+}
+
+/// Prints the last report if a wait fails.
+struct LastReport(Option<StatusReport>);
+
+impl Drop for LastReport {
+    fn drop(&mut self) {
+        if let Some(report) = self.0.as_ref().filter(|_| std::thread::panicking()) {
+            eprintln!("last findings: {:#?}", report.findings);
+        }
+    }
+}
+
+pub fn overwrite_range(path: &Path, offset: u64, length: usize) {
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &vec![0x5a; length], offset).unwrap();
 }
 
 impl Drop for Cluster {

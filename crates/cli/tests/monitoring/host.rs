@@ -18,7 +18,8 @@ const NODE: &str = "validator-0";
 fn disk_faults_are_reported() {
     let mut cluster = Cluster::start_healthy(1);
     cluster.send_payments(300);
-    (cluster.run_command("archive --dir validator-0 --to archive --keep 0")).assert_exit(0);
+    cluster.cover_payments(NODE);
+    cluster.archive_segments(NODE, "archive");
     cluster.wait_until_healthy();
     fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
     let report = cluster.wait_for_finding(NODE, Code::ArchiveUnavailable, &[]);

@@ -9,7 +9,7 @@ use vatrena_node::operator::{FindingCode, StatusReport, Verdict};
 use vatrena_types::{Genesis, Parameters};
 
 use crate::harness::cluster::Cluster;
-use crate::harness::{Process, Signal, reserve_ports, wait_until};
+use crate::harness::{Process, Signal, reserve_ports};
 
 /// Large enough for a loaded machine to stay within it.
 pub const DELTA_MS: u64 = 200;
@@ -27,17 +27,6 @@ pub fn create_agent() -> ureq::Agent {
         .timeout_global(Some(REQUEST_TIMEOUT))
         .build()
         .new_agent()
-}
-
-/// Prints the last report if a wait fails.
-struct LastReport(Option<StatusReport>);
-
-impl Drop for LastReport {
-    fn drop(&mut self) {
-        if let Some(report) = self.0.as_ref().filter(|_| std::thread::panicking()) {
-            eprintln!("last findings: {:#?}", report.findings);
-        }
-    }
 }
 
 impl Cluster {
@@ -131,21 +120,6 @@ impl Cluster {
 
     pub fn fetch_status_code(&self, name: &str, path: &str) -> u16 {
         self.fetch_path(name, path).unwrap().0
-    }
-
-    #[track_caller]
-    pub fn wait_for_report(
-        &self,
-        name: &str,
-        description: &str,
-        mut condition: impl FnMut(&StatusReport) -> bool,
-    ) -> StatusReport {
-        let mut last_report = LastReport(None);
-        wait_until(&format!("{name} reports {description}"), || {
-            last_report.0 = self.read_status(name);
-            last_report.0.as_ref().is_some_and(&mut condition)
-        });
-        last_report.0.take().unwrap()
     }
 
     /// Waits until every running node has reported no finding and readiness.

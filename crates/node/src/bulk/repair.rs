@@ -2,6 +2,7 @@
 //!
 //! Damage rarely ends at one record. From each batch that a reader reports, the thread examines
 //! the following blocks, so that a lost segment is fetched in parallel and not one read at a time.
+//! Of an unavailable archive, it requests only the blocks around one that execution needs.
 
 use std::{
     collections::BTreeMap,
@@ -22,6 +23,9 @@ const MAX_REQUESTED_BATCHES: usize = 512;
 const INTACT_RUN_LENGTH: usize = 256;
 /// Bounds the headers read between two checks of the stop signal.
 const MAX_BLOCKS_PER_STEP: usize = 4_096;
+/// Execution reads upwards and the rebuild of the sequence index downwards, so with a batch of an
+/// unavailable archive this many blocks on each side are requested.
+const ARCHIVE_WINDOW_BLOCKS: u64 = 128;
 /// After this long, a batch that is still corrupt may be requested again.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -47,7 +51,7 @@ pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) 
     while !context.is_stopping() {
         std::thread::sleep(STOP_CHECK_INTERVAL);
         repairer.requested.retain(|&position, requested_at| {
-            requested_at.elapsed() < REPAIR_TIMEOUT && is_corrupt(&context.log, position)
+            requested_at.elapsed() < REPAIR_TIMEOUT && is_unreadable(&context.log, position)
         });
         repairer.request_reported();
         repairer.advance_scan();
@@ -60,12 +64,34 @@ impl Repairer<'_> {
         for (lane, lane_height) in log.take_corrupt_batches() {
             if !self.requested.contains_key(&(lane, lane_height))
                 && let Some((next_height, entry)) = find_ordering_block(log, (lane, lane_height))
-                && self.request_corrupt(lane, &entry)
             {
-                self.scan.get_or_insert(Scan {
-                    next_height,
-                    intact_count: 0,
-                });
+                if is_corrupt(log, (lane, lane_height)) {
+                    self.request_batches(lane, &entry, is_corrupt);
+                    self.scan.get_or_insert(Scan {
+                        next_height,
+                        intact_count: 0,
+                    });
+                } else if self.request_batches(lane, &entry, is_unreadable) {
+                    self.request_archive_window(next_height);
+                }
+            }
+        }
+    }
+
+    fn request_archive_window(&mut self, center_height: u64) {
+        let log = &self.context.log;
+        let heights = (0..=ARCHIVE_WINDOW_BLOCKS).flat_map(|distance| {
+            [
+                center_height + distance,
+                center_height.saturating_sub(distance),
+            ]
+        });
+        for block in heights.filter_map(|height| log.get_block(height).ok()?) {
+            if self.requested.len() >= MAX_REQUESTED_BATCHES {
+                return;
+            }
+            for (lane, entry) in block.header.iter_advanced_lanes() {
+                self.request_batches(lane, entry, is_unreadable);
             }
         }
     }
@@ -88,7 +114,7 @@ impl Repairer<'_> {
             };
             for (lane, entry) in block.header.iter_advanced_lanes() {
                 scan.intact_count += entry.batch_count as usize;
-                if self.request_corrupt(lane, entry) {
+                if self.request_batches(lane, entry, is_corrupt) {
                     scan.intact_count = 0;
                 }
             }
@@ -98,12 +124,17 @@ impl Repairer<'_> {
     }
 
     /// Requests the batches of `entry` from its tip, whose digest is known, down to the lowest
-    /// corrupt one. Returns whether there is a corrupt one.
-    fn request_corrupt(&mut self, lane: ValidatorIndex, entry: &LaneEntry) -> bool {
+    /// one for which `needs_copy` holds. Returns whether there is one.
+    fn request_batches(
+        &mut self,
+        lane: ValidatorIndex,
+        entry: &LaneEntry,
+        needs_copy: fn(&FinalizedLog, LanePosition) -> bool,
+    ) -> bool {
         let log = &self.context.log;
         let Some(first_height) = entry
             .get_heights()
-            .find(|&height| is_corrupt(log, (lane, height)))
+            .find(|&height| needs_copy(log, (lane, height)))
         else {
             return false;
         };
@@ -124,6 +155,11 @@ impl Repairer<'_> {
 fn is_corrupt(log: &FinalizedLog, (lane, height): LanePosition) -> bool {
     let result = log.get_batch_reader().read_ordered(lane, height);
     result.is_err_and(|error| error.is_corruption())
+}
+
+fn is_unreadable(log: &FinalizedLog, (lane, height): LanePosition) -> bool {
+    let result = log.get_batch_reader().read_ordered(lane, height);
+    result.is_err_and(|error| error.is_corruption() || error.is_archive_unavailable())
 }
 
 /// Returns the height and the lane entry of the block that orders the batch, or `None` if the batch

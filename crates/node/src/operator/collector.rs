@@ -115,6 +115,7 @@ impl StatusCollector {
                 .list_rates(unix_time_ms.saturating_sub(THROUGHPUT_DELAY_MS)),
             bulk_bytes_sent: status.bulk_bytes_sent.get(),
             bulk_bytes_received: status.bulk_bytes_received.get(),
+            scan: status.scan.lock().clone(),
             unavailable_archives: self.archive_check.list_failures(),
             api: status.api.get_report(),
             queues: context.supervisor.list_queue_statistics(),

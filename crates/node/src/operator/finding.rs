@@ -95,6 +95,7 @@ declare_enumeration! {
         SlowDisk,
         DiskSpace,
         ArchiveUnavailable,
+        DamagedData,
         QueueOverflow,
         ApiFull,
         ClientsRefused,

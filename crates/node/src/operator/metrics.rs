@@ -101,6 +101,11 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("log_bytes", "Ordered bytes stored", Value::Counter(report.assembled_bytes)),
         ("bulk_sent_bytes", "Bytes sent on the bulk plane", Value::Counter(report.bulk_bytes_sent)),
         ("bulk_received_bytes", "Bytes received on the bulk plane", Value::Counter(report.bulk_bytes_received)),
+        ("scan_height", "The block up to which the scan's pass has verified the log", Value::from_integer(report.scan.height)),
+        ("scan_end_height", "The block at which the scan's pass ends", Value::from_integer(report.scan.end_height)),
+        ("scan_passes", "Completed passes of the scan over the log", Value::Counter(report.scan.pass_count)),
+        ("scan_read_bytes", "Bytes that the scan has read", Value::Counter(report.scan.read_bytes)),
+        ("scan_unavailable_batches", "Batches that the pass skipped because their archive is unavailable", Value::from_integer(report.scan.unavailable_batch_count)),
         ("disk_available_bytes", "Free space of the data disk", Value::from_integer(report.disk_available_bytes)),
         ("disk_size_bytes", "Size of the data disk", Value::from_integer(report.disk_total_bytes)),
     ]
@@ -189,6 +194,10 @@ fn list_tables(report: &StatusReport) -> Vec<Vec<Row<'_>>> {
         ])).collect(),
         report.stages.iter().map(|(stage, statistics)| (label("stage", stage), vec![
             ("stage_seconds", "Latency of one stage of a payment's path", Value::Histogram(statistics)),
+        ])).collect(),
+        report.scan.damage.iter().map(|(kind, counts)| (label("kind", kind), vec![
+            ("scan_damage_found", "Damaged records and files that the scan has found", Value::Counter(counts.found_count)),
+            ("scan_damage_unrepaired", "Those that are not repaired yet", Value::from_integer(counts.unrepaired_count)),
         ])).collect(),
         report.queues.iter().map(|queue| (label("queue", &queue.name), vec![
             ("queue_bytes", "Bytes in a queue between two threads", Value::from_integer(queue.queued_bytes)),

@@ -74,6 +74,8 @@ pub struct StatusReport {
     /// The available space below which it is reported.
     pub disk_warning_bytes: u64,
     pub unavailable_archives: Vec<Party>,
+    #[serde(default)]
+    pub scan: crate::scan::ScanReport,
     pub api: ApiReport,
     pub queues: Vec<QueueStatistics>,
     /// Counted since the process started. A stage without samples has no entry.

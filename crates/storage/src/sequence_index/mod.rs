@@ -10,6 +10,7 @@
 mod filter;
 pub mod page;
 pub mod run;
+mod scan;
 #[cfg(test)]
 mod tests;
 mod used_ids;
@@ -29,6 +30,8 @@ use parking_lot::{Condvar, Mutex};
 use vatrena_types::{IdDigest, Transaction};
 
 use self::run::{RUN_EXTENSION, Run, RunCursor, RunWriter};
+pub(crate) use self::scan::read_covered_height;
+pub use self::scan::{ScanPosition, ScanStep};
 
 /// Entries per table: below the 458,752 that fit in 2^19 buckets (13 MiB). Two tables exist at most.
 pub const TABLE_ENTRY_COUNT: usize = 400_000;

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::hint::black_box;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +17,7 @@ use vatrena_types::IdDigest;
 use super::filter::{self, BLOCK_BYTES, Block, FilterEncoder};
 use super::page::{PAGE_BYTES, PageEncoder, decode_page};
 use super::{Entry, IndexError, Key, Position};
+use crate::DirectReader;
 
 pub const RUN_EXTENSION: &str = "run";
 const FORMAT_VERSION: u16 = 2;
@@ -184,6 +185,36 @@ impl Run {
         read_blocks(&self.file, block_index, &mut blocks)
             .then(|| filter::may_contain_key(&blocks[0], key))
             .ok_or_else(|| self.report_corruption())
+    }
+
+    /// Returns the number of pages before the footer, those of the filter included.
+    pub(super) fn count_file_pages(&self) -> u64 {
+        self.footer.count_filter_pages() + self.footer.page_count
+    }
+
+    /// Returns whether the disk has these pages of the file intact, and the footer if it follows them.
+    pub(super) fn verify_pages(&self, page_indexes: Range<u64>, reader: &mut DirectReader) -> bool {
+        let block_count = filter::count_blocks(self.footer.id_count);
+        let is_page_intact = |page_index: u64| {
+            let offset = page_index * PAGE_BYTES as u64;
+            let Some(page) = reader.read_range(&self.path, offset, PAGE_BYTES) else {
+                return false;
+            };
+            if page_index >= self.footer.count_filter_pages() {
+                return page.first_chunk().and_then(decode_page).is_some();
+            }
+            let blocks = page
+                .as_chunks()
+                .0
+                .iter()
+                .zip(offset / BLOCK_BYTES as u64..block_count);
+            blocks
+                .into_iter()
+                .all(|(block, _)| filter::is_block_intact(block))
+        };
+        let ends_file = page_indexes.end == self.count_file_pages();
+        page_indexes.into_iter().all(is_page_intact)
+            && (!ends_file || read_footer(&self.file).is_some())
     }
 
     fn report_corruption(&self) -> IndexError {

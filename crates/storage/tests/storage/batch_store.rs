@@ -224,20 +224,66 @@ fn archived_segments_stay_readable_while_the_archive_is_present() {
 }
 
 #[test]
-fn archiving_never_overwrites_a_file_or_links_a_segment_to_itself() {
+fn archiving_resumes_after_a_crash_at_any_step() {
     let (directory, archive) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     write_store(directory.path());
     let segment = &list_sealed_segments(directory.path(), 0).unwrap()[0];
-    fs::write(
-        get_segment_path(archive.path(), 0),
-        b"another node's segment",
-    )
-    .unwrap();
-    for target in [archive.path(), &directory.path().join("segments")] {
-        assert!(matches!(
-            archive_segment(segment, target),
-            Err(StorageError::ArchiveConflict { .. })
-        ));
-        assert!(!segment.path.is_symlink());
+    let contents = fs::read(&segment.path).unwrap();
+    let foreign_path = get_segment_path(archive.path(), 0);
+    fs::write(&foreign_path, b"an earlier disk's segment").unwrap();
+    archive_segment(segment, archive.path()).unwrap();
+    let target = fs::read_link(&segment.path).unwrap();
+
+    // A partial copy, a complete one, a damaged one, and a link that was not renamed.
+    for (leftover_path, leftover) in [
+        (target.with_added_extension("tmp"), &contents[..100]),
+        (target.clone(), &contents[..]),
+        (target.clone(), &contents[1..]),
+        (segment.path.with_added_extension("tmp"), &[][..]),
+    ] {
+        fs::remove_file(&segment.path).unwrap();
+        fs::write(&segment.path, &contents).unwrap();
+        fs::write(leftover_path, leftover).unwrap();
+        assert_ordered_batches(&open_store(directory.path()).1);
+        archive_segment(segment, archive.path()).unwrap();
+        assert!(segment.path.is_symlink() && fs::read(&segment.path).unwrap() == contents);
+        assert_eq!(fs::read_dir(archive.path()).unwrap().count(), 2);
     }
+    assert_eq!(
+        fs::read(foreign_path).unwrap(),
+        b"an earlier disk's segment"
+    );
+}
+
+#[test]
+fn store_opens_without_its_archive_and_never_appends_to_it() {
+    let (directory, archive_root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let archive = archive_root.path().join("archive");
+    write_store(directory.path());
+    let segments = list_sealed_segments(directory.path(), 0).unwrap();
+    for segment in &segments {
+        archive_segment(segment, &archive).unwrap();
+    }
+    let last = segments.last().unwrap();
+    let segment_directory = directory.path().join("segments");
+    fs::remove_file(get_segment_path(&segment_directory, last.number + 1)).unwrap();
+    fs::rename(&archive, archive_root.path().join("unmounted")).unwrap();
+    for has_checkpoint in [true, false] {
+        if !has_checkpoint {
+            fs::remove_file(directory.path().join("checkpoint")).unwrap();
+        }
+        let (mut writer, ..) = open_store(directory.path());
+        let location = writer.append_batch(&create_batches()[0]).unwrap();
+        assert!(location.position.segment > last.number);
+    }
+}
+
+#[test]
+fn appends_continue_in_a_new_segment_after_the_open_one_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut writer, reader, _) = open_store(directory.path());
+    fs::remove_file(get_segment_path(&directory.path().join("segments"), 0)).unwrap();
+    let batch = &create_batches()[0];
+    let location = writer.append_batch(batch).unwrap();
+    assert_eq!(reader.read_batch(location).unwrap(), batch.get_bytes());
 }

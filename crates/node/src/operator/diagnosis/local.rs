@@ -23,7 +23,26 @@ impl Diagnosis<'_> {
         }
         self.check_queues();
         self.check_disks();
+        self.check_damage();
         self.check_clients();
+    }
+
+    fn check_damage(&mut self) {
+        let kinds = (self.report.scan.damage.iter())
+            .filter(|(_, counts)| counts.unrepaired_count > 0)
+            .map(|(kind, counts)| Party {
+                name: kind.to_string(),
+                detail: format!(
+                    "{} of {} not repaired",
+                    counts.unrepaired_count, counts.found_count
+                ),
+            });
+        let finding = Finding::new_degraded(
+            Code::DamagedData,
+            "The scan has found damaged data on this node's disk that is not repaired yet.",
+            "Check the disk. If this persists, connect the node to a peer that has the data.",
+        );
+        self.add_about(kinds.collect(), finding);
     }
 
     fn check_queues(&mut self) {

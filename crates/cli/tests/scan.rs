@@ -1,0 +1,176 @@
+//! The background scan under real validator processes. No client reads what these tests damage.
+
+mod harness;
+
+use std::fs;
+use std::time::Instant;
+
+use harness::Signal;
+use harness::cluster::{Cluster, overwrite_range};
+use vatrena_node::operator::{FindingCode, StatusReport};
+use vatrena_node::scan::DataKind;
+
+const NODE: &str = "validator-0";
+
+/// Starts a network in which no restart or execution of [`NODE`] reads the stored payments again.
+fn start_cluster(validator_count: u16, payment_count: usize) -> Cluster {
+    let mut cluster = Cluster::create_stopped(validator_count);
+    cluster.edit_config(NODE, |config| config.scan_interval_s = 1);
+    cluster.start_validators();
+    cluster.send_payments(payment_count);
+    cluster.cover_payments(NODE);
+    cluster
+}
+
+fn count_damage(report: &StatusReport) -> u64 {
+    report
+        .scan
+        .damage
+        .values()
+        .map(|counts| counts.found_count)
+        .sum()
+}
+
+#[track_caller]
+fn wait_for_repair(cluster: &Cluster, kind: DataKind, earlier_count: u64) {
+    cluster.wait_for_report(
+        NODE,
+        &format!("damage of kind {kind} is repaired"),
+        |report| {
+            let counts = report.scan.damage[&kind];
+            counts.found_count > earlier_count && counts.unrepaired_count == 0
+        },
+    );
+}
+
+/// Waits until a whole pass has found nothing new, and nothing is unrepaired.
+#[track_caller]
+fn wait_for_clean_pass(cluster: &Cluster) -> StatusReport {
+    let mut start = cluster.wait_for_report(NODE, "the node listens", |_| true);
+    harness::wait_until("a pass finds no damage", || {
+        let report = cluster.read_status(NODE).unwrap();
+        let is_repaired = report
+            .scan
+            .damage
+            .values()
+            .all(|counts| counts.unrepaired_count == 0);
+        let is_clean = is_repaired && count_damage(&report) == count_damage(&start);
+        let has_passed = report.scan.pass_count >= start.scan.pass_count + 2;
+        if !is_clean {
+            start = report;
+        }
+        is_clean && has_passed
+    });
+    start
+}
+
+#[test]
+fn each_kind_of_file_is_repaired_in_a_running_node() {
+    let mut cluster = start_cluster(3, 400);
+    cluster.archive_segments(NODE, "archive");
+    assert_eq!(count_damage(&wait_for_clean_pass(&cluster)), 0);
+
+    let assert_repaired = |kind, damage_file: &dyn Fn()| {
+        let earlier_count = cluster.read_status(NODE).unwrap().scan.damage[&kind].found_count;
+        damage_file();
+        wait_for_repair(&cluster, kind, earlier_count);
+    };
+    let get_path = |name| cluster.get_path(format!("{NODE}/data/{name}"));
+    let archived = cluster.list_files("archive");
+    assert_repaired(DataKind::Batch, &|| {
+        overwrite_range(&archived[0], 300_000, 1)
+    });
+    assert_repaired(DataKind::Batch, &|| fs::remove_file(&archived[1]).unwrap());
+    let run_path = &cluster.list_files("validator-0/data/sequence-index")[0];
+    assert_repaired(DataKind::SequenceIndex, &|| overwrite_range(run_path, 8, 8));
+    // Repairing a checkpoint also writes that store's index.
+    for name in ["blocks/checkpoint", "results/checkpoint", "chain-id"] {
+        assert_repaired(DataKind::Metadata, &|| {
+            fs::write(get_path(name), "damaged").unwrap()
+        });
+    }
+    for (kind, name, offset, length) in [
+        (
+            DataKind::Header,
+            "blocks/segments/0000000000.segment",
+            50,
+            8,
+        ),
+        (DataKind::Header, "blocks/0000000000.index", 40, 8),
+        (
+            DataKind::Results,
+            "results/segments/0000000000.segment",
+            50,
+            8,
+        ),
+        (DataKind::Results, "results/0000000000.index", 40, 8),
+        (
+            DataKind::Batch,
+            "batches/0000000000.index",
+            0,
+            2 * 4096 + 40,
+        ),
+        (DataKind::Snapshot, "snapshots/current", 200, 8),
+        (DataKind::Snapshot, "snapshots/previous", 200, 8),
+    ] {
+        assert_repaired(kind, &|| overwrite_range(&get_path(name), offset, length));
+    }
+    // The newest headers are also in memory.
+    assert_repaired(DataKind::Header, &|| {
+        let height = cluster.read_status(NODE).unwrap().assembled.height;
+        cluster.wait_for_report(NODE, "blocks follow", |report| {
+            report.assembled.height > height + 1
+        });
+        let path = get_path("blocks/segments/0000000000.segment");
+        overwrite_range(&path, path.metadata().unwrap().len() - 8, 8);
+    });
+    wait_for_clean_pass(&cluster);
+    cluster.assert_passes_audit(NODE);
+}
+
+#[test]
+fn damage_in_a_stopped_node_is_reported_until_a_peer_repairs_it() {
+    let mut cluster = start_cluster(3, 400);
+    for name in cluster.list_validators() {
+        cluster.stop_node(&name, Signal::TERM);
+    }
+    let segments = cluster.list_files("validator-0/data/batches/segments");
+    overwrite_range(&segments[0], 300_000, 1);
+    fs::remove_file(&segments[1]).unwrap();
+
+    cluster.start_node(NODE);
+    let report = cluster.wait_for_report(NODE, "the damage is reported", |report| {
+        report.get_finding(FindingCode::DamagedData).is_some() && report.scan.pass_count > 1
+    });
+    let counts = report.scan.damage[&DataKind::Batch];
+    assert!(counts.found_count >= 2 && counts.unrepaired_count == counts.found_count);
+
+    cluster.start_node("validator-1");
+    cluster.start_node("validator-2");
+    let report = wait_for_clean_pass(&cluster);
+    assert_eq!(count_damage(&report), counts.found_count);
+    cluster.assert_passes_audit(NODE);
+}
+
+#[test]
+fn scan_keeps_its_rate_and_resumes_after_a_restart() {
+    let mut cluster = start_cluster(1, 1_500);
+    cluster.stop_node(NODE, Signal::TERM);
+    fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
+    cluster.edit_config(NODE, |config| config.scan_mib_s = 1);
+    let started_at = Instant::now();
+    cluster.start_node(NODE);
+    let report = cluster.wait_for_report(NODE, "the scan advances", |report| {
+        report.scan.read_bytes > 2 << 20 && report.scan.height > 0
+    });
+    let read_mib = report.scan.read_bytes as f64 / f64::from(1 << 20);
+    assert!(read_mib < started_at.elapsed().as_secs_f64() + 0.5);
+
+    cluster.stop_node(NODE, Signal::TERM);
+    cluster.start_node(NODE);
+    cluster.wait_for_report(NODE, "the scan starts", |report| report.scan.end_height > 0);
+    let log = cluster.stop_node(NODE, Signal::TERM);
+    let (_, suffix) = log.split_once("resumes after height ").expect(&log);
+    let height: u64 = suffix.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(height >= report.scan.height);
+}

@@ -1,0 +1,189 @@
+//! The scan of the log: for each height the header, the results and the batches, each through its index.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use vatrena_runtime::STOP_CHECK_INTERVAL;
+use vatrena_storage::{DirectReader, LanePosition};
+use vatrena_types::BlockHeader;
+
+use super::{DataKind, PositionFile, ScanContext};
+
+/// The pass waits while this many records await their repair.
+const MAX_UNREPAIRED_COUNT: usize = 4_096;
+const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
+const RECHECK_COUNT: usize = 128;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Record {
+    Header,
+    Results,
+    Batch(LanePosition),
+}
+
+impl Record {
+    fn get_kind(self) -> DataKind {
+        match self {
+            Self::Header => DataKind::Header,
+            Self::Results => DataKind::Results,
+            Self::Batch(_) => DataKind::Batch,
+        }
+    }
+}
+
+struct LogScan<'a> {
+    context: &'a ScanContext,
+    reader: DirectReader,
+    /// By block height.
+    unrepaired: BTreeSet<(u64, Record)>,
+    /// The members of `unrepaired`, in the order in which they are checked again.
+    rechecks: VecDeque<(u64, Record)>,
+    rechecked_at: Instant,
+}
+
+pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
+    let (mut file, mut height) = PositionFile::open::<u64>(context, "log");
+    if height > 0 {
+        tracing::info!("the scan of the log resumes after height {height}");
+    }
+    let mut scan = LogScan {
+        context,
+        reader,
+        unrepaired: BTreeSet::new(),
+        rechecks: VecDeque::new(),
+        rechecked_at: Instant::now(),
+    };
+    while !context.supervisor.is_stopping() {
+        let stored_height = context.log.get_block_store().get_contiguous_height();
+        let end_height = context.log.get_assembled_height().min(stored_height);
+        scan.reader.clear_windows();
+        context.status.scan.lock().unavailable_batch_count = 0;
+        loop {
+            let mut report = context.status.scan.lock();
+            (report.height, report.end_height) = (height.min(end_height), end_height);
+            if height >= end_height {
+                report.pass_count += 1;
+                height = 0;
+                break;
+            }
+            drop(report);
+            if context.supervisor.is_stopping() {
+                break;
+            }
+            if file.is_save_due() {
+                file.save_position(&scan.get_resume_height(height));
+            }
+            scan.recheck_records();
+            if scan.unrepaired.len() >= MAX_UNREPAIRED_COUNT {
+                std::thread::sleep(STOP_CHECK_INTERVAL);
+            } else {
+                scan.verify_height(height + 1);
+                // A stop may have cut the block short.
+                height += u64::from(!context.supervisor.is_stopping());
+            }
+        }
+        file.save_position(&scan.get_resume_height(height));
+        context.wait_for_next_pass(|| scan.recheck_records());
+    }
+    Ok(())
+}
+
+impl LogScan<'_> {
+    /// A restart forgets the unrepaired records, so the pass resumes below them.
+    fn get_resume_height(&self, height: u64) -> u64 {
+        (self.unrepaired.first()).map_or(height, |(lowest, _)| height.min(lowest - 1))
+    }
+
+    fn verify_height(&mut self, height: u64) {
+        let (results, _) = self.context.settlements.get_stores();
+        if !results
+            .get_height_store()
+            .verify_record(&mut self.reader, height)
+        {
+            self.report_damage(height, Record::Results);
+        }
+        let blocks = self.context.log.get_block_store();
+        match blocks.verify_block(&mut self.reader, height) {
+            Ok(block) => block
+                .iter()
+                .for_each(|block| self.verify_batches(&block.header)),
+            Err(_) => self.report_damage(height, Record::Header),
+        }
+    }
+
+    fn verify_batches(&mut self, header: &BlockHeader) {
+        let batches = self.context.log.get_batch_reader();
+        for (lane, lane_height) in header.iter_batches() {
+            if !self.context.supervisor.is_stopping()
+                && !batches.verify_ordered(&mut self.reader, lane, lane_height)
+                && !self.confirm_batch((lane, lane_height))
+            {
+                self.report_damage(header.height, Record::Batch((lane, lane_height)));
+            }
+        }
+    }
+
+    /// Returns false, and requests the repair, if an ordinary read finds the batch damaged.
+    fn confirm_batch(&self, (lane, lane_height): LanePosition) -> bool {
+        let log = &self.context.log;
+        match log.get_batch_reader().read_ordered(lane, lane_height) {
+            Ok(_) => true,
+            Err(error) if error.is_archive_unavailable() => {
+                self.context.status.scan.lock().unavailable_batch_count += 1;
+                true
+            }
+            Err(_) => {
+                log.request_repair(lane, lane_height);
+                false
+            }
+        }
+    }
+
+    fn report_damage(&mut self, height: u64, record: Record) {
+        if self.unrepaired.is_empty() {
+            tracing::warn!(
+                height,
+                ?record,
+                "the scan found damage, and has it repaired"
+            );
+        }
+        if self.unrepaired.insert((height, record)) {
+            self.rechecks.push_back((height, record));
+            self.context.record_damage(record.get_kind(), 1);
+        }
+    }
+
+    /// Reads some of the unrepaired records as any other reader would, which renews their requests.
+    fn recheck_records(&mut self) {
+        if self.rechecks.is_empty() || self.rechecked_at.elapsed() < RECHECK_INTERVAL {
+            return;
+        }
+        let context = self.context;
+        let count = self.rechecks.len().min(RECHECK_COUNT);
+        for (height, record) in self.rechecks.drain(..count).collect::<Vec<_>>() {
+            let is_repaired = match record {
+                Record::Header => {
+                    let block = context.log.get_block(height).ok().flatten();
+                    block
+                        .inspect(|block| self.verify_batches(&block.header))
+                        .is_some()
+                }
+                Record::Results => {
+                    let (results, _) = context.settlements.get_stores();
+                    results.get_height_store().get_record(height).is_ok()
+                }
+                Record::Batch(position) => self.confirm_batch(position),
+            };
+            if is_repaired {
+                self.unrepaired.remove(&(height, record));
+                context.record_repair(record.get_kind(), 1);
+            } else {
+                self.rechecks.push_back((height, record));
+            }
+        }
+        self.rechecked_at = Instant::now();
+    }
+}

@@ -1,0 +1,122 @@
+//! The scan of the files that the node can write again by itself: snapshots, the sequence index,
+//! checkpoints and the chain id.
+
+use std::mem::take;
+
+use anyhow::Result;
+use vatrena_storage::{
+    DirectReader, read_checksummed,
+    sequence_index::{ScanPosition, ScanStep},
+    snapshot_store::{SnapshotFaults, verify_snapshots},
+    write_checksummed,
+};
+use vatrena_types::Digest;
+
+use super::{DataKind, PositionFile, ScanContext};
+use crate::node::CHAIN_ID_FILE_VERSION;
+
+struct StateScan<'a> {
+    context: &'a ScanContext,
+    reader: DirectReader,
+    unrepaired_run_count: u64,
+    unrepaired_snapshot_count: u64,
+    /// The height of the newest snapshot when one was last found damaged.
+    damaged_snapshot_height: u64,
+}
+
+pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
+    let (mut file, mut position) = PositionFile::open::<ScanPosition>(context, "sequence-index");
+    let (_, index) = context.settlements.get_stores();
+    let mut scan = StateScan {
+        context,
+        reader,
+        unrepaired_run_count: 0,
+        unrepaired_snapshot_count: 0,
+        damaged_snapshot_height: 0,
+    };
+    while !context.supervisor.is_stopping() {
+        scan.repair_metadata()?;
+        scan.verify_snapshots();
+        while !context.supervisor.is_stopping() {
+            match index.scan_pages(&mut position, &mut scan.reader)? {
+                ScanStep::Intact => {}
+                ScanStep::Discarded => {
+                    scan.unrepaired_run_count += 1;
+                    context.record_damage(DataKind::SequenceIndex, 1);
+                }
+                ScanStep::Finished => {
+                    position = ScanPosition::default();
+                    break;
+                }
+            }
+            scan.poll_repairs();
+            if file.is_save_due() {
+                file.save_position(&position);
+            }
+        }
+        file.save_position(&position);
+        context.wait_for_next_pass(|| scan.poll_repairs());
+    }
+    Ok(())
+}
+
+impl StateScan<'_> {
+    fn repair_metadata(&self) -> Result<()> {
+        let context = self.context;
+        let path = context.directory.get_chain_id_path();
+        let stored_id = read_checksummed::<Digest>(&path, CHAIN_ID_FILE_VERSION);
+        let is_id_damaged = stored_id.ok().flatten() != Some(context.chain_id);
+        if is_id_damaged {
+            write_checksummed(&path, CHAIN_ID_FILE_VERSION, &context.chain_id)?;
+        }
+        let (results, _) = context.settlements.get_stores();
+        let count = u64::from(is_id_damaged)
+            + u64::from(context.log.get_block_store().repair_checkpoint()?)
+            + u64::from(results.get_height_store().repair_checkpoint()?);
+        if count > 0 {
+            tracing::warn!(
+                count,
+                "the scan wrote damaged checkpoint or chain id files again"
+            );
+            context.record_damage(DataKind::Metadata, count);
+            context.record_repair(DataKind::Metadata, count);
+        }
+        Ok(())
+    }
+
+    fn verify_snapshots(&mut self) {
+        let context = self.context;
+        // Before the first snapshot there is none to miss.
+        let expects_current = context.status.snapshot_height.get() > 0;
+        let directory = context.directory.get_snapshot_directory();
+        let is_cancelled = || context.supervisor.is_stopping();
+        let mut faults = verify_snapshots(&directory, &mut self.reader, is_cancelled);
+        faults.lacks_current &= expects_current && self.unrepaired_snapshot_count == 0;
+        if faults != SnapshotFaults::default() {
+            let count = faults.corrupt_count + u64::from(faults.lacks_current);
+            self.unrepaired_snapshot_count += count;
+            self.damaged_snapshot_height = context.status.snapshot_height.get();
+            context.record_damage(DataKind::Snapshot, count);
+            context.settlements.request_snapshot();
+        }
+    }
+
+    fn poll_repairs(&mut self) {
+        let context = self.context;
+        let (_, index) = context.settlements.get_stores();
+        if self.unrepaired_run_count > 0 && index.find_gap().is_none() {
+            context.record_repair(
+                DataKind::SequenceIndex,
+                take(&mut self.unrepaired_run_count),
+            );
+        }
+        if self.unrepaired_snapshot_count > 0
+            && context.status.snapshot_height.get() > self.damaged_snapshot_height
+        {
+            context.record_repair(
+                DataKind::Snapshot,
+                take(&mut self.unrepaired_snapshot_count),
+            );
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Reads for the background scan. They bypass the page cache, so they see what the disk has and
+//! displace nothing.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crc_fast::crc32_iscsi;
+
+use crate::files::{evict_file, evict_pages};
+use crate::index::{ENTRY_BYTES, Key, LocationIndex, decode_entry};
+use crate::record_log::{Location, RecordReader};
+use crate::segment::RECORD_HEADER_BYTES;
+
+/// `O_DIRECT` needs the offset, the length and the buffer aligned to the device's block.
+const ALIGNMENT_BYTES: usize = 4096;
+/// The size of one read of a file that is read mostly in order. It bounds the delay of other IO.
+pub(crate) const WINDOW_BYTES: usize = 128 << 10;
+/// A smaller read is charged this size, so that a limit on bytes also limits the operations.
+const MIN_CHARGED_BYTES: usize = 32 << 10;
+/// One index page for each lane of a large committee, and the segments around them.
+const MAX_WINDOW_COUNT: usize = 192;
+const MAX_CACHED_BYTES: usize = 4 << 20;
+
+struct Window {
+    path: PathBuf,
+    offset: u64,
+    /// Shorter than requested at the end of the file, and empty if the read failed.
+    bytes: Vec<u8>,
+}
+
+/// Reads files in aligned windows, and keeps the most recently used ones.
+pub struct DirectReader {
+    windows: VecDeque<Window>,
+    cached_bytes: usize,
+    charge_bytes: Box<dyn FnMut(u64) + Send>,
+}
+
+impl DirectReader {
+    /// `charge_bytes` is called after each read, and may block to limit the rate.
+    pub fn new(charge_bytes: impl FnMut(u64) + Send + 'static) -> Self {
+        Self {
+            windows: VecDeque::new(),
+            cached_bytes: 0,
+            charge_bytes: Box::new(charge_bytes),
+        }
+    }
+
+    /// Makes the following reads see the present content of the files.
+    pub fn clear_windows(&mut self) {
+        self.windows.clear();
+        self.cached_bytes = 0;
+    }
+
+    /// Returns `length` bytes at `offset` of an immutable file, or `None` if they cannot be read.
+    pub(crate) fn read_range(
+        &mut self,
+        path: &Path,
+        offset: u64,
+        length: usize,
+    ) -> Option<Vec<u8>> {
+        self.read_windows(path, offset, length, WINDOW_BYTES, || true)
+    }
+
+    /// Returns the record that `index` has for `key`, if the entry and the record are intact. If not, it
+    /// drops the cached pages of both files, so that ordinary reads, which start repairs, fail too.
+    pub(crate) fn read_indexed(
+        &mut self,
+        index: &LocationIndex,
+        records: &RecordReader,
+        key: Key,
+    ) -> Option<Vec<u8>> {
+        // A record that is intact costs none of the locks that the node's other threads take.
+        let stored = self.read_entry(index, key);
+        if let Some(record) = stored.and_then(|location| self.read_record(records, location)) {
+            return Some(record);
+        }
+        let unflushed = index.get_unflushed(key);
+        if let Some(record) = unflushed.and_then(|location| self.read_record(records, location)) {
+            return Some(record);
+        }
+        // A window may predate the entry or the record.
+        self.clear_windows();
+        let Some(location) = unflushed.or_else(|| self.read_entry(index, key)) else {
+            evict_file(&index.files.get_path(index.get_address(key).0));
+            return None;
+        };
+        let record = self.read_record(records, location);
+        if record.is_none() {
+            records.evict_segment(location.position.segment);
+        }
+        record
+    }
+
+    fn read_entry(&mut self, index: &LocationIndex, key: Key) -> Option<Location> {
+        let (number, offset) = index.get_address(key);
+        let path = index.files.get_path(number);
+        let entry = self.read_windows(&path, offset, ENTRY_BYTES, ALIGNMENT_BYTES, || true)?;
+        decode_entry(key, &entry)
+    }
+
+    fn read_record(&mut self, records: &RecordReader, location: Location) -> Option<Vec<u8>> {
+        let (files, number) = (&records.files, location.position.segment);
+        let offset = u64::from(location.position.offset) + RECORD_HEADER_BYTES;
+        // A direct read holds the file's lock until the disk answers, which would delay appends.
+        let is_sealed = || files.get_path(number + 1).symlink_metadata().is_ok();
+        let length = location.length as usize;
+        self.read_windows(
+            &files.get_path(number),
+            offset,
+            length,
+            WINDOW_BYTES,
+            is_sealed,
+        )
+        .filter(|payload| crc32_iscsi(payload) == location.checksum)
+    }
+
+    fn read_windows(
+        &mut self,
+        path: &Path,
+        offset: u64,
+        length: usize,
+        window_bytes: usize,
+        is_direct: impl Fn() -> bool,
+    ) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        while bytes.len() < length {
+            let position = offset + bytes.len() as u64;
+            let start = (position % window_bytes as u64) as usize;
+            let end = window_bytes.min(start + length - bytes.len());
+            let window = self.load_window(path, position - start as u64, window_bytes, &is_direct);
+            bytes.extend_from_slice(window.get(start..end)?);
+        }
+        Some(bytes)
+    }
+
+    fn load_window(
+        &mut self,
+        path: &Path,
+        offset: u64,
+        window_bytes: usize,
+        is_direct: impl Fn() -> bool,
+    ) -> &[u8] {
+        let is_match = |window: &Window| window.offset == offset && window.path.as_os_str() == path;
+        let cached_index = self.windows.iter().position(is_match);
+        let cached = cached_index.and_then(|index| self.windows.remove(index));
+        let window = cached.unwrap_or_else(|| {
+            let bytes = read_window(path, offset, window_bytes, is_direct()).unwrap_or_default();
+            (self.charge_bytes)(bytes.len().max(MIN_CHARGED_BYTES) as u64);
+            self.cached_bytes += bytes.len();
+            Window {
+                path: path.to_owned(),
+                offset,
+                bytes,
+            }
+        });
+        while (self.cached_bytes > MAX_CACHED_BYTES || self.windows.len() >= MAX_WINDOW_COUNT)
+            && let Some(oldest) = self.windows.pop_back()
+        {
+            self.cached_bytes -= oldest.bytes.len();
+        }
+        self.windows.push_front(window);
+        &self.windows[0].bytes
+    }
+}
+
+fn read_window(
+    path: &Path,
+    offset: u64,
+    length: usize,
+    is_direct: bool,
+) -> std::io::Result<Vec<u8>> {
+    let mut allocation = vec![0; length + ALIGNMENT_BYTES];
+    let padding = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
+    let buffer = &mut allocation[padding..padding + length];
+    let flags = if is_direct { libc::O_DIRECT } else { 0 };
+    let file = File::options().read(true).custom_flags(flags).open(path);
+    let read_bytes = match file.and_then(|file| file.read_at(buffer, offset)) {
+        // The file system has no direct IO.
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {
+            let file = File::open(path)?;
+            file.read_at(buffer, offset)
+                .inspect(|_| evict_pages(&file))?
+        }
+        result => result?,
+    };
+    Ok(buffer[..read_bytes].to_vec())
+}
+
+/// Puts the calling thread into the idle IO class. Schedulers without classes ignore it.
+pub fn lower_io_priority() {
+    const IOPRIO_WHO_PROCESS: libc::c_int = 1;
+    const IDLE_PRIORITY: libc::c_int = 3 << 13;
+    // SAFETY: the call takes no pointer. Thread id 0 is the caller.
+    unsafe { libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, IDLE_PRIORITY) };
+}

@@ -1,0 +1,42 @@
+//! The batch segments that a restart reads, which therefore must not be archived.
+
+use std::collections::BTreeSet;
+
+use vatrena_types::{FinalizedBlock, decode};
+
+use crate::error::{Result, StorageError};
+use crate::{HeightStore, NodeDirectory, batch_store, sequence_index, snapshot_store};
+
+pub(crate) struct RestartSet {
+    /// Start-up scans this segment and all later ones.
+    pub first_scanned: u32,
+    /// The segments of the unordered batches, and of the batches that execution reads again.
+    pub numbers: BTreeSet<u32>,
+}
+
+impl RestartSet {
+    pub const ALL: Self = Self {
+        first_scanned: 0,
+        numbers: BTreeSet::new(),
+    };
+
+    /// Reads the set without a lock. A running node only ever needs fewer of its sealed segments.
+    pub fn read_directory(node: &NodeDirectory) -> Result<Self> {
+        // Execution resumes at a snapshot, and the sequence index is completed from its last run.
+        let height = snapshot_store::read_lowest_height(&node.get_snapshot_directory()).min(
+            sequence_index::read_covered_height(&node.get_sequence_index_directory()),
+        );
+        let directory = node.get_blocks_directory();
+        let Some(bytes) = HeightStore::open_unlocked(&directory)?.get_record(height)? else {
+            return Ok(Self::ALL);
+        };
+        let block: FinalizedBlock = decode(&bytes)
+            .map_err(|error| StorageError::new_corrupt(&directory, error.to_string()))?;
+        let lane_heights: Vec<_> = block.header.lanes.iter().map(|lane| lane.height).collect();
+        batch_store::read_restart_set(&node.get_batches_directory(), &lane_heights)
+    }
+
+    pub fn contains_segment(&self, number: u32) -> bool {
+        number >= self.first_scanned || self.numbers.contains(&number)
+    }
+}
