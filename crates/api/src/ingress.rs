@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_runtime::stages::Stage;
@@ -115,7 +115,7 @@ impl IngressQueue {
         transaction: Transaction,
         ticket: Ticket,
     ) -> Result<(), Refusal> {
-        let mut state = self.state.lock();
+        let state = self.state.lock();
         let (count, size_bytes) = (state.entries.len(), state.size_bytes);
         let fill = (count as f32 / MAX_QUEUED_TRANSACTIONS as f32)
             .max(size_bytes as f32 / MAX_QUEUED_BYTES as f32);
@@ -125,6 +125,16 @@ impl IngressQueue {
             )));
         }
         self.fill.store(fill.to_bits(), Relaxed);
+        self.append_entry(state, (transaction, ticket));
+        Ok(())
+    }
+
+    /// Takes back a transaction that has passed the queue. Its ticket still bounds its memory.
+    pub fn requeue_transaction(&self, transaction: Transaction, ticket: Ticket) {
+        self.append_entry(self.state.lock(), (transaction, ticket));
+    }
+
+    fn append_entry(&self, mut state: MutexGuard<'_, QueueState>, (transaction, ticket): Entry) {
         let now = Instant::now();
         state.size_bytes += transaction.get_bytes().len();
         state.first_admitted_at.get_or_insert(now);
@@ -135,7 +145,6 @@ impl IngressQueue {
         if should_wake {
             self.wake_condition.notify_one();
         }
-        Ok(())
     }
 
     /// Waits for a full group, for the total wait or for `seal_at`. If that has passed with nothing

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 use vatrena_client::proto::{Commit, Settlement, submit_response::Event};
 use vatrena_execution::LookupError;
@@ -19,28 +19,24 @@ use crate::{
     settlements::encode_settlement,
 };
 
-/// The first transaction is executed, but its block may not be certified yet.
-const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first transaction is executed, but its block may not be certified yet. After this wait the copy
+/// is stored like a new transaction, so that late certificates do not delay its commit.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Answers `transaction`, whose signature is verified, without storing it.
-pub(crate) fn start_answer(api: &Arc<ApiState>, transaction: Transaction, ticket: Ticket) {
+/// Answers `transaction`, whose signature is verified, without storing it if the log has its outcome.
+pub(crate) fn start_answer(api: &Arc<ApiState>, transaction: Transaction, mut ticket: Ticket) {
     let (shard, api) = (&api.shards[ticket.session.shard_index], api.clone());
     shard.spawn(async move {
         let principal = &ticket.session.principal;
         if let Err(status) = api.read_pool.check_capacity(principal) {
             return ticket.push_response(Event::Refusal(refuse_as_overloaded(status.message())));
         }
-        let result = timeout(
-            CERTIFICATION_TIMEOUT,
-            find_answers(&api, principal, transaction),
-        )
-        .await;
-        match result.unwrap_or_else(|_| {
-            Err(Status::unavailable(
-                "the first outcome is not certified yet",
-            ))
-        }) {
-            Ok(events) => {
+        match find_answers(&api, principal, &transaction).await {
+            Ok(None) => {
+                ticket.is_replay_stored = true;
+                api.ingress_queue.requeue_transaction(transaction, ticket);
+            }
+            Ok(Some(events)) => {
                 api.context
                     .metrics
                     .update_report(|report| report.replay_count += 1);
@@ -55,11 +51,13 @@ pub(crate) fn start_answer(api: &Arc<ApiState>, transaction: Transaction, ticket
     });
 }
 
+/// Returns `None` if the first outcome is not certified in time.
 async fn find_answers(
     api: &ApiState,
     principal: &Arc<Principal>,
-    transaction: Transaction,
-) -> Result<Vec<Event>, Status> {
+    transaction: &Transaction,
+) -> Result<Option<Vec<Event>>, Status> {
+    let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
     let mut certified_height = api.settlements.subscribe_height();
     loop {
         certified_height.mark_unchanged();
@@ -81,9 +79,12 @@ async fn find_answers(
             ))
         };
         if let Some(events) = api.read_pool.run_read(principal, read_answers).await? {
-            return Ok(events);
+            return Ok(Some(events));
         }
-        certified_height.changed().await.map_err(to_unavailable)?;
+        match timeout_at(deadline, certified_height.changed()).await {
+            Ok(result) => result.map_err(to_unavailable)?,
+            Err(_) => return Ok(None),
+        }
     }
 }
 

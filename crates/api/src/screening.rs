@@ -12,7 +12,7 @@ use vatrena_client::proto::Refusal;
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
 use vatrena_runtime::get_unix_time_ms;
-use vatrena_types::{Operation, Outcome, Role, Transaction};
+use vatrena_types::{DEFAULT_MAX_ACCOUNTS, Operation, Outcome, Role, Transaction};
 
 use crate::{
     ApiState,
@@ -32,6 +32,8 @@ enum Forecast {
     /// An executed transaction has consumed its sequence or one of its ids.
     Replay,
     Unauthorized,
+    /// The network has no directory, so the ledger would let the member's state grow without bound.
+    OverDefaultLimit,
     Authorized {
         payer: Role,
         is_failure_expected: bool,
@@ -97,8 +99,13 @@ impl Screener {
             let forecasts: Vec<_> = api.settlements.read_ledger(|ledger| {
                 let forecast_entry = |(transaction, ticket): &(Transaction, Ticket)| {
                     let (principal, body) = (&ticket.session.principal, transaction.get_body());
+                    let forecast =
+                        match forecast_outcome(ledger, principal, transaction, now_ms, &used_ids) {
+                            Forecast::Replay if ticket.is_replay_stored => Forecast::Unauthorized,
+                            forecast => forecast,
+                        };
                     (
-                        forecast_outcome(ledger, principal, transaction, now_ms, &used_ids),
+                        forecast,
                         is_unverified && !principal.can_read_own(ledger, &body.payer),
                     )
                 };
@@ -167,6 +174,11 @@ fn find_exhaustion(
     forecast: Forecast,
     now: Duration,
 ) -> Option<String> {
+    if forecast == Forecast::OverDefaultLimit {
+        return Some(format!(
+            "the payer's member exceeds the default max_accounts of {DEFAULT_MAX_ACCOUNTS} or its sequence ranges; the network needs a directory (vatrena member approve)"
+        ));
+    }
     let usable_bytes = api.disk_shortage.get_usable_bytes();
     if let Forecast::Authorized { payer, .. } = forecast
         && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
@@ -193,6 +205,9 @@ fn forecast_outcome(
     used_ids: &UsedIds,
 ) -> Forecast {
     match ledger.authorize_transaction(transaction, now_ms, used_ids) {
+        Ok(index) if ledger.exceeds_default_limits(index, transaction) => {
+            Forecast::OverDefaultLimit
+        }
         Ok(index) => {
             let payer = &ledger.get_accounts()[index as usize];
             Forecast::Authorized {

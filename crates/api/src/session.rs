@@ -216,6 +216,8 @@ pub(crate) struct Ticket {
     pub charged_bytes: usize,
     /// Whether screening expected a failure, and has charged the quota for it.
     pub is_failure_charged: bool,
+    /// Whether it repeats a transaction whose outcome is late, and is stored to get a commit of its own.
+    pub is_replay_stored: bool,
     is_committed: bool,
 }
 
@@ -240,6 +242,7 @@ impl Ticket {
             tag,
             charged_bytes,
             is_failure_charged: false,
+            is_replay_stored: false,
             is_committed: false,
         }
     }

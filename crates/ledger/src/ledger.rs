@@ -264,6 +264,12 @@ impl Ledger {
         }
     }
 
+    /// Returns whether the network lacks a directory, and `transaction` would take its member beyond the
+    /// default limits. An old log must replay unchanged, so only admission can apply these.
+    pub fn exceeds_default_limits(&self, payer: AccountIndex, transaction: &Transaction) -> bool {
+        (self.members).exceeds_default_limits(self.get_account(payer), transaction)
+    }
+
     fn consume_sequence(&mut self, payer: AccountIndex, sequence: u64) {
         let sequences = &mut self.edit_account(payer).sequences;
         let previous_count = sequences.get_range_count();

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, Directory, MemberRecord, Outcome, Role, RoutingId, ValidatorIndex,
-    decode,
+    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Directory, MemberRecord, Operation, Outcome,
+    Role, RoutingId, Transaction, ValidatorIndex, decode,
 };
 
 use crate::operations::{OperationResult, check_condition};
@@ -81,10 +81,45 @@ impl Members {
         let (Some(directory), Some(member)) = (&self.directory, account.get_member()) else {
             return true;
         };
-        let max_accounts = directory.members[usize::from(member)].max_accounts;
+        self.has_spare_range(
+            account,
+            member,
+            directory.members[usize::from(member)].max_accounts,
+        )
+    }
+
+    #[inline]
+    fn has_spare_range(
+        &self,
+        account: &AccountState,
+        member: ValidatorIndex,
+        max_accounts: u32,
+    ) -> bool {
         account.sequences.get_range_count() < RANGES_PER_ACCOUNT
             || self.usages[usize::from(member)].pooled_range_count
                 < u64::from(max_accounts) * u64::from(RANGES_PER_ACCOUNT)
+    }
+
+    /// See [`Ledger::exceeds_default_limits`].
+    pub fn exceeds_default_limits(&self, payer: &AccountState, transaction: &Transaction) -> bool {
+        let body = transaction.get_body();
+        let count_accounts = |member| self.usages[usize::from(member)].account_count;
+        match (payer.role, body.operation) {
+            _ if self.directory.is_some() => false,
+            (Role::Member { member }, Operation::OpenAccount { .. }) => {
+                count_accounts(member) >= DEFAULT_MAX_ACCOUNTS
+            }
+            (Role::Customer { member, .. }, _) => {
+                transaction.get_id_digests().is_empty()
+                    && !self.has_spare_range(
+                        payer,
+                        member,
+                        count_accounts(member).max(DEFAULT_MAX_ACCOUNTS),
+                    )
+                    && !payer.sequences.is_adjacent(body.sequence)
+            }
+            _ => false,
+        }
     }
 
     pub fn check_opening(&self, member: ValidatorIndex, account: AccountId) -> OperationResult {

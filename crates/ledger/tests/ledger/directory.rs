@@ -1,11 +1,13 @@
 //! The directory of members: its adoption, the ownership of account names, and the limits on state.
 
-use vatrena_ledger::{Ledger, MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT, StateTree, UsedIds};
+use vatrena_ledger::{
+    AccountState, Ledger, MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT, StateTree, UsedIds,
+};
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::{TestNetwork, get_euro, parse_account};
 use vatrena_types::{
-    AccountStatus, Directory, MemberProfile, Operation, Outcome, PaymentDetails, Transaction,
-    decode, encode,
+    AccountStatus, DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, Operation, Outcome,
+    PaymentDetails, Transaction, decode, encode,
 };
 
 use crate::{
@@ -317,4 +319,50 @@ fn every_customer_of_a_new_network_has_a_salt() {
     let salts = customers.map(|account| find_salt(&ledger, account.id.as_str()).unwrap());
     let salts = Vec::from_iter(salts);
     assert!(salts.len() > 1 && salts[0] != salts[1]);
+}
+
+#[test]
+fn a_network_without_a_directory_reports_what_exceeds_the_default_limits() {
+    let mut network = OldNetwork::new();
+    let exceeds_limits = |network: &OldNetwork, payer: &str, sequence, operation| {
+        let body = create_body(payer, sequence, operation);
+        let transaction = Transaction::sign_body(body, &[], &SIGNING_KEY).unwrap();
+        let (index, _) = network.ledger.find_account(&body.payer).unwrap();
+        network.ledger.exceeds_default_limits(index, &transaction)
+    };
+    let opening = Operation::OpenAccount {
+        account: parse_account("carol"),
+        currency: get_euro(),
+        key: derive_public_key("carol"),
+    };
+    assert_eq!(network.open_account("member-0", "alice"), Settled);
+    assert_eq!(network.open_account("member-1", "bob"), Settled);
+    assert!(!exceeds_limits(&network, "member-0", 9, opening));
+
+    // With alice's copies, member-0 has the default number of accounts and has used its pool of ranges.
+    for sequence in 0..2 * u64::from(RANGES_PER_ACCOUNT) {
+        network.use_sequence("alice", 10 * sequence);
+    }
+    assert!(!exceeds_limits(&network, "alice", 5, opening));
+    let mut accounts = network.ledger.get_accounts().to_vec();
+    accounts.extend((1..DEFAULT_MAX_ACCOUNTS).map(|index| AccountState {
+        id: parse_account(&format!("copy-{index}")),
+        ..get_account(&network.ledger, "alice").clone()
+    }));
+    network.ledger = Ledger::from_accounts(accounts).unwrap();
+    for (payer, sequence, expected) in [
+        ("member-0", 9, true),
+        ("member-1", 9, false),
+        ("alice", 5, true),
+        ("alice", 11, false),
+        ("bob", 5, false),
+    ] {
+        assert_eq!(
+            exceeds_limits(&network, payer, sequence, opening),
+            expected,
+            "{payer} {sequence}"
+        );
+    }
+    network.adopt_profiles(Vec::new());
+    assert!(!exceeds_limits(&network, "member-0", 9, opening));
 }
