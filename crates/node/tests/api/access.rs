@@ -309,9 +309,14 @@ async fn a_byzantine_validator_cannot_hide_a_payment_from_a_scoped_reader() {
         block.validator_index == byzantine_index
     );
     let mut reader = client.read_scoped_log(settled.get_height(), LogContent::Outcomes);
+    // Two validators' certificates of one statement may have different signers.
+    let settlements = reader.read_block().await.unwrap().settlements;
+    let contents = settlements
+        .into_iter()
+        .map(|receipt| (receipt.transaction, receipt.proof));
     assert_eq!(
-        reader.read_block().await.unwrap().settlements,
-        [settled.receipt]
+        Vec::from_iter(contents),
+        [(settled.receipt.transaction, settled.receipt.proof)]
     );
 }
 
