@@ -24,6 +24,7 @@ pub const MAX_TRANSACTION_BYTES: usize = 65_536;
 const PLAIN_VERSION: u8 = 1;
 const DETAILED_VERSION: u8 = 2;
 const DOMAIN: &str = "vatrena/1/transaction";
+const NONCE_DOMAIN: &str = "vatrena/2/nonce";
 const SIGNATURE_BYTES: usize = 64;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -90,7 +91,7 @@ pub struct TransactionBody {
     /// The account that authorizes the transaction.
     pub payer: AccountId,
     /// Chosen by the payer. Each (payer, sequence) takes effect at most once. A transaction with a
-    /// UETR or a reference uses no sequence, and has 0 here.
+    /// UETR or a reference uses no sequence, and has a nonce here; signing replaces 0 with one.
     pub sequence: u64,
     /// Unix time. The transaction has no effect in a block with a later timestamp.
     pub expires_at_ms: u64,
@@ -132,9 +133,6 @@ impl Extension {
         let has_ids =
             (extension.as_ref()).is_some_and(|extension| !extension.id_digests.is_empty());
         Err(TransactionError::Inconsistent(match body.operation {
-            _ if has_ids && body.sequence != 0 => {
-                "with a UETR or a reference, its sequence must be 0"
-            }
             Operation::ReserveId if !has_ids => "ReserveId requires a UETR or a reference",
             Operation::Pay { .. } | Operation::ReserveId => return Ok(extension),
             _ if extension.is_some() => "only Pay and ReserveId have payment details",
@@ -165,12 +163,21 @@ impl Transaction {
     }
 
     /// Signs a transaction with `secret_key`, whose public key should be `body.key`.
+    ///
+    /// The id appears in the settlement proofs of other members' payments. A payment with ids gets a
+    /// secret nonce, so that their readers cannot test guesses of its content.
     pub fn sign_with_details(
-        body: TransactionBody,
+        mut body: TransactionBody,
         details: Option<&PaymentDetails>,
         remittance: &[u8],
         secret_key: &SecretKey,
     ) -> Result<Self, TransactionError> {
+        if body.sequence == 0 && details.is_some_and(|details| details.iter_ids().next().is_some())
+        {
+            let Digest(digest) =
+                Digest::hash_value(NONCE_DOMAIN, &(secret_key.get_seed(), body, details));
+            body.sequence = u64::from_le_bytes(std::array::from_fn(|index| digest[index]));
+        }
         let details_length = details.map_or(0, |details| {
             borsh::object_length(details).expect("the details fit in memory")
         });

@@ -1,7 +1,8 @@
 """Signed transactions. Amounts are integers in minor units."""
 
 import functools
-from dataclasses import dataclass
+import secrets
+from dataclasses import dataclass, replace
 from typing import Annotated, Self
 
 from ._borsh import (
@@ -142,10 +143,16 @@ class Transaction:
         key: SecretKey,
         details: PaymentDetails | None = None,
     ) -> Self:
-        """Sign a transaction with `key`, whose public key must be `body.key`."""
+        """Sign a transaction with `key`, whose public key must be `body.key`.
+
+        With a UETR or a reference, a sequence of 0 is replaced by a nonce that hides the content
+        from those who see the id in another payment's proof.
+        """
         if body.key != key.public_key:
             raise FormatError(f"body.key is {body.key.hex()}, but the signing key is {key!r}")
         _check_details(body, details)
+        if body.sequence == 0 and details and details.list_claims():
+            body = replace(body, sequence=secrets.randbits(64))
         signed_bytes = _encode_signed_bytes(body, details, remittance)
         _check_length(len(signed_bytes) + _SIGNATURE_BYTES)
         return cls(
@@ -205,7 +212,7 @@ class Transaction:
     def _get_instruction(self) -> tuple[str, int, Operation, PaymentDetails | None, bytes]:
         return (
             self.body.payer,
-            self.body.sequence,
+            0 if self.has_payment_id() else self.body.sequence,
             self.body.operation,
             self.details,
             self.remittance,
@@ -232,8 +239,6 @@ def _encode_signed_bytes(
 
 def _check_details(body: TransactionBody, details: PaymentDetails | None) -> None:
     has_ids = bool(details and details.list_claims())
-    if has_ids and body.sequence != 0:
-        raise FormatError(f"sequence is {body.sequence}, expected 0 with a UETR or a reference")
     if isinstance(body.operation, ReserveId) and not has_ids:
         raise FormatError("ReserveId requires a UETR or a reference")
     if details and not isinstance(body.operation, Pay | ReserveId):

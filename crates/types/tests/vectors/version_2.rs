@@ -178,17 +178,6 @@ fn create_malformed_vectors(payment: TransactionBody) -> Vec<Value> {
     };
     let cases = [
         (
-            "an id and a sequence",
-            encode_payment(
-                TransactionBody {
-                    sequence: 1,
-                    ..payment
-                },
-                Some("TX-1"),
-                None,
-            ),
-        ),
-        (
             "ReserveId without an id",
             encode_payment(replace_operation(Operation::ReserveId), None, None),
         ),
@@ -219,4 +208,17 @@ fn create_malformed_vectors(payment: TransactionBody) -> Vec<Value> {
         json!({ "name": name, "bytes": hex::encode(bytes) })
     };
     cases.map(create_vector).into()
+}
+
+#[test]
+fn only_the_signer_can_compute_the_id_of_a_payment_with_ids() {
+    let body = *TestNetwork::new(1)
+        .sign_payment("alice", 0, "bob", 1)
+        .get_body();
+    let [real, guess] = ["alice", "mallory"].map(|signer| {
+        Transaction::sign_with_details(body, Some(&create_details()), &[], &derive_key(signer))
+            .unwrap()
+    });
+    assert_ne!(real.get_id(), guess.get_id());
+    assert!(real.has_same_instruction(&guess) && real.get_claims().eq(guess.get_claims()));
 }
