@@ -34,7 +34,7 @@ A command that holds the administrative key issues a credential to itself in mem
   validators' streams, which costs f + 1 scans of each block. Whole blocks remain cheaper for a member that may read them.
 - **A node that is behind does not know the revocations.** A receipt is true at any age, but a node on an empty disk would serve it to a
   revoked credential. So a node that is not current refuses all reads, and a halted network serves none.
-- **Not closed:** an account proof contains the unsalted hash of the neighboring account. A payee that knows the neighbor's name and key
+- **Closed later** ([payments-review.md](payments-review.md)): an account proof contained the unsalted hash of the neighboring account. A payee that knows the neighbor's name and key
   can test guesses of its balance. A salt changes the state root, and so needs a new state format.
 
 ## Cost
