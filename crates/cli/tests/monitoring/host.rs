@@ -8,7 +8,7 @@ use vatrena_client::transport::Endpoint;
 use vatrena_node::operator::{FindingCode as Code, Verdict};
 
 use crate::faults::HungThread;
-use crate::harness::cluster::Cluster;
+use crate::harness::cluster::{Cluster, overwrite_range};
 use crate::harness::{Signal, wait_until};
 use crate::network::DELTA_MS;
 
@@ -48,6 +48,20 @@ fn disk_faults_are_reported() {
     cluster.wait_for_report(NODE, "a full disk", |report| {
         report.verdict == Verdict::NotServing && report.findings[0].message.contains("nearly full")
     });
+}
+
+#[test]
+fn damage_that_no_peer_can_repair_is_reported() {
+    let mut cluster = Cluster::create_monitored(1, DELTA_MS);
+    cluster.edit_config(NODE, |config| config.scan_interval_s = 1);
+    cluster.start_validators();
+    cluster.send_payments(300);
+    cluster.cover_payments(NODE);
+    cluster.wait_until_healthy();
+    let segments = cluster.list_files("validator-0/data/batches/segments");
+    overwrite_range(&segments[0], 300_000, 1);
+    let report = cluster.wait_for_finding(NODE, Code::DamagedData, &[]);
+    assert_eq!(report.verdict, Verdict::Degraded);
 }
 
 #[test]
