@@ -1,5 +1,6 @@
 //! Control frames and write-ahead log records. Decoded messages go to a running validator, from an
-//! authenticated liar that signs whatever the fuzzer produces. The validator leads in half the runs.
+//! authenticated Byzantine peer that signs whatever the fuzzer produces. The validator leads in half
+//! the runs.
 #![no_main]
 
 use std::{sync::Arc, time::Duration};
@@ -23,7 +24,7 @@ const STEP: Duration = Duration::from_millis(20);
 
 struct Validator {
     consensus: Consensus,
-    liar: &'static Signer,
+    byzantine: &'static Signer,
     now: Duration,
 }
 
@@ -31,7 +32,7 @@ impl Validator {
     /// Returns a validator in active view 1.
     fn start_in_view_one(is_leader: bool) -> Self {
         let [leader, follower] = [1, 2].map(|view| NETWORK.committee.get_leader(view));
-        let (own, liar) = if is_leader {
+        let (own, byzantine) = if is_leader {
             (leader, follower)
         } else {
             (follower, leader)
@@ -43,7 +44,7 @@ impl Validator {
         };
         let mut validator = Self {
             consensus: Consensus::new(Config::new(NETWORK.genesis.parameters), signer, [], 0, now),
-            liar: &NETWORK.signers[usize::from(liar)],
+            byzantine: &NETWORK.signers[usize::from(byzantine)],
             now: Duration::ZERO,
         };
         for peer in NETWORK
@@ -66,9 +67,9 @@ impl Validator {
         }
         (0..6).for_each(|_| validator.advance_time());
         let blames = Arc::new(NETWORK.certify_statement(Blame { view: 0 }));
-        validator.receive_message(liar, Message::BlameCertificate(blames));
+        validator.receive_message(byzantine, Message::BlameCertificate(blames));
         validator.receive_message(
-            liar,
+            byzantine,
             Message::Status {
                 view: 1,
                 lock: None,
@@ -114,25 +115,25 @@ impl Validator {
     }
 }
 
-fn sign_message(liar: &Signer, message: &mut Message) {
+fn sign_message(byzantine: &Signer, message: &mut Message) {
     match message {
         Message::Proposal { header, signature } => {
-            *signature = liar.sign_statement(&Proposal(header.get_ref()));
+            *signature = byzantine.sign_statement(&Proposal(header.get_ref()));
         }
         Message::Echo { proposal, .. } => {
-            proposal.signature = liar.sign_statement(&Proposal(proposal.block));
+            proposal.signature = byzantine.sign_statement(&Proposal(proposal.block));
         }
-        Message::Vote { block, signature } => *signature = liar.sign_statement(&Vote(*block)),
+        Message::Vote { block, signature } => *signature = byzantine.sign_statement(&Vote(*block)),
         Message::CommitVote { block, signature } => {
-            *signature = liar.sign_statement(&CommitVote(*block));
+            *signature = byzantine.sign_statement(&CommitVote(*block));
         }
         Message::Blame { view, signature } => {
-            *signature = liar.sign_statement(&Blame { view: *view })
+            *signature = byzantine.sign_statement(&Blame { view: *view })
         }
         Message::Attest {
             attestation,
             signature,
-        } => *signature = liar.sign_statement(attestation),
+        } => *signature = byzantine.sign_statement(attestation),
         _ => {}
     }
 }
@@ -222,8 +223,8 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     for is_leader in [false, true].into_iter().filter(|_| !messages.is_empty()) {
         let mut validator = Validator::start_in_view_one(is_leader);
         for mut message in messages.iter().cloned() {
-            sign_message(validator.liar, &mut message);
-            validator.receive_message(validator.liar.get_index(), message);
+            sign_message(validator.byzantine, &mut message);
+            validator.receive_message(validator.byzantine.get_index(), message);
             validator.advance_time();
         }
     }

@@ -11,7 +11,7 @@ use vatrena_fuzz::{
 use vatrena_lanes::{Action, BatchRange, Config, Input, Lanes, Message, Recovered};
 use vatrena_types::Batch;
 
-const LIAR: usize = 1;
+const BYZANTINE_PEER: usize = 1;
 
 fn encode_message(message: Message) -> Vec<u8> {
     let mut head = Vec::new();
@@ -72,11 +72,11 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
         let Ok(message) = Message::decode(Bytes::copy_from_slice(part)) else { continue };
         assert_eq!(encode_message(message.clone()), part);
         now += Duration::from_millis(150);
-        lanes.handle_input(now, Input::Message(LIAR, message));
+        lanes.handle_input(now, Input::Message(BYZANTINE_PEER, message));
         lanes.handle_timers(now);
         while let Some(action) = lanes.poll_action() {
             let result = match action {
-                // Signatures are not checked: the liar could sign any batch of its own lane.
+                // Signatures are not checked: the peer could sign any batch of its own lane.
                 Action::Verify { id, bytes, .. } => match Batch::decode(bytes.clone()) {
                     Ok(batch) => {
                         assert_eq!(batch.get_id(), id);

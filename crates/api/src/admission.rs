@@ -36,8 +36,8 @@ const MEMBER_FAIRNESS_FILL: f32 = 0.875;
 const TARGET_DELAY_DELTAS: u32 = 16;
 /// Keeps a small Δ from making a scheduling delay look like overload.
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(800);
-/// A settlement may take this many target delays. Liars that withhold bodies delay execution, and
-/// that should not hold back commits.
+/// A settlement may take this many target delays. Byzantine validators that withhold bodies delay
+/// execution, and that should not hold back commits.
 const SETTLEMENT_TARGET_DELAYS: u32 = 3;
 /// A lane or execution that is behind by this many target delays is stuck.
 const STUCK_TARGET_DELAYS: u32 = 4;

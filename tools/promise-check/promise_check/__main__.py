@@ -38,8 +38,8 @@ def _run_recorder(arguments: argparse.Namespace) -> bool:
 
 def _run_check(arguments: argparse.Namespace) -> bool:
     events = read_record(arguments.record)
-    if arguments.liars or arguments.left_down:
-        events.append(Expectations(arguments.liars, arguments.left_down))
+    if arguments.byzantine or arguments.left_down:
+        events.append(Expectations(arguments.byzantine, arguments.left_down))
     findings = check_record(events)
     print(format_findings(findings))
     return not findings.violations
@@ -98,7 +98,10 @@ def _build_parser() -> argparse.ArgumentParser:
     check = commands.add_parser("check", help="check a record")
     check.set_defaults(run_command=_run_check)
     check.add_argument("record", type=Path)
-    for option, subject in [("--liars", "lied"), ("--left-down", "were not restarted")]:
+    for option, subject in [
+        ("--byzantine", "were Byzantine"),
+        ("--left-down", "were not restarted"),
+    ]:
         description = f"indexes of the validators that {subject}"
         check.add_argument(option, type=int, nargs="+", default=[], help=description)
 

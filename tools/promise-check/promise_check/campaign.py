@@ -116,11 +116,11 @@ def run_scenario(
         raise RuntimeError(f"vatrena-bench host exited with {host.returncode}")
 
     result = json.loads(gzip.decompress(result_path.read_bytes()))
-    lying_faults = (fault for fault in result["schedule"] if fault["kind"] == "byzantine")
-    liars = sorted({validator for fault in lying_faults for validator in fault["validators"] or []})
+    byzantine_faults = (fault for fault in result["schedule"] if fault["kind"] == "byzantine")
+    byzantine = sorted({index for fault in byzantine_faults for index in fault["validators"] or []})
     stable_since_ms = (start_s + 1) * 1000 if scenario.has_stable_view else None
     with contextlib.closing(RecordWriter(record_path, "operator")) as writer:
-        writer.write_event(Expectations(liars, [], stable_since_ms, scenario.exceeds_delta))
+        writer.write_event(Expectations(byzantine, [], stable_since_ms, scenario.exceeds_delta))
         for entry in result["validators"]:
             writer.write_event(_inspect_validator(program, directory, entry, monitor))
     findings = check_record(read_record(record_path))

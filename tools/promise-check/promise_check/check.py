@@ -52,7 +52,7 @@ def check_record(events: Sequence[Event]) -> Findings:
             checker.check_event(event)
         checker.finish_check()
 
-    excused = {*expectations.liars, *expectations.left_down}
+    excused = {*expectations.byzantine, *expectations.left_down}
     for validator in sorted(set(range(len(history.genesis.validators))) - excused):
         _check_recovery(history, raw_checker, collection, validator)
     reports = select_events(events, ValidatorReport)

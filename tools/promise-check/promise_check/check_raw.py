@@ -42,17 +42,17 @@ class RawChecker:
             try:
                 self._check_answer(event)
             except InvalidDataError as error:
-                is_liar = event.validator in self._history.liars
-                self._findings.counts["refused lies"] += is_liar
+                is_byzantine = event.validator in self._history.byzantine
+                self._findings.counts["refused lies"] += is_byzantine
                 promise = "answers" if isinstance(event, SubmitAnswer) else "P3"
                 message = f"{describe_source(event)}: {error}"
-                self._findings.check_condition(is_liar, promise, message)
+                self._findings.check_condition(is_byzantine, promise, message)
 
     def finish_check(self) -> None:
         for key in sorted(self._expected_settlements - self._settlements):
             self._findings.check_condition(False, "progress", f"{key} got no settlement receipt")
         for (validator, data), count in self._unrefused_copies.items():
-            if count > 0 or validator in self._history.liars:
+            if count > 0 or validator in self._history.byzantine:
                 continue
             if self._find_defect(data) is None:
                 transaction = Transaction.decode_bytes(data)

@@ -1,4 +1,4 @@
-"""Checks what the Python library and the CLI told their user. A liar excuses nothing here."""
+"""Checks what the Python library and the CLI reported, even with Byzantine validators."""
 
 import collections
 

@@ -53,7 +53,7 @@ class History:
 
     def __init__(self, network: Network, final_reads: list[LogRead], expectations: Expectations):
         self.genesis = Genesis.parse_toml(network.genesis_toml)
-        self.liars = set(expectations.liars)
+        self.byzantine = set(expectations.byzantine)
         self.findings = Findings()
         self.ledger = Ledger(self.genesis, network.accounts_file)
         self.blocks: list[Block] = []

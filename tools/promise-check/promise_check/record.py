@@ -143,7 +143,7 @@ class LogCall(Event):
 class Expectations(Event):
     """What only the operator of the faults knows."""
 
-    liars: list[int] = field(default_factory=list)
+    byzantine: list[int] = field(default_factory=list)
     left_down: list[int] = field(default_factory=list)
     stable_view_since_ms: int | None = None
     """The time from which only bulk links were slow."""

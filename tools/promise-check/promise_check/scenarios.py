@@ -1,6 +1,6 @@
 """Seeded fault schedules, written as workloads of `vatrena-bench`.
 
-Every schedule stays within the promises: with a liar or a lost disk, at most f validators are
+Every schedule stays within the promises: with a Byzantine validator or a lost disk, at most f are
 faulty at a time, apart from a simultaneous crash of all. Without one, anything is allowed (P7).
 """
 
@@ -23,6 +23,13 @@ _BEHAVIORS = [
     "flood",
     "bad_sync",
     "stale_read",
+]
+_TIMING_BEHAVIORS = [
+    "stall_control",
+    "delay_finality",
+    "junk_headers",
+    "complaint_flood",
+    "starve_lane",
 ]
 _DISK_FAULTS = ["wipe_disk", "rollback_disk"]
 _RECOVERY_S = 3.0
@@ -67,7 +74,7 @@ class Scenario:
             self.faults.append({"kind": kind, "validators": target, **timing, **options})
         return at_s + max(duration_s, 0)
 
-    def add_liars(self, target: Target, at_s: float, behavior: str) -> None:
+    def add_byzantine_fault(self, target: Target, at_s: float, behavior: str) -> None:
         self.add_fault("byzantine", target, at_s, self.duration_s, behavior=behavior)
 
     def crash_all(self, at_s: float) -> float:
@@ -198,35 +205,46 @@ def _schedule_last_holder(scenario: Scenario) -> None:
         time_s += scenario.get_availability_ttl_s() + _RECOVERY_S
 
 
-def _schedule_lying_leader(scenario: Scenario) -> None:
+def _schedule_byzantine_leader(scenario: Scenario) -> None:
     """Let the leader and f - 1 others collude; crash all validators midway."""
     behavior = scenario.random.choice(["equivocate"] * 5 + _BEHAVIORS[:7])
     time_s = scenario.random.uniform(2, 5)
-    scenario.add_liars(scenario.validators[: scenario.fault_limit - 1], time_s, behavior)
-    scenario.add_liars("leader", time_s, behavior)
+    scenario.add_byzantine_fault(scenario.validators[: scenario.fault_limit - 1], time_s, behavior)
+    scenario.add_byzantine_fault("leader", time_s, behavior)
     while (time_s := time_s + scenario.random.uniform(4, 7)) < scenario.last_fault_s:
         scenario.crash_all(time_s)
 
 
-def _schedule_changing_liars(scenario: Scenario) -> None:
-    """Let f liars go through every behavior; a crash of all validators rotates the leader."""
-    liars = scenario.validators[: scenario.fault_limit]
+def _schedule_changing_behaviors(scenario: Scenario) -> None:
+    """Let f validators go through `_BEHAVIORS`; a crash of all validators rotates the leader."""
+    byzantine = scenario.validators[: scenario.fault_limit]
     step_s = (scenario.last_fault_s - 1) / len(_BEHAVIORS)
     for index, behavior in enumerate(scenario.random.sample(_BEHAVIORS, len(_BEHAVIORS))):
-        scenario.add_liars(liars, 1 + index * step_s, behavior)
+        scenario.add_byzantine_fault(byzantine, 1 + index * step_s, behavior)
         if index % 4 == 3:
             scenario.crash_all(1 + (index + scenario.random.random()) * step_s)
 
 
-def _schedule_liars_and_recovery(scenario: Scenario) -> None:
+def _schedule_timing_attacks(scenario: Scenario) -> None:
+    """Let the leader and f - 1 others go through `_TIMING_BEHAVIORS`; crash all validators once."""
+    behaviors = scenario.random.sample(_TIMING_BEHAVIORS, len(_TIMING_BEHAVIORS))
+    step_s = (scenario.last_fault_s - 2) / len(behaviors)
+    scenario.add_byzantine_fault(scenario.validators[: scenario.fault_limit - 1], 2, behaviors[0])
+    scenario.add_byzantine_fault("leader", 2, behaviors[0])
+    for index, behavior in enumerate(behaviors[1:], 1):
+        scenario.add_byzantine_fault("byzantine", 2 + index * step_s, behavior)
+    scenario.crash_all(2 + scenario.random.uniform(2, 4) * step_s)
+
+
+def _schedule_byzantine_and_recovery(scenario: Scenario) -> None:
     """Let f - 1 validators lie while one honest validator at a time fails and recovers."""
-    liars = scenario.validators[: scenario.fault_limit - 1]
+    byzantine = scenario.validators[: scenario.fault_limit - 1]
     behaviors = ["bad_sync", "stale_read", "false_ack", "withhold_body", "vary_body", "equivocate"]
     choose, time_s = scenario.random.choice, 2.0
     while time_s < scenario.last_fault_s:
-        scenario.add_liars(liars, time_s - 1, choose(behaviors))
+        scenario.add_byzantine_fault(byzantine, time_s - 1, choose(behaviors))
         kind = choose(["kill", "pause", "partition", *_DISK_FAULTS])
-        targets: list[Target] = ["leader", [choose(scenario.validators[len(liars) :])]]
+        targets: list[Target] = ["leader", [choose(scenario.validators[len(byzantine) :])]]
         options = {"except_byzantine": True} if kind == "partition" else {}
         duration_s = scenario.random.uniform(0.2, 3)
         time_s = scenario.add_fault(kind, choose(targets), time_s, duration_s, **options)
@@ -253,9 +271,10 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "deleted-files": _schedule_deleted_files,
     "outages": _schedule_outages,
     "last-holder": _schedule_last_holder,
-    "lying-leader": _schedule_lying_leader,
-    "changing-liars": _schedule_changing_liars,
-    "liars-and-recovery": _schedule_liars_and_recovery,
+    "byzantine-leader": _schedule_byzantine_leader,
+    "changing-behaviors": _schedule_changing_behaviors,
+    "byzantine-and-recovery": _schedule_byzantine_and_recovery,
+    "timing-attacks": _schedule_timing_attacks,
     "slow-bulk": _schedule_slow_bulk,
 }
 
@@ -267,10 +286,11 @@ CAMPAIGN = [
     "last-holder:5",
     "damaged-files:5",
     "deleted-files:4",
-    "lying-leader:5",
-    "changing-liars:4",
-    "changing-liars:7",
-    "liars-and-recovery:5",
+    "byzantine-leader:5",
+    "changing-behaviors:4",
+    "changing-behaviors:7",
+    "byzantine-and-recovery:5",
+    "timing-attacks:7",
     "slow-bulk:5",
 ]
 

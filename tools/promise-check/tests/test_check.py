@@ -83,8 +83,8 @@ def test_lost_receipts_are_reported(record: EditedRecord) -> None:
     record.assert_violation("P1", "is not in block", "is lost")
 
 
-def test_fork_is_reported_even_if_a_liar_shows_it(record: EditedRecord) -> None:
-    record.events.append(Expectations(liars=[0]))
+def test_fork_is_reported_even_if_a_byzantine_validator_shows_it(record: EditedRecord) -> None:
+    record.events.append(Expectations(byzantine=[0]))
     add_certified_head(record, 5)
     record.assert_violation("P2", "block 5 is 0000")
 
@@ -96,10 +96,10 @@ def test_fork_on_a_disk_is_reported(record: EditedRecord) -> None:
     record.assert_violation("P2", f"block {height} is 0000")
 
 
-def test_gap_in_a_stream_is_reported_unless_a_liar_sent_it(record: EditedRecord) -> None:
+def test_gap_in_a_stream_is_reported_unless_its_sender_is_byzantine(record: EditedRecord) -> None:
     record.events.append(replace(record.final_read, client="raw", from_height=2))
     record.assert_violation("P3", "block 1, expected 2")
-    record.events.append(Expectations(liars=[record.final_read.validator]))
+    record.events.append(Expectations(byzantine=[record.final_read.validator]))
     assert check_record(record.events).violations == []
 
 
