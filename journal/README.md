@@ -1,0 +1,69 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, what failed, and the choice. An entry describes the code at
+the time of its decision; [docs/](../docs) describes it today.
+
+## Ordering
+
+- [The commit rule](commit-rule.md)
+- [Holes in the paper design of consensus](consensus-design-holes.md)
+- [From a quorum of holders to finality](ordering-latency.md)
+- [Detecting a slow leader](slow-leader.md)
+- [Block and batch intervals](intervals.md)
+- [Input barriers, receive costs and the handshake thread](input-barriers.md)
+- [The control transport and its cost](control-plane.md)
+- [Keeping bulk data from delaying control messages](control-protection.md)
+
+## Dissemination and catch-up
+
+- [When to seal a batch](sealing.md)
+- [Hot lanes: relays or erasure coding](hot-lanes.md)
+- [Fetching what an owner did not deliver](lane-retrieval.md)
+- [Bounding what a peer can cause on the bulk plane](bulk-plane-bounds.md)
+- [The cost of verifying signatures](signature-pooling.md)
+- [Fetching headers from peers of which half may lie](header-catch-up.md)
+
+## Ledger and payments
+
+- [Executing 150,000 payments a second in half a core](executor.md)
+- [Certificates of results, and where execution resumes](result-certificates.md)
+- [Small receipts, and who sends the certificate](receipts.md)
+- [Payment ids](payment-ids.md)
+- [Payment files: paying nobody twice without local state](payment-files.md)
+- [The directory of members, and limits on state](member-directory.md)
+
+## Storage
+
+- [How batches reach the disk](segment-writes.md)
+- [The (payer, sequence) index](sequence-index.md)
+- [The background scan, and an archive that a restart does not need](background-scan.md)
+
+## API and clients
+
+- [Credentials](credentials.md)
+- [Quotas and fairness of the client API](quotas.md)
+- [Admission control and retries](admission-control.md)
+- [Client transport](client-transport.md)
+- [Client failover](client-failover.md)
+- [What a client does beyond capacity, and with old answers](client-overload.md)
+- [Why readers of the whole log fell behind](log-reader.md)
+- [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
+
+## Structure and operation
+
+- [Restructuring the node around IO-free machines](restructuring.md)
+- [Monitoring that is right during an incident](monitoring.md)
+
+## Verification
+
+- [Model checking rules whose safety depends on time](model-checker.md)
+- [The simulator, and the holes that it found](simulator.md)
+- [Independent check of the promises](promise-check.md)
+- [Review of the protocol against the code](protocol-review.md)
+- [Second review of the protocol](protocol-review-2.md)
+
+## Measurement
+
+- [The baseline](baseline.md)
+- [The benchmark and its history checker](benchmark.md)
+- [Running on 64 hosts](many-hosts.md)
