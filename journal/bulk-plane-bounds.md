@@ -48,7 +48,7 @@ The window bounded bytes from the start, but two holders alone spread about 15 M
 everyone was waiting for. A holder also saw its own Byzantine lane as the whole log, because the batches that it lacked counted as nothing.
 
 **Open.** The delay under this attack is still 2-12 s, and honest lanes lose throughput meanwhile. With false reports it was still rising in one of the two
-runs when they ended, so that the swarm always sustains 36% of the link is not shown.
+runs when they ended, so that the swarm always sustains 36% of the link is not shown. [A later review](bulk-plane-review.md) found that it does not.
 
 The simulator then found two faults on 200 kB/s links. Ancestors shared the urgent queue at the *source*, and a minimum window of 1 MiB was five seconds of such a link.
 

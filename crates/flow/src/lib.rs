@@ -15,4 +15,4 @@ pub use peer_scores::{Outcome, PeerScores};
 pub use rate_limiter::{RateLimit, RateLimiter};
 pub use rate_meter::RateMeter;
 pub use request_tracker::RequestTracker;
-pub use serving_budget::ServingBudget;
+pub use serving_budget::{MIN_ANSWER_BYTES, ServingBudget};

@@ -15,7 +15,11 @@ const MIN_EXCESS_SHARE: f64 = 0.15;
 const SCARCE_DATA_FACTOR: u64 = 2;
 const BURST_DURATION: Duration = Duration::from_millis(200);
 /// An answer counts as at least this many bytes, so that requests for absent data are bounded too.
-const MIN_ANSWER_BYTES: usize = 4_096;
+pub const MIN_ANSWER_BYTES: usize = 4_096;
+
+fn is_below_half(limiter: &RateLimiter, now: Duration) -> bool {
+    2 * limiter.get_available_tokens(now) < limiter.get_limit().get_burst_tokens()
+}
 
 /// Decides whose request may be answered now.
 #[derive(Debug)]
@@ -51,7 +55,12 @@ impl ServingBudget {
 
     /// Returns whether the validators together ask for more than the budget sustains.
     pub fn is_contended(&self, now: Duration) -> bool {
-        2 * self.excess.get_available_tokens(now) < self.excess.get_limit().get_burst_tokens()
+        is_below_half(&self.excess, now)
+    }
+
+    /// Returns whether all peers together, followers included, ask for more than the budget sustains.
+    pub fn is_nearly_exhausted(&self, now: Duration) -> bool {
+        is_below_half(&self.total, now)
     }
 
     pub fn charge_answer(&mut self, now: Duration, peer: usize, size_bytes: usize) {

@@ -50,6 +50,7 @@ struct Client {
     turn_count: usize,
     /// The cost of the peer's next turn, since the size of a batch is known only once it is read.
     last_read_bytes: usize,
+    read_count: usize,
     is_congested: bool,
     is_scheduled: bool,
 }
@@ -154,7 +155,11 @@ impl Server {
         budget: &ServingBudget,
     ) -> Option<(PeerIndex, BatchRange, Demand)> {
         while self.read_count < MAX_CONCURRENT_READS {
-            let is_admitted = |peer| budget.admits_peer(now, peer);
+            // A read is charged when it ends, and all peers wait for the debt that concurrent ones leave.
+            let is_admitted = |peer: PeerIndex| {
+                budget.admits_peer(now, peer)
+                    && (self.clients[peer].read_count == 0 || !budget.is_nearly_exhausted(now))
+            };
             let peer = self.schedule.pop_admitted_item(is_admitted)?;
             let client = &mut self.clients[peer];
             client.is_scheduled = false;
@@ -165,6 +170,7 @@ impl Server {
                 self.schedule_client(peer);
                 if let Some((range, demand)) = read {
                     self.read_count += 1;
+                    self.clients[peer].read_count += 1;
                     return Some((peer, range, demand));
                 }
             }
@@ -185,6 +191,7 @@ impl Server {
         self.read_count -= 1;
         let (client, key) = (&mut self.clients[peer], get_key(&range));
         client.last_read_bytes = size_bytes;
+        client.read_count -= 1;
         if let (Some(mut queued), Some(tip)) = (client.ranges.remove(&key), next_tip) {
             (queued.range.tip, queued.waiting_since) = (tip, Some(now));
             client.ranges.insert(key, queued);
@@ -277,6 +284,36 @@ mod tests {
             server.finish_read(now, peer, range, 0, next_tip);
         }
         assert_eq!(read_heights, [5, 4, 3, 2, 1]);
+    }
+
+    /// A follower asks for batches of 1 MiB without pause. A read takes one millisecond.
+    #[test]
+    fn a_follower_cannot_make_a_validator_wait_for_each_batch_of_a_range() {
+        const VALIDATOR: PeerIndex = 0;
+        const FOLLOWER: PeerIndex = 1;
+        let (mut server, now) = (Server::new(2), Duration::ZERO);
+        let mut budget = ServingBudget::new(&[true, false], 250e6);
+        for first_height in (0..64).map(|index| index * 1_000) {
+            let range = build_range(first_height, first_height + 999);
+            server.add_range(now, FOLLOWER, range, Demand::CatchUp);
+        }
+        let mut served_count = 0;
+        for time_ms in 0..1_500 {
+            let now = Duration::from_millis(time_ms);
+            if time_ms == 1_000 {
+                server.add_range(now, VALIDATOR, build_range(1, 32), Demand::Urgent);
+            }
+            let reads: Vec<_> = std::iter::from_fn(|| server.start_read(now, &budget)).collect();
+            for (peer, range, _) in reads {
+                let size_bytes = if peer == FOLLOWER { 1 << 20 } else { 36_000 };
+                served_count += usize::from(peer == VALIDATOR);
+                budget.charge_answer(now, peer, size_bytes);
+                let next_tip = (range.tip.height > range.first_height)
+                    .then(|| build_range(0, range.tip.height - 1).tip);
+                server.finish_read(now, peer, range, size_bytes, next_tip);
+            }
+        }
+        assert_eq!(served_count, 32, "batches served in 500 ms");
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use vatrena_flow::{PeerScores, RateLimit, RateLimiter};
+use vatrena_flow::{MIN_ANSWER_BYTES, PeerScores, RateLimit, RateLimiter};
 use vatrena_types::{BatchHeader, BatchId, BlockHeader, MAX_BATCH_BYTES};
 
 use crate::PeerIndex;
@@ -70,7 +70,8 @@ struct LaneWindow {
 }
 
 fn get_size(header: &BatchHeader) -> u64 {
-    u64::from(header.size_bytes) + BATCH_OVERHEAD_BYTES
+    // A window that charged less than serving does would admit batches faster than they are served.
+    (u64::from(header.size_bytes) + BATCH_OVERHEAD_BYTES).max(MIN_ANSWER_BYTES as u64)
 }
 
 impl LaneWindow {

@@ -373,7 +373,7 @@ impl Fetcher {
         let is_widened = is_hedged
             && request.need.is_ordered()
             && request.asks_since_pause >= TRUSTED_REPORTER_COUNT
-            && !self.pacer.is_saturated(environment.now);
+            && self.is_lightly_loaded();
         let ask_count = if is_widened && request.pending_peers.is_empty() {
             request.asks_since_pause
         } else {

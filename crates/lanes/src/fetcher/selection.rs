@@ -74,15 +74,15 @@ impl Fetcher {
     ) -> Option<PeerIndex> {
         let (now, peers, owner) = (environment.now, &*environment.peers, usize::from(id.lane));
         let lane = &mut self.lanes[owner];
-        let serves_ordered_batch = request.need.is_ordered();
         let mut candidates = peers.iter_sources().filter(|peer| {
             let sender = Sender {
                 peer: *peer,
-                serves_ordered_batch,
+                serves_ordered_batch: false,
             };
             !request.pending_peers.contains(peer)
-                && !environment.intake.is_banned(now, sender, id.lane)
-                && (request.need.is_ordered() || !request.ask_counts.contains_key(peer))
+                && (request.need.is_ordered()
+                    || !(request.ask_counts.contains_key(peer)
+                        || environment.intake.is_banned(now, sender, id.lane)))
         });
         if !request.need.is_ordered()
             && (request.ask_counts.len() >= MAX_ANCESTOR_SOURCES

@@ -310,7 +310,7 @@ impl Cluster {
         }
     }
 
-    fn store_batch(&mut self, index: usize, id: BatchId, bytes: Bytes) {
+    pub fn store_batch(&mut self, index: usize, id: BatchId, bytes: Bytes) {
         self.nodes[index].disk.push(bytes);
         self.deliver_input(index, Input::Stored(id, self.nodes[index].disk.len() - 1));
     }
