@@ -184,6 +184,9 @@ without slewing, and the validator then deferred every proposal.
 **A leader's state exceeded its receive budget** (2 in 50,000). The simulator also reconnected without the mesh's rate limit, and now has it. By
 calculation two states of 2W rounds exceed the burst even so, which now covers them; no test isolates that.
 
+**A leader outwaited its followers** (10 in 100,000). Timeouts double after f + 8 failed views, and each validator counts those itself. A leader
+that had counted one more waited twice as long for locks, and was blamed. Its own waits now stay one doubling behind.
+
 ### Failures that changed the simulator
 
 | Failure | Why it is not a bug | Change |
@@ -193,6 +196,8 @@ calculation two states of 2W rounds exceed the burst even so, which now covers t
 | A future timestamp | Consensus takes its wall clock as it is at a start, and after `startup_timeout_ms` without finality | Allowed in exactly those cases, and listed in `docs/testing.md` |
 | Timely leaders were blamed for 5 s | A validator had started with its clock behind, so the correction was a forward step | Excused for `startup_timeout_ms` after the correction |
 | A late payment | Bulk messages that a fault had slowed were still in transit | The disturbance lasts until they arrive |
+| Late commits after f + 8 forced view changes (6 in 100,000) | The timeouts had doubled, by design. That is a real cost: a Byzantine leader who comes next keeps them for its whole view | The bound doubles with them |
+| An honest peer was throttled (1 in 100,000) | Its link had breached Δ, and delivered the backlog at once | Excused until 2Δ after that fault |
 
 Two restrictions are deliberate. No stall outlasts a peer's wait for states, since the protocol counts that validator as faulty. And blames are checked only
 where a link leaves time to handle a message within Δ; the runs that aim at forks use the whole Δ.

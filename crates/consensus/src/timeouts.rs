@@ -64,6 +64,9 @@ impl BackOff {
 pub(crate) struct Timeouts {
     /// The allowance for one message.
     pub hop: Duration,
+    /// The allowance in the leader's own waits. It doubles beyond Δ one step later than `hop`,
+    /// because the leader may have counted more failed views than the validators that time it.
+    leader_hop: Duration,
     round_trip: Duration,
     delta: Duration,
     block_interval: Duration,
@@ -80,9 +83,11 @@ impl Timeouts {
         now: Duration,
     ) -> Self {
         let measured = (2 * quorum_round_trip).max(MIN_HOP_ALLOWANCE);
+        let base_hop = (measured * back_off.get_factor(now)).min(settings.delta);
+        let failure_factor = back_off.get_failure_factor(settings.fault_limit);
         Self {
-            hop: (measured * back_off.get_factor(now)).min(settings.delta)
-                * back_off.get_failure_factor(settings.fault_limit),
+            hop: base_hop * failure_factor,
+            leader_hop: base_hop * failure_factor.div_ceil(2),
             round_trip: quorum_round_trip,
             delta: settings.delta,
             block_interval: settings.block_interval,
@@ -93,13 +98,13 @@ impl Timeouts {
 
     /// Returns how long the leader waits for the answers to a poll.
     pub fn get_answer_timeout(&self) -> Duration {
-        2 * self.hop
+        2 * self.leader_hop
     }
 
     /// Returns how long after its activation the leader waits for locks. Missing one fails the view,
     /// so the third hop covers a peer whose barrier waits for Byzantine input.
     pub fn get_new_view_timeout(&self) -> Duration {
-        3 * self.hop + self.sync_latency
+        3 * self.leader_hop + self.sync_latency
     }
 
     /// Returns how long after activation a validator waits for round 0.
@@ -134,5 +139,38 @@ impl Timeouts {
             LeaderStage::Proposal => self.block_interval / 4,
         };
         own_wait + 2 * self.round_trip + self.hop
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_leader_one_doubling_ahead_waits_no_longer_than_the_others_expect() {
+        let network = TestNetwork::new(3);
+        let settings = Settings::new(&Config::new(network.genesis.parameters), &network.committee);
+        let build_timeouts = |failed_view_count| {
+            let back_off = BackOff {
+                failed_view_count,
+                ..BackOff::default()
+            };
+            Timeouts::new(
+                &settings,
+                settings.delta,
+                Duration::ZERO,
+                &back_off,
+                Duration::ZERO,
+            )
+        };
+        for failed_view_count in 0..100 {
+            let leader = build_timeouts(failed_view_count + 1);
+            let follower = build_timeouts(failed_view_count);
+            assert!(leader.get_answer_timeout() <= 2 * follower.hop);
+            assert!(leader.get_new_view_timeout() <= 3 * follower.hop);
+        }
     }
 }

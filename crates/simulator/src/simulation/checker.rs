@@ -315,9 +315,14 @@ impl World {
     /// Barriers skip a peer that exhausts its receive budget, so an honest one must never do that.
     pub fn check_throttled_peer(&mut self, host: HostIndex, peer: ValidatorIndex) {
         let validator = self.hosts[host].get_validator();
+        // A link that breached Δ delivers its backlog at once.
+        let has_backlog = [host, usize::from(peer)].iter().any(|&end| {
+            (self.hosts[end].health.slow_control.as_ref())
+                .is_some_and(|slow| self.now < slow.until + 2 * self.delta)
+        });
         if !self.honest.contains(peer) {
             self.coverage.add_mark(Mark::ByzantineThrottled);
-        } else if self.honest.contains(validator) {
+        } else if self.honest.contains(validator) && !has_backlog {
             self.report_failure(Failure::HonestPeerThrottled { validator, peer });
         }
     }
@@ -352,9 +357,13 @@ impl World {
     pub fn check_report(&mut self, host: HostIndex, event: Event) {
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
+                let has_committed = (self.hosts.iter())
+                    .filter(|host| !host.is_byzantine)
+                    .filter_map(|host| host.process.as_ref())
+                    .all(|process| process.finalized_view >= Some(self.checker.highest_view));
                 self.checker.highest_view = view;
                 self.checker.highest_view_entered_at = self.now;
-                self.payments.record_view_change(self.now);
+                self.payments.record_view_change(self.now, has_committed);
                 if self.checker.get_committed_height() > 0 {
                     self.coverage.add_mark(Mark::ViewChanged);
                 }

@@ -62,6 +62,8 @@ pub(super) struct Process {
     pub is_recovering: bool,
     /// The true time of the last finalization, or else of the start.
     pub finalized_at: Duration,
+    /// The view of the last block that this process finalized.
+    pub finalized_view: Option<u64>,
     pub bulk: BulkThread,
     pub chain: ChainThread,
     pub execution: ExecutionThread,
@@ -145,6 +147,7 @@ impl Host {
             now,
         );
         Process {
+            finalized_view: None,
             status: plane.get_status(),
             control: Some(ControlThread::new(plane, validator_count)),
             is_recovering: false,

@@ -11,6 +11,9 @@ use super::{Failure, World, host::HostIndex};
 /// acknowledgements, or the leader is replaced: a complaint, its two timeouts, and a view change.
 const TERM_DELTAS: u32 = 36;
 const TERM_INTERVALS: u32 = 3;
+/// C6: a term doubles after every f plus this many views in a row without a commit.
+const FAILED_HONEST_VIEWS_PER_DOUBLING: usize = 8;
+const MAX_DOUBLINGS: usize = 6;
 /// The bulk messages on the way to a commit: the batch, a relay, and a fetch after a lost relay.
 const COMMIT_BULK_DELAYS: u32 = 6;
 /// The further ones on the way to a settlement: fetches of other lanes' batches, and of signatures.
@@ -39,11 +42,17 @@ struct PendingBatch {
     sealed_at: Duration,
 }
 
+struct ViewChange {
+    time: Duration,
+    /// The views in a row, up to the one that ended, in which an honest validator finalized nothing.
+    failed_view_count: usize,
+}
+
 pub(super) struct Payments {
     /// By stage and lane, oldest first.
     pending: [Vec<VecDeque<PendingBatch>>; 2],
-    /// When each view that ended had its successor entered, oldest first.
-    view_change_times: Vec<Duration>,
+    /// Oldest first.
+    view_changes: Vec<ViewChange>,
     /// Since when every honest validator has been correct and up to date.
     pub undisturbed_since: Option<Duration>,
     pub max_delays: PaymentDelays,
@@ -53,7 +62,7 @@ impl Payments {
     pub fn new(validator_count: usize) -> Self {
         Self {
             pending: [(); 2].map(|()| vec![VecDeque::new(); validator_count]),
-            view_change_times: Vec::new(),
+            view_changes: Vec::new(),
             undisturbed_since: None,
             max_delays: PaymentDelays::default(),
         }
@@ -72,8 +81,16 @@ impl Payments {
             .for_each(|lanes| lanes[lane].clear());
     }
 
-    pub fn record_view_change(&mut self, now: Duration) {
-        self.view_change_times.push(now);
+    pub fn record_view_change(&mut self, time: Duration, has_committed: bool) {
+        let previous = self.view_changes.last();
+        let failed_view_count = match has_committed {
+            true => 0,
+            false => 1 + previous.map_or(0, |change| change.failed_view_count),
+        };
+        self.view_changes.push(ViewChange {
+            time,
+            failed_view_count,
+        });
     }
 
     /// Notes that the owner of `lane` has reached `stage` for `header`.
@@ -106,9 +123,15 @@ impl World {
     /// Returns the time that `stage` may take for a payment that has waited since `start`.
     fn get_payment_bound(&self, stage: PaymentStage, start: Duration) -> Duration {
         let scenario = &self.scenario;
-        let view_changes = self.payments.view_change_times.iter().rev();
-        let view_change_count = view_changes.take_while(|&&time| time >= start).count();
-        let term_count = 1 + view_change_count.min(self.byzantine.len() + 1) as u32;
+        let view_changes = &self.payments.view_changes;
+        let (earlier, later) =
+            view_changes.split_at(view_changes.partition_point(|change| change.time < start));
+        let failed_view_count = earlier.last().map_or(0, |change| change.failed_view_count);
+        let views_per_doubling =
+            self.committee.get_fault_limit() + FAILED_HONEST_VIEWS_PER_DOUBLING;
+        let term_count: u32 = (0..=later.len().min(self.byzantine.len() + 1))
+            .map(|index| 1 << ((failed_view_count + index) / views_per_doubling).min(MAX_DOUBLINGS))
+            .sum();
         let block_interval = Duration::from_millis(scenario.parameters.block_interval_ms);
         let bulk_delay = scenario.max_bulk_delay + scenario.slow_link_delay;
         let bulk_time = match stage {

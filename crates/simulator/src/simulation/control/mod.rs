@@ -199,6 +199,7 @@ impl World {
         }
         for (block, is_accepted) in blocks {
             self.trace_item(host, &("finalized", block.header.get_ref()));
+            self.get_process(host).finalized_view = Some(block.header.view);
             if !self.hosts[host].is_byzantine {
                 (self.payments).record_block(PaymentStage::Commit, host, &block.header, self.now);
             }
