@@ -43,7 +43,7 @@ run for longer, with links of 25 ms. The table has the longest time from finalit
 | 16, 200 Mbit/s | 36% | 8.3 s | 16.6 s | 25.5 s | 42.9 s |
 | 16, 200 Mbit/s | 12% | 8.4 s | 11.5 s | 13.6 s | 19.0 s |
 
-The first two runs are not meaningful after 40 s, because the scripted owners stopped being ordered. At 36%, an honest lane got a quarter or less of its rate ordered.
+The first two runs are not meaningful after 40 s, because the scripted owners stopped being ordered. At 36%, an honest lane got about a quarter of its rate ordered.
 About 40% of the answers were duplicates, and each holder sent a batch more than twice.
 
 Fourteen combinations of these changes left the third row between 21 and 29 s at 40 s: no hedging under load, no widening, longer timeouts, one delegation instead of two, no delegation
