@@ -185,7 +185,8 @@ without slewing, and the validator then deferred every proposal.
 calculation two states of 2W rounds exceed the burst even so, which now covers them; no test isolates that.
 
 **A leader outwaited its followers** (10 in 100,000). Timeouts double after f + 8 failed views, and each validator counts those itself. A leader
-that had counted one more waited twice as long for locks, and was blamed. Its own waits now stay one doubling behind.
+that had counted one more waited twice as long for locks, and was blamed. Its own waits now stay one doubling behind. That was not enough:
+a leader that learned of a commit after its view had ended never reset its count (4 further seeds). Any commit now resets those waits.
 
 ### Failures that changed the simulator
 

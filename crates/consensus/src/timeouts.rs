@@ -27,6 +27,9 @@ pub(crate) struct BackOff {
     forgotten_at: Duration,
     /// The views that were entered since the last one with a commit, excluding the current one.
     failed_view_count: usize,
+    /// Those of them that ended since this validator learned of `committed_height`.
+    recent_failed_view_count: usize,
+    committed_height: u64,
 }
 
 impl BackOff {
@@ -36,12 +39,17 @@ impl BackOff {
         } else {
             self.failed_view_count + 1
         };
+        self.recent_failed_view_count = self
+            .failed_view_count
+            .min(self.recent_failed_view_count + 1);
     }
 
-    /// Returns a factor that lasts for the whole view, so that a leader who succeeds with it stays.
-    fn get_failure_factor(&self, fault_limit: usize) -> u32 {
-        let doublings = self.failed_view_count / (fault_limit + FAILED_HONEST_VIEWS_PER_DOUBLING);
-        1 << doublings.min(MAX_DOUBLINGS_BEYOND_DELTA)
+    /// A commit that arrives after its view ended may have reset the other validators' counts.
+    pub fn record_committed_height(&mut self, height: u64) {
+        if height > self.committed_height {
+            self.committed_height = height;
+            self.recent_failed_view_count = 0;
+        }
     }
 
     pub fn record_replacement(&mut self, delta: Duration, now: Duration) {
@@ -58,6 +66,11 @@ impl BackOff {
         let replacement_count = (remaining.as_secs() / BACK_OFF_DECAY_INTERVAL.as_secs()) as u32;
         1 << (replacement_count / REPLACEMENTS_PER_DOUBLING)
     }
+}
+
+fn get_failure_factor(failed_view_count: usize, fault_limit: usize) -> u32 {
+    let doublings = failed_view_count / (fault_limit + FAILED_HONEST_VIEWS_PER_DOUBLING);
+    1 << doublings.min(MAX_DOUBLINGS_BEYOND_DELTA)
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -84,10 +97,13 @@ impl Timeouts {
     ) -> Self {
         let measured = (2 * quorum_round_trip).max(MIN_HOP_ALLOWANCE);
         let base_hop = (measured * back_off.get_factor(now)).min(settings.delta);
-        let failure_factor = back_off.get_failure_factor(settings.fault_limit);
+        // This lasts for the whole view, so that a leader who succeeds with it stays.
+        let failure_factor = get_failure_factor(back_off.failed_view_count, settings.fault_limit);
+        let leader_factor =
+            get_failure_factor(back_off.recent_failed_view_count, settings.fault_limit);
         Self {
             hop: base_hop * failure_factor,
-            leader_hop: base_hop * failure_factor.div_ceil(2),
+            leader_hop: base_hop * leader_factor.div_ceil(2),
             round_trip: quorum_round_trip,
             delta: settings.delta,
             block_interval: settings.block_interval,
@@ -150,12 +166,31 @@ mod tests {
     use crate::Config;
 
     #[test]
+    fn a_late_commit_resets_only_the_leaders_own_waits() {
+        let network = TestNetwork::new(3);
+        let settings = Settings::new(&Config::new(network.genesis.parameters), &network.committee);
+        let mut back_off = BackOff::default();
+        (0..30).for_each(|_| back_off.record_view_end(false));
+        back_off.record_committed_height(1);
+        let timeouts = Timeouts::new(
+            &settings,
+            settings.delta,
+            Duration::ZERO,
+            &back_off,
+            Duration::ZERO,
+        );
+        assert_eq!(timeouts.get_new_view_timeout(), 3 * settings.delta);
+        assert_eq!(timeouts.hop, 8 * settings.delta);
+    }
+
+    #[test]
     fn a_leader_one_doubling_ahead_waits_no_longer_than_the_others_expect() {
         let network = TestNetwork::new(3);
         let settings = Settings::new(&Config::new(network.genesis.parameters), &network.committee);
         let build_timeouts = |failed_view_count| {
             let back_off = BackOff {
                 failed_view_count,
+                recent_failed_view_count: failed_view_count,
                 ..BackOff::default()
             };
             Timeouts::new(

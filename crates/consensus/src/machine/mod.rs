@@ -181,6 +181,8 @@ impl Consensus {
         if !had_live_quorum && self.peers.has_live_quorum() {
             self.monitors_restarted_at = self.clock.now;
         }
+        let committed_height = self.finality.get_committed_block().height;
+        self.back_off.record_committed_height(committed_height);
         self.timeouts = Timeouts::new(
             &self.settings,
             self.peers.get_quorum_round_trip(),
