@@ -19,6 +19,8 @@ pub(crate) struct AvailabilityCertificate {
     attestations: Vec<SignedAttestation>,
     /// The validators that attested every tip, and so do not need the certificate.
     pub holders: ValidatorSet,
+    /// The validators that are known to have the poll.
+    pub responders: ValidatorSet,
 }
 
 impl AvailabilityCertificate {
@@ -38,6 +40,7 @@ impl AvailabilityCertificate {
                 .collect(),
             // A signer may have restarted since, so everyone receives this certificate.
             holders: ValidatorSet::default(),
+            responders: ValidatorSet::default(),
         }
     }
 
@@ -123,6 +126,23 @@ impl PollTally {
     pub fn has_quorum_for_announced(&self, quorum: usize) -> bool {
         (self.bit_counts.iter().zip(&self.origins))
             .all(|(count, origin)| *count >= quorum || *origin != Origin::Announced)
+    }
+
+    /// Returns whether late answers could be worth a certificate of their own, which the leader must
+    /// send to everyone. An early tip that failed among a quorum of answers is left to the next poll.
+    pub fn awaits_answers(&self, quorum: usize, is_needed: impl Fn(&BatchId) -> bool) -> bool {
+        (self
+            .poll
+            .candidates
+            .iter()
+            .zip(&self.origins)
+            .zip(&self.bit_counts))
+        .any(|((tip, origin), count)| {
+            is_needed(tip)
+                && (*origin == Origin::Announced
+                    || self.responders.len() < quorum
+                    || *count >= quorum)
+        })
     }
 
     /// Iterates over the lane and age of each early tip, and whether it has q bits.
@@ -226,6 +246,7 @@ impl PollTally {
                 .collect(),
             attestations,
             holders: holders.map(|(_, signed)| signed.signer).collect(),
+            responders: self.responders,
         }
     }
 

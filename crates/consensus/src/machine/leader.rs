@@ -223,11 +223,12 @@ impl Consensus {
                     validator == self.index || !certificate.holders.contains(validator)
                 })
                 .collect();
-            self.send_availability(
-                recipients,
-                &certificate,
-                Some(certificate.digest) != concluded_poll,
-            );
+            let poll_recipients = if Some(certificate.digest) == concluded_poll {
+                ValidatorSet::default()
+            } else {
+                ValidatorSet::subtract(&recipients, &certificate.responders)
+            };
+            self.send_availability(recipients, poll_recipients, &certificate);
         }
         self.publish_message(Message::Proposal { header, signature });
     }
@@ -249,20 +250,17 @@ impl Consensus {
     fn send_availability(
         &mut self,
         recipients: ValidatorSet,
+        poll_recipients: ValidatorSet,
         certificate: &AvailabilityCertificate,
-        includes_poll: bool,
     ) {
         let validator_count = self.settings.validator_count;
-        let poll = includes_poll.then(|| {
-            certificate
-                .poll
-                .split_messages(validator_count, Message::CertifiedPoll)
-        });
-        for message in poll
-            .into_iter()
-            .flatten()
-            .chain(certificate.iter_messages(validator_count))
+        for message in certificate
+            .poll
+            .split_messages(validator_count, Message::CertifiedPoll)
         {
+            self.multicast_message(poll_recipients, message, Urgency::Urgent);
+        }
+        for message in certificate.iter_messages(validator_count) {
             self.multicast_message(recipients, message, Urgency::Urgent);
         }
     }
@@ -282,7 +280,8 @@ impl Consensus {
             }
             for (_, round) in leadership.rounds.range(self.view.get_uncertified_round()..) {
                 for certificate in &round.availability {
-                    self.send_availability(ValidatorSet::from_iter([peer]), certificate, true);
+                    let recipient = ValidatorSet::from_iter([peer]);
+                    self.send_availability(recipient, recipient, certificate);
                 }
                 self.send_message(
                     peer,

@@ -246,12 +246,9 @@ impl Consensus {
                     polling.add_certificate(certificate);
                 }
             }
-            if tally
-                .poll
-                .candidates
-                .iter()
-                .any(|tip| polling.candidates.needs_tip(tip))
-            {
+            if tally.awaits_answers(self.settings.quorum, |tip| {
+                polling.candidates.needs_tip(tip)
+            }) {
                 polling.tallies.push_back(tally);
             }
         }
