@@ -170,9 +170,6 @@ impl Drop for SubmitStream {
 
 impl ApiState {
     pub(crate) fn get_expected_delay_ms(&self) -> u32 {
-        if vatrena_runtime::SHEDS_CLIENTS.load(std::sync::atomic::Ordering::Relaxed) {
-            return 2_000;
-        }
         u32::try_from(self.context.bulk_round_trip.get_value().0 / 1_000).unwrap_or(u32::MAX)
     }
 

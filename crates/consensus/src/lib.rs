@@ -50,19 +50,3 @@ pub use timeouts::MIN_HOP_ALLOWANCE;
 pub use turnaround::LeaderStage;
 pub use vote_certificate::{FastVote, VoteCertificate, get_fast_quorum};
 pub use wal::{WAL_VERSION, WalRecord};
-
-/// Reads the setting of an experiment from the environment.
-pub(crate) fn x(name: &'static str) -> u64 {
-    thread_local! { static CACHE: std::cell::RefCell<Vec<(&'static str, u64)>> = const { std::cell::RefCell::new(Vec::new()) }; }
-    CACHE.with_borrow_mut(|cache| {
-        if let Some((_, value)) = cache.iter().find(|(known, _)| *known == name) {
-            return *value;
-        }
-        let value = std::env::var(name)
-            .ok()
-            .and_then(|text| text.parse().ok())
-            .unwrap_or(0);
-        cache.push((name, value));
-        value
-    })
-}

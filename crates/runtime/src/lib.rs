@@ -30,6 +30,3 @@ pub fn get_unix_time_ms() -> u64 {
         .elapsed()
         .map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
-
-/// An experiment: whether this validator leads, and sends its clients elsewhere.
-pub static SHEDS_CLIENTS: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

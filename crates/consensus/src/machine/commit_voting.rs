@@ -72,12 +72,7 @@ impl Consensus {
             });
         let collection = collectors[index].collect_signature(&self.committee, sender, signature);
         match self.finish_collection(collection, Violation::Vote) {
-            Some(certificate) => {
-                if crate::x("X_VIA_LEADER") == 1 {
-                    self.broadcast_message(Message::CommitCertificate(certificate.clone()));
-                }
-                self.handle_commit_certificate(self.index, certificate)
-            }
+            Some(certificate) => self.handle_commit_certificate(self.index, certificate),
             None => Ok(()),
         }
     }
@@ -127,9 +122,6 @@ impl Consensus {
         votes.cast.insert(block.round, (block, signature));
         let mut recipients = self.peers.get_connected();
         recipients.insert(self.index);
-        if crate::x("X_VIA_LEADER") == 1 {
-            recipients = ValidatorSet::from_iter([self.view.leader]);
-        }
         self.multicast_message(
             recipients,
             Message::CommitVote { block, signature },

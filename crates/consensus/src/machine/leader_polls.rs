@@ -212,9 +212,6 @@ impl Consensus {
         let digest = tally.digest;
         let polling = &mut leadership.polling;
         polling.is_open = false;
-        polling.next_poll_at = polling
-            .next_poll_at
-            .max(self.clock.now + Duration::from_millis(crate::x("X_POLL_GAP")));
         if let Some(tally) = polling
             .tallies
             .front()

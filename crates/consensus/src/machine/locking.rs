@@ -134,16 +134,8 @@ impl Consensus {
                     .is_none_or(|(rank, locked)| rank < lock.get_rank() && locked != block)
             })
             .collect();
-        if !self.settings.is_removed(RemovedRule::LockFirst) && crate::x("X_NO_LOCK") == 0 {
-            self.multicast_message(
-                recipients,
-                Message::Lock(lock),
-                if crate::x("X_LAZY_LOCK") == 1 {
-                    Urgency::Lazy
-                } else {
-                    Urgency::Urgent
-                },
-            );
+        if !self.settings.is_removed(RemovedRule::LockFirst) {
+            self.multicast_message(recipients, Message::Lock(lock), Urgency::Urgent);
         }
     }
 

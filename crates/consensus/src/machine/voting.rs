@@ -117,10 +117,6 @@ impl Consensus {
                 finalized_height: self.finality.tip.height,
                 fast_vote,
             };
-            if crate::x("X_FAST_TO_LEADER") == 1 && fast_vote.is_some() {
-                self.send_message(self.view.leader, message);
-                return barrier;
-            }
             self.publish_message(message);
             self.postpone_heartbeat();
         }

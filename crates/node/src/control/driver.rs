@@ -203,10 +203,6 @@ impl Host {
             Event::ViewEntered { view, leader } => {
                 self.context.status.view.set(view);
                 info!(view, leader, "entered a view");
-                vatrena_runtime::SHEDS_CLIENTS.store(
-                    leader == self.context.signer.get_index() && std::env::var("X_SHED").is_ok(),
-                    std::sync::atomic::Ordering::Relaxed,
-                );
             }
             Event::ViewActivated { view } => info!(view, "the view is active"),
             Event::Blamed { view, reason } => {
