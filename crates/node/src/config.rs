@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 pub use vatrena_storage::NodeDirectory;
-use vatrena_types::{Genesis, Parameters, PublicKey};
+use vatrena_types::{Genesis, PublicKey};
 
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +34,7 @@ pub struct NodeConfig {
     /// A batch is sealed sooner once its transactions have together waited this long.
     pub batch_total_wait_ms: u64,
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
-    /// peer, capped at Δ/2. A longer wait saves packets and delays commits; see
-    /// `journal/control-plane.md`.
+    /// peer, capped at Δ/2. Under load they ride on votes, and no commit waits for them.
     pub acknowledgement_delay_ms: u64,
     /// The memory for recent batches. Execution that lags further behind reads them from disk.
     pub batch_cache_mib: usize,
@@ -112,14 +111,11 @@ impl NodeConfig {
         })
     }
 
-    /// Returns the configured batch interval, or 4/5 of the committee's recommended block interval.
+    /// Returns the configured batch interval, or one that grows with the committee, so that a
+    /// validator gets at most about 2,250 batches a second; see `journal/intervals.md`.
     pub(crate) fn get_batch_interval(&self, genesis: &Genesis) -> Duration {
-        let recommended =
-            Parameters::recommend_values(genesis.parameters.delta_ms, genesis.validators.len());
-        Duration::from_millis(
-            self.batch_interval_ms
-                .unwrap_or(recommended.block_interval_ms * 4 / 5),
-        )
+        let recommended_ms = (genesis.validators.len() as u64 * 4 / 9).max(20);
+        Duration::from_millis(self.batch_interval_ms.unwrap_or(recommended_ms))
     }
 
     pub(crate) fn get_link_bytes_per_second(&self) -> f64 {
