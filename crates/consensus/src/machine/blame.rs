@@ -129,6 +129,10 @@ impl Consensus {
         if leader == self.index && self.count_voters() < self.settings.quorum {
             return Some(BlameReason::Abstention);
         }
+        // No one votes on a timer then, so another leader would fail as well.
+        if !self.peers.has_timely_quorum() {
+            return None;
+        }
         let view_start = self.view.activated_at.unwrap_or(self.view.entered_at);
         if self.has_timed_out(
             view_start.max(self.finality.progressed_at),

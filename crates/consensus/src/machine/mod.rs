@@ -63,7 +63,7 @@ pub struct Consensus {
 
     clock: Clock,
     ledger_clock: LedgerClock,
-    /// No blame timer starts before this: the end of start-up, or the return of a live quorum.
+    /// No blame timer starts before this: the end of start-up, or the return of a live or timely quorum.
     monitors_restarted_at: Duration,
     timeouts: Timeouts,
     back_off: BackOff,
@@ -172,13 +172,16 @@ impl Consensus {
         }
         self.verification_allowance = self.get_verification_allowance(&input);
         let had_live_quorum = self.peers.has_live_quorum();
+        let had_timely_quorum = self.peers.has_timely_quorum();
         let is_timer_input = matches!(input, Input::Tick | Input::BarrierPassed { .. });
         self.record_input(input);
         if is_timer_input {
             self.peers.expire_silent_peers(&mut self.clock);
             self.answer_state_request();
         }
-        if !had_live_quorum && self.peers.has_live_quorum() {
+        if (!had_live_quorum && self.peers.has_live_quorum())
+            || (!had_timely_quorum && self.peers.has_timely_quorum())
+        {
             self.monitors_restarted_at = self.clock.now;
         }
         let committed_height = self.finality.get_committed_block().height;

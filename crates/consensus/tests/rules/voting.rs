@@ -194,7 +194,7 @@ fn a_signature_too_far_ahead_to_record_makes_the_validator_abstain() {
 }
 
 #[test]
-fn no_vote_is_cast_on_a_timer_without_a_timely_quorum() {
+fn no_vote_or_blame_is_cast_on_a_timer_without_a_timely_quorum() {
     let (mut subject, block) = propose_first_block();
     for peer in subject.list_peers().into_iter().take(4) {
         subject.apply_input(Input::LinkMeasured {
@@ -206,8 +206,10 @@ fn no_vote_is_cast_on_a_timer_without_a_timely_quorum() {
         subject.measure_delay(|subject| subject.has_voted(&block)),
         None
     );
+    subject.advance_time(500);
     subject.connect_peers();
     assert!(subject.has_voted(&block));
+    assert!(!subject.has_sent(|message| matches!(message, Message::Blame { .. })));
 }
 
 #[test]
