@@ -204,3 +204,13 @@ Two restrictions are deliberate. No stall outlasts a peer's wait for states, sin
 where a link leaves time to handle a message within Δ; the runs that aim at forks use the whole Δ.
 
 A seed now takes about 70 ms: 28,000 events and 6 s of simulated time.
+
+### Open failures
+
+At commit 6ce8c64, 99,996 of the seeds 4,000,000 to 4,099,999 pass: 2.8 billion events in 485 s on 12 threads. None of the four failures concerns safety.
+
+| Seed | Failure | Diagnosis |
+|---|---|---|
+| 4004077 | A timely leader was blamed | A bug. A validator finalized each block before the leader's proposal arrived. Only a buffered proposal clears `proposal_awaited_since`; a finalized block of the view should too |
+| 4017225 | Nothing settled within 12.5 s | 200 views were forced to end without a commit, and then a Byzantine validator led. It probably held the doubled timeouts, up to 64 times the usual |
+| 4072238, 4095840 | A lane had not settled after 10 and 22 s | Not diagnosed. Both have links of 200 kB/s, and blocks were still being finalized. The first has no Byzantine validator |
