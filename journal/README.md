@@ -52,6 +52,7 @@ the time of its decision; [docs/](../docs) describes it today.
 ## Structure and operation
 
 - [Restructuring the node around IO-free machines](restructuring.md)
+- [Types for indexes and heights](index-and-height-types.md)
 - [Monitoring that is right during an incident](monitoring.md)
 
 ## Verification

@@ -4,7 +4,7 @@
 use libfuzzer_sys::fuzz_target;
 use vatrena_fuzz::{BLOCKS, NETWORK, write_seeds};
 use vatrena_replica::header_sync::{message::Message, verify::verify_response};
-use vatrena_types::encode;
+use vatrena_types::{Height, encode};
 
 fn list_seeds() -> [Vec<u8>; 2] {
     [&BLOCKS[..], &BLOCKS[2..]].map(|blocks| {
@@ -24,7 +24,7 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     match message {
         Message::Request(request) => _ = request.query.get_heights(),
         Message::Response { blocks, .. } => {
-            let proven = verify_response(&NETWORK.committee, 1..=u64::MAX, &blocks, |_| None);
+            let proven = verify_response(&NETWORK.committee, Height(1)..=Height::MAX, &blocks, |_| None);
             for block in proven.unwrap_or_default() {
                 assert!(BLOCKS.iter().any(|expected| expected.header == block.header));
             }

@@ -16,7 +16,7 @@ use vatrena_fuzz::{
 };
 use vatrena_replica::control_plane::{ControlFrame, ENVELOPE_BYTES};
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitVote, Proposal, Signature, Signer, ValidatorIndex, Vote,
+    BlockFields, BlockHeader, CommitVote, Height, Proposal, Signature, Signer, ValidatorIndex, Vote,
 };
 
 const UNSIGNED: Signature = Signature([0; 64]);
@@ -151,7 +151,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     };
     let attestation = Attestation::attest_all(&poll);
     let signed = SignedAttestation {
-        signer: 0,
+        signer: ValidatorIndex(0),
         held: attestation.held.clone(),
         signature,
     };
@@ -159,7 +159,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let messages = [
         Message::Heartbeat {
             view: 1,
-            finalized_height: 0,
+            finalized_height: Height(0),
             phase: Phase::Voting,
         },
         Message::NewView {
@@ -187,7 +187,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
         Message::Echo {
             fast_vote: None,
             proposal: SignedProposal { block, signature },
-            finalized_height: 0,
+            finalized_height: Height(0),
         },
         Message::Vote { block, signature },
         Message::Lock(vatrena_consensus::VoteCertificate::Ordinary(lock.clone())),

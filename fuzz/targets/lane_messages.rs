@@ -9,7 +9,7 @@ use vatrena_fuzz::{
     BATCHES, BLOCKS, NETWORK, VALIDATOR_COUNT, join_parts, split_parts, write_seeds,
 };
 use vatrena_lanes::{Action, BatchRange, Config, Input, Lanes, Message, Recovered};
-use vatrena_types::Batch;
+use vatrena_types::{Batch, Height, PeerIndex, ValidatorIndex};
 
 const BYZANTINE_PEER: usize = 1;
 
@@ -26,7 +26,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     };
     let messages = [
         Message::Batch {
-            relay_targets: vec![2],
+            relay_targets: vec![ValidatorIndex(2)],
             bytes: BATCHES[2].get_bytes().clone(),
         },
         Message::Missing(BATCHES[1].get_id()),
@@ -49,18 +49,22 @@ fn list_seeds() -> Vec<Vec<u8>> {
 
 fn start_lanes() -> Lanes<usize> {
     let config = Config {
-        own_lane: Some(0),
+        own_lane: Some(ValidatorIndex(0)),
         sources: vec![false, true, true],
         link_bytes_per_second: 1e8,
     };
     let recovered = Recovered {
-        assembled_height: 0,
+        assembled_height: Height(0),
         lane_heights: vec![0; VALIDATOR_COUNT],
         pending: Vec::new(),
     };
     let mut lanes = Lanes::new(config, NETWORK.committee.clone(), recovered);
     let block = Input::NextBlock(BLOCKS[0].header.clone());
-    for input in [Input::Connected(1), Input::Connected(2), block] {
+    for input in [
+        Input::Connected(PeerIndex(1)),
+        Input::Connected(PeerIndex(2)),
+        block,
+    ] {
         lanes.handle_input(Duration::ZERO, input);
     }
     lanes
@@ -72,7 +76,7 @@ fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
         let Ok(message) = Message::decode(Bytes::copy_from_slice(part)) else { continue };
         assert_eq!(encode_message(message.clone()), part);
         now += Duration::from_millis(150);
-        lanes.handle_input(now, Input::Message(BYZANTINE_PEER, message));
+        lanes.handle_input(now, Input::Message(PeerIndex(BYZANTINE_PEER), message));
         lanes.handle_timers(now);
         while let Some(action) = lanes.poll_action() {
             let result = match action {

@@ -11,6 +11,7 @@ use std::{
 use libfuzzer_sys::fuzz_target;
 use vatrena_fuzz::{BATCHES, BLOCKS, VALIDATOR_COUNT, split_parts};
 use vatrena_storage::{BatchStore, BlockStore, Wal};
+use vatrena_types::{Height, ValidatorIndex};
 
 const WAL_RECORDS: [&[u8]; 3] = [b"first record", b"second", b"the third record"];
 
@@ -47,9 +48,11 @@ fn write_stores(directory: &Path) {
         let location = writer.append_batch(batch).unwrap();
         writer.sync_batches().unwrap();
         blocks.put_block(block).unwrap();
-        if let height @ 1..=2 = block.header.height {
-            writer.mark_ordered(1, height, location);
-            writer.write_checkpoint(height, &[0, height, 0]).unwrap();
+        if let height @ 1..=2 = block.header.height.0 {
+            writer.mark_ordered(ValidatorIndex(1), height, location);
+            writer
+                .write_checkpoint(Height(height), &[0, height, 0])
+                .unwrap();
             blocks.sync_blocks().unwrap();
         }
     }
@@ -93,7 +96,7 @@ fn check_stores(directory: &Path) {
             assert_eq!(reader.read_batch(location).unwrap(), expected);
         }
         for batch in &*BATCHES {
-            if let Ok(Some(bytes)) = reader.read_ordered(1, batch.get_id().height) {
+            if let Ok(Some(bytes)) = reader.read_ordered(ValidatorIndex(1), batch.get_id().height) {
                 assert_eq!(bytes, batch.get_bytes());
             }
         }

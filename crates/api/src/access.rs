@@ -260,7 +260,7 @@ impl Principals {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let member_count = genesis.validators.len();
         let create_member = |index: usize| Member {
-            index: index as ValidatorIndex,
+            index: ValidatorIndex::from_usize(index),
             in_flight_bytes: 0.into(),
             active_count: 0.into(),
             unread_bytes: 0.into(),
@@ -371,7 +371,7 @@ impl Principals {
         let principals: Vec<_> = self.known.lock().values().cloned().collect();
         for principal in principals {
             let credential = principal.credential.as_ref().expect("it is not anonymous");
-            let authority = &authorities[usize::from(principal.member.index)];
+            let authority = &authorities[principal.member.index];
             let check_credential = || {
                 let grant = credential.certificate.get_grant();
                 check_expiry(grant, now_ms)?;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use vatrena_client::proto::{CertificateKind, Commit, submit_response::Event};
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Transaction,
+    Batch, BatchId, BlockHeader, BlockSummary, CommitCertificate, CommitProof, Height, Transaction,
     ValidatorIndex, encode,
 };
 
@@ -87,12 +87,16 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
 }
 
 /// Answers the own batches in the blocks above `answered_height`, and returns the new such height.
-fn answer_blocks(api: &ApiState, lane: ValidatorIndex, mut answered_height: u64) -> Result<u64> {
+fn answer_blocks(
+    api: &ApiState,
+    lane: ValidatorIndex,
+    mut answered_height: Height,
+) -> Result<Height> {
     let head_height = api.recent_blocks.get_head_height();
     let Some(head) = api.get_block(head_height)? else {
         return Ok(answered_height);
     };
-    let get_entry = |header: &BlockHeader| header.lanes[usize::from(lane)];
+    let get_entry = |header: &BlockHeader| header.lanes[lane];
     while answered_height < head_height
         && api
             .sealed_batches
@@ -121,7 +125,7 @@ pub(crate) struct Finality {
     pub certificate: Arc<CommitCertificate>,
 }
 
-pub(crate) fn find_finality(api: &ApiState, height: u64) -> Result<Option<Finality>> {
+pub(crate) fn find_finality(api: &ApiState, height: Height) -> Result<Option<Finality>> {
     let mut blocks = Vec::new();
     while let Some(block) = api.get_block(height + blocks.len() as u64)? {
         blocks.push(block.header.get_summary());
@@ -151,7 +155,7 @@ fn count_ordered_batches<'a>(
 }
 
 fn answer_block(api: &ApiState, lane: ValidatorIndex, header: &BlockHeader, finality: Finality) {
-    let lane_entry = header.lanes[usize::from(lane)];
+    let lane_entry = header.lanes[lane];
     let mut deliveries = Deliveries::new(api);
     let mut batches = api.sealed_batches.take_batches_up_to(lane_entry.height);
     let ordered_count = count_ordered_batches(

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use vatrena_storage::{FinalizedLog, StorageError};
-use vatrena_types::FinalizedBlock;
+use vatrena_types::{FinalizedBlock, Height};
 
 use crate::ApiState;
 
@@ -18,12 +18,12 @@ const MAX_RECENT_BLOCKS: usize = 256;
 pub(crate) struct RecentBlocks {
     state: RwLock<State>,
     /// The height of `State::head`.
-    head_height: watch::Sender<u64>,
+    head_height: watch::Sender<Height>,
 }
 
 #[derive(Default)]
 struct State {
-    blocks: BTreeMap<u64, FinalizedBlock>,
+    blocks: BTreeMap<Height, FinalizedBlock>,
     /// The highest known block with a certificate.
     head: Option<FinalizedBlock>,
     last_finalized_at: Option<Instant>,
@@ -33,7 +33,9 @@ impl RecentBlocks {
     /// Starts from the stored head, so that reads work even while the network finalizes nothing.
     pub fn new(log: &FinalizedLog) -> Result<Self, StorageError> {
         let mut head = None;
-        for height in (1..=log.get_block_store().get_contiguous_height()).rev() {
+        for height in
+            Height::iter_range(Height(1)..=log.get_block_store().get_contiguous_height()).rev()
+        {
             head = log
                 .get_block(height)?
                 .filter(|block| block.certificate.is_some());
@@ -42,7 +44,9 @@ impl RecentBlocks {
             }
         }
         Ok(Self {
-            head_height: watch::Sender::new(head.as_ref().map_or(0, |block| block.header.height)),
+            head_height: watch::Sender::new(
+                head.as_ref().map_or(Height(0), |block| block.header.height),
+            ),
             state: RwLock::new(State {
                 head,
                 ..State::default()
@@ -70,11 +74,11 @@ impl RecentBlocks {
         self.state.read().head.clone()
     }
 
-    pub fn get_head_height(&self) -> u64 {
+    pub fn get_head_height(&self) -> Height {
         *self.head_height.borrow()
     }
 
-    pub fn subscribe_head_height(&self) -> watch::Receiver<u64> {
+    pub fn subscribe_head_height(&self) -> watch::Receiver<Height> {
         self.head_height.subscribe()
     }
 
@@ -88,7 +92,7 @@ impl RecentBlocks {
 
 impl ApiState {
     /// Returns a finalized block, or `None` while the node lacks it. It may block on the disk.
-    pub(crate) fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
+    pub(crate) fn get_block(&self, height: Height) -> Result<Option<FinalizedBlock>, StorageError> {
         let recent_block = self.recent_blocks.state.read().blocks.get(&height).cloned();
         recent_block.map_or_else(
             || self.context.log.get_block(height),

@@ -19,7 +19,7 @@ use vatrena_client::proto::{
 };
 use vatrena_ledger::SettledBlock;
 use vatrena_storage::LogError;
-use vatrena_types::{Batch, FinalizedBlock, Outcome, encode};
+use vatrena_types::{Batch, FinalizedBlock, Height, Outcome, encode};
 
 use crate::{
     ApiState,
@@ -71,10 +71,10 @@ impl LogPermits {
 struct Cursor {
     request: ReadLogRequest,
     content: LogContent,
-    next_header_height: u64,
+    next_header_height: Height,
     /// The height of the last certified header sent. Content up to it precedes further headers.
-    certified_height: u64,
-    next_content_height: u64,
+    certified_height: Height,
+    next_content_height: Height,
     /// The number of batches of `next_content_height` that were sent.
     sent_batch_count: usize,
     /// Whether the certificate that precedes the settlements of that height was sent.
@@ -386,12 +386,12 @@ pub(crate) fn open_stream(
         connection.clone(),
         end_receiver,
     ));
-    let first_height = request.from_height.max(1);
+    let first_height = Height(request.from_height.max(1));
     let cursor = Cursor {
         request,
         content,
         next_header_height: first_height,
-        certified_height: 0,
+        certified_height: Height(0),
         next_content_height: first_height,
         sent_batch_count: 0,
         is_certificate_sent: false,

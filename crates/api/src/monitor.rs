@@ -13,7 +13,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tonic::Status;
 use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
-use vatrena_types::Parameters;
+use vatrena_types::{Height, Parameters};
 
 use crate::ApiState;
 
@@ -163,7 +163,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
 }
 
 /// Returns `None` unless the block's results are certified and readable.
-fn find_timestamp(api: &ApiState, height: u64) -> Option<u64> {
+fn find_timestamp(api: &ApiState, height: Height) -> Option<u64> {
     let block = api.settlements.get_block(height).ok()??;
     Some(block.get_certificate().statement.timestamp_ms)
 }

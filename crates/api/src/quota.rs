@@ -197,7 +197,7 @@ impl VolumeQuota {
 
 #[cfg(test)]
 mod tests {
-    use vatrena_types::testing::get_euro;
+    use vatrena_types::{ValidatorIndex, testing::get_euro};
 
     use super::*;
 
@@ -224,7 +224,9 @@ mod tests {
     fn volume_is_limited_to_the_rate_and_ignores_history() {
         let quotas = VolumeQuotas::new(1, 1_000);
         let (member, issuer) = (
-            Role::Member { member: 0 },
+            Role::Member {
+                member: ValidatorIndex(0),
+            },
             Role::Issuer {
                 currency: get_euro(),
             },
@@ -251,7 +253,9 @@ mod tests {
     #[test]
     fn one_member_takes_half_of_the_free_space_and_its_usage_is_forgotten() {
         let quotas = VolumeQuotas::new(2, 1_000);
-        let [heavy, light] = [0, 1].map(|member| Role::Member { member });
+        let [heavy, light] = [0, 1].map(|member| Role::Member {
+            member: ValidatorIndex(member),
+        });
         let (mut now, mut used_bytes) = (SECOND, 0);
         while quotas
             .find_exhaustion(now, heavy, 100_000 - used_bytes)

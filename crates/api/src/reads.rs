@@ -14,7 +14,7 @@ use vatrena_client::{
     Scope,
     proto::{self, get_account_response, get_settlement_response},
 };
-use vatrena_types::{AccountId, Claim, NameError, Outcome, encode};
+use vatrena_types::{AccountId, Claim, Height, NameError, Outcome, encode};
 
 use crate::{ApiState, access::Principal, settlements::encode_settlement};
 
@@ -27,7 +27,7 @@ pub(crate) struct Read<'a> {
     principal: &'a Arc<Principal>,
     deadline: Instant,
     /// The finalized height on arrival.
-    head_height: u64,
+    head_height: Height,
 }
 
 impl<'a> Read<'a> {
@@ -49,7 +49,7 @@ impl<'a> Read<'a> {
     ) -> Result<proto::GetHeadResponse, Status> {
         let recent_blocks = &self.api.recent_blocks;
         let heights = recent_blocks.subscribe_head_height();
-        self.wait_for_height(heights, request.minimum_height.max(1), "finalized")
+        self.wait_for_height(heights, Height(request.minimum_height.max(1)), "finalized")
             .await?;
         let head = recent_blocks.get_head().expect("the height is at least 1");
         self.api
@@ -102,7 +102,8 @@ impl<'a> Read<'a> {
         if let Some(result) = look_up(false).await? {
             return Ok(result);
         }
-        self.wait_for_certification(request.minimum_height).await?;
+        self.wait_for_certification(Height(request.minimum_height))
+            .await?;
         Ok(look_up(true)
             .await?
             .expect("the second lookup has a result"))
@@ -118,7 +119,8 @@ impl<'a> Read<'a> {
             .parse()
             .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?;
         let with_sequences = request.with_sequences;
-        let (mut minimum_height, mut reports_absence) = (request.minimum_height.max(1), false);
+        let (mut minimum_height, mut reports_absence) =
+            (Height(request.minimum_height.max(1)), false);
         loop {
             let heights = self.api.settlements.subscribe_state_height();
             let state_height = self
@@ -164,7 +166,7 @@ impl<'a> Read<'a> {
 
     /// Precedes the report of an absence, so that it covers what was finalized before the call. A
     /// node whose execution lags longer than the timeout reports the height that it has reached.
-    async fn wait_for_certification(&self, minimum_height: u64) -> Result<(), Status> {
+    async fn wait_for_certification(&self, minimum_height: Height) -> Result<(), Status> {
         let subscribe_height = || self.api.settlements.subscribe_height();
         _ = self
             .wait_for_height(subscribe_height(), self.head_height, "settled")
@@ -177,10 +179,10 @@ impl<'a> Read<'a> {
     /// Returns the height once it is at least `minimum_height`.
     async fn wait_for_height(
         &self,
-        mut heights: watch::Receiver<u64>,
-        minimum_height: u64,
+        mut heights: watch::Receiver<Height>,
+        minimum_height: Height,
         height_name: &str,
-    ) -> Result<u64, Status> {
+    ) -> Result<Height, Status> {
         _ = timeout_at(
             self.deadline,
             heights.wait_for(|height| *height >= minimum_height),
@@ -209,12 +211,12 @@ fn can_read_absence(
 }
 
 /// May read the disk.
-fn build_absence(api: &ApiState, height: u64) -> Result<proto::Absence, Status> {
+fn build_absence(api: &ApiState, height: Height) -> Result<proto::Absence, Status> {
     let block = api.settlements.get_block(height).map_err(to_unavailable)?;
     let timestamp_ms = block.map_or(0, |block| block.get_certificate().statement.timestamp_ms);
     api.freshness.check_timestamp(timestamp_ms)?;
     Ok(proto::Absence {
-        height,
+        height: u64::from(height),
         timestamp_ms,
     })
 }
@@ -225,7 +227,7 @@ pub(crate) async fn read_certificate(
     principal: &Arc<Principal>,
     request: proto::GetCertificateRequest,
 ) -> Result<proto::GetCertificateResponse, Status> {
-    let (kind, height) = (request.kind(), request.height);
+    let (kind, height) = (request.kind(), Height(request.height));
     let read_encoding = move |api: &ApiState, _: &Principal| match kind {
         proto::CertificateKind::Commit => {
             let block = api.get_block(height).map_err(to_unavailable)?;

@@ -160,9 +160,9 @@ impl Ledger for LedgerService {
         let api = &self.api;
         Ok(Response::new(proto::GetStatusResponse {
             chain_id: Bytes::copy_from_slice(&api.context.committee.get_chain_id().0),
-            finalized_height: api.recent_blocks.get_head_height(),
-            stored_height: api.context.log.get_assembled_height(),
-            settled_height: api.settlements.get_certified_height(),
+            finalized_height: u64::from(api.recent_blocks.get_head_height()),
+            stored_height: u64::from(api.context.log.get_assembled_height()),
+            settled_height: u64::from(api.settlements.get_certified_height()),
             expected_delay_ms: api.get_expected_delay_ms(),
             refusal: api.get_submission_refusal(),
             is_current: api.freshness.check_node().is_ok(),

@@ -15,6 +15,7 @@ use prost::Message;
 use vatrena_client::proto::{
     CertificateGroupId, CertificateKind, Refusal, SubmitResponse, submit_response::Event,
 };
+use vatrena_types::Height;
 
 use crate::{ApiState, access::Principal};
 
@@ -38,7 +39,7 @@ impl CertificateGroup {
     pub fn claim_certificate(
         &self,
         kind: CertificateKind,
-        height: u64,
+        height: Height,
         certificate: &Bytes,
     ) -> Bytes {
         let sent_height = if kind == CertificateKind::Commit {
@@ -46,7 +47,7 @@ impl CertificateGroup {
         } else {
             &self.result_height
         };
-        if sent_height.swap(height, Relaxed) == height {
+        if sent_height.swap(u64::from(height), Relaxed) == height {
             Bytes::new()
         } else {
             certificate.clone()

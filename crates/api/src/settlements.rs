@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
-use vatrena_types::{Outcome, SettlementReceipt, encode};
+use vatrena_types::{Height, Outcome, SettlementReceipt, encode};
 
 use crate::{
     ApiState,
@@ -31,13 +31,13 @@ pub(crate) struct CommittedBatches {
 }
 
 struct CommittedBlock {
-    height: u64,
+    height: Height,
     committed_at: Instant,
     batches: Vec<OwnBatch>,
 }
 
 impl CommittedBatches {
-    pub fn push_batches(&self, height: u64, batches: Vec<OwnBatch>) {
+    pub fn push_batches(&self, height: Height, batches: Vec<OwnBatch>) {
         if !batches.is_empty() {
             self.blocks.lock().push_back(CommittedBlock {
                 height,
@@ -55,7 +55,7 @@ impl CommittedBatches {
             .map_or(Duration::ZERO, |block| block.committed_at.elapsed())
     }
 
-    async fn wait_for_oldest_height(&self) -> u64 {
+    async fn wait_for_oldest_height(&self) -> Height {
         loop {
             if let Some(block) = self.blocks.lock().front() {
                 return block.height;

@@ -98,7 +98,7 @@ fn killing_the_leader_loses_and_repeats_nothing() {
         for _ in 0..4 {
             scope.spawn(|| (0..3).for_each(|_| drop(devnet.run_command(payment).assert_exit(0))));
         }
-        devnet.signal_validator(committee.get_leader(view), Signal::KILL);
+        devnet.signal_validator(u16::from(committee.get_leader(view)), Signal::KILL);
     });
     assert_eq!(devnet.read_balance("bob"), "1000013.00");
     let log_after = devnet.read_log();

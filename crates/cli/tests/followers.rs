@@ -2,6 +2,8 @@
 
 mod harness;
 
+use vatrena_types::Height;
+
 use std::time::{Duration, Instant};
 
 use harness::cluster::Cluster;
@@ -143,7 +145,7 @@ fn validator_traffic_does_not_grow_with_200_followers() {
             let get_height = |name: &String| {
                 cluster
                     .read_status(name)
-                    .map_or(0, |status| status.executed.height)
+                    .map_or(Height(0), |status| status.executed.height)
             };
             wait_until("a block is executed", || get_height(&validators[0]) > 0);
             let (height, start) = (

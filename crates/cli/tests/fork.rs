@@ -2,6 +2,8 @@
 
 mod harness;
 
+use vatrena_types::Height;
+
 use std::fs;
 
 use harness::cluster::Cluster;
@@ -11,10 +13,10 @@ fn wait_for_height(cluster: &Cluster, name: &str, height: u64) -> u64 {
     let read_height = || {
         cluster
             .read_status(name)
-            .map_or(0, |status| status.assembled.height)
+            .map_or(Height(0), |status| status.assembled.height)
     };
     wait_until("the node reaches the height", || read_height() >= height);
-    read_height()
+    u64::from(read_height())
 }
 
 /// Leaves validator 0 stopped with one chain, while the other two run with another.

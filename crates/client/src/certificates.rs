@@ -6,7 +6,8 @@ use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use vatrena_types::{
-    Certificate, CommitVote, Committee, ProofError, ResultHeader, StateHeader, Statement, decode,
+    Certificate, CommitVote, Committee, Height, ProofError, ResultHeader, StateHeader, Statement,
+    decode,
 };
 
 use crate::NodeError;
@@ -16,30 +17,30 @@ const MAX_CACHED_HEIGHTS: u64 = 512;
 
 /// A statement of which at most one per height is ever certified.
 pub(crate) trait HeightStatement: Statement + BorshDeserialize + PartialEq {
-    fn get_height(&self) -> u64;
+    fn get_height(&self) -> Height;
 }
 
 impl HeightStatement for CommitVote {
-    fn get_height(&self) -> u64 {
+    fn get_height(&self) -> Height {
         self.0.height
     }
 }
 
 impl HeightStatement for ResultHeader {
-    fn get_height(&self) -> u64 {
+    fn get_height(&self) -> Height {
         self.height
     }
 }
 
 impl HeightStatement for StateHeader {
-    fn get_height(&self) -> u64 {
+    fn get_height(&self) -> Height {
         self.height
     }
 }
 
 pub(crate) struct CertificateCache<T> {
     committee: Arc<Committee>,
-    by_height: RwLock<BTreeMap<u64, Arc<Certificate<T>>>>,
+    by_height: RwLock<BTreeMap<Height, Arc<Certificate<T>>>>,
     /// Held while verifying, since every validator sends the same certificate at the same time. It
     /// blocks: an async lock would pass through the scheduler once per waiter.
     verification_lock: Mutex<()>,
@@ -91,9 +92,11 @@ impl<T: HeightStatement> CertificateCache<T> {
         candidate.verify_quorum(&self.committee)?;
         let mut by_height = self.by_height.write();
         by_height.insert(candidate.statement.get_height(), candidate.clone());
-        let highest = by_height.last_key_value().map_or(0, |(&height, _)| height);
+        let highest = by_height
+            .last_key_value()
+            .map_or(Height(0), |(&height, _)| height);
         while let Some(lowest) = by_height.first_entry()
-            && highest - lowest.key() >= MAX_CACHED_HEIGHTS
+            && highest - *lowest.key() >= MAX_CACHED_HEIGHTS
         {
             lowest.remove();
         }

@@ -11,10 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vatrena_types::{Transaction, ValidatorIndex};
+use vatrena_types::{Height, Transaction};
 
 use crate::{
-    ClientGroup, LogContent, LogReader, Submission, clock::get_unix_time_ms,
+    ClientGroup, LogContent, LogReader, NodeIndex, Submission, clock::get_unix_time_ms,
     connection::Connection, reads::Freshness,
 };
 
@@ -29,7 +29,7 @@ const DEFAULT_MAX_ANSWER_AGE: Duration = Duration::from_secs(4);
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
     /// The validator to use while it is healthy. Default: a random one.
-    pub preferred_validator: Option<ValidatorIndex>,
+    pub preferred_validator: Option<NodeIndex>,
     /// The time limit of each read and each submission. Default: 30 s.
     pub timeout: Duration,
     /// The value of [`Client::get_high_water_mark`] from an earlier run. Default: 0.
@@ -59,7 +59,7 @@ struct ClientState {
     group: ClientGroup,
     timeout: Duration,
     max_answer_age: Duration,
-    preferred_validator: ValidatorIndex,
+    preferred_validator: NodeIndex,
     high_water_mark: AtomicU64,
     route: Mutex<Route>,
 }
@@ -67,7 +67,7 @@ struct ClientState {
 #[derive(Default)]
 struct Route {
     /// The validator in use while the preferred one is not usable.
-    substitute: Option<ValidatorIndex>,
+    substitute: Option<NodeIndex>,
     own_connection: Option<Arc<Connection>>,
     migrate_at: Option<Instant>,
 }
@@ -102,7 +102,8 @@ impl Client {
         self.0.high_water_mark.load(Ordering::Acquire)
     }
 
-    pub fn raise_high_water_mark(&self, height: u64) {
+    pub fn raise_high_water_mark(&self, height: impl Into<Height>) {
+        let height = u64::from(height.into());
         self.0.high_water_mark.fetch_max(height, Ordering::AcqRel);
     }
 
@@ -112,8 +113,8 @@ impl Client {
     }
 
     /// Returns a reader of the finalized log from `from_height`. The first block has height 1.
-    pub fn read_log(&self, from_height: u64, content: LogContent) -> LogReader {
-        LogReader::new(self.clone(), from_height.max(1), content)
+    pub fn read_log(&self, from_height: impl Into<Height>, content: LogContent) -> LogReader {
+        LogReader::new(self.clone(), from_height.into().max(Height(1)), content)
     }
 
     /// Returns what a read that starts now demands of its answer.
@@ -134,7 +135,7 @@ impl Client {
         self.0.timeout
     }
 
-    pub(crate) fn get_preferred_validator(&self) -> ValidatorIndex {
+    pub(crate) fn get_preferred_validator(&self) -> NodeIndex {
         self.0.preferred_validator
     }
 

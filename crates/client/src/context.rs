@@ -12,12 +12,10 @@ use rand::{
     distr::uniform::{SampleRange, SampleUniform},
 };
 use tokio::time::Instant;
-use vatrena_types::{
-    CommitVote, Committee, Genesis, ResultHeader, StateHeader, Transaction, ValidatorIndex,
-};
+use vatrena_types::{CommitVote, Committee, Genesis, ResultHeader, StateHeader, Transaction};
 
 use crate::{
-    NodeError,
+    NodeError, NodeIndex,
     backlog::Backlog,
     certificates::CertificateCache,
     failover::{HedgePolicy, Scoreboard},
@@ -96,7 +94,7 @@ impl GroupContext {
     }
 
     /// Demotes the validator if `error` shows that it is faulty.
-    pub fn record_error(&self, validator_index: ValidatorIndex, error: &NodeError) {
+    pub fn record_error(&self, validator_index: NodeIndex, error: &NodeError) {
         if error.is_protocol_violation() {
             self.scoreboard
                 .lock()

@@ -7,6 +7,7 @@ use vatrena_types::{
     ValidatorIndex, ValidatorSet,
 };
 
+use crate::NodeIndex;
 use crate::proto::{Refusal, RefusalCause};
 
 /// Why one validator did not deliver a verified answer. It says nothing about the others.
@@ -56,7 +57,7 @@ impl Denials {
     /// Returns [`NodeError::AccessDenied`] if `error` is a denial and brings the count to `quorum`.
     pub fn record_error(
         &mut self,
-        validator_index: ValidatorIndex,
+        validator_index: NodeIndex,
         error: &NodeError,
         quorum: usize,
     ) -> Option<NodeError> {
@@ -71,7 +72,7 @@ impl Denials {
             }
             _ => return None,
         };
-        self.0.insert(validator_index);
+        self.0.insert(ValidatorIndex(validator_index));
         (self.0.len() >= quorum).then(|| NodeError::AccessDenied(reason.clone()))
     }
 }
@@ -140,7 +141,7 @@ pub enum SubmitError {
     )]
     Unknown {
         elapsed: Duration,
-        validator_index: ValidatorIndex,
+        validator_index: NodeIndex,
         last_error: NodeError,
     },
 }
@@ -153,7 +154,7 @@ pub enum SubmitError {
 })]
 pub struct ReadError {
     pub timeout: Duration,
-    pub validator_index: ValidatorIndex,
+    pub validator_index: NodeIndex,
     pub last_error: NodeError,
 }
 

@@ -8,11 +8,11 @@ use std::{
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
-use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
+use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey};
 
 use crate::{
-    Client, ClientOptions, Credential, Grant, Scope, ValidatorHealth, connection::Connection,
-    context::GroupContext, transport::Endpoint,
+    Client, ClientOptions, Credential, Grant, NodeIndex, Scope, ValidatorHealth,
+    connection::Connection, context::GroupContext, transport::Endpoint,
 };
 
 /// A failed shared connection is not replaced until it is this old, which bounds the rate of
@@ -150,13 +150,13 @@ impl ClientGroup {
         (self.get_committee().get_fault_limit() + 1).min(self.iter_nodes().len())
     }
 
-    pub(crate) fn iter_nodes(&self) -> std::ops::Range<ValidatorIndex> {
-        0..self.context.endpoints.len() as ValidatorIndex
+    pub(crate) fn iter_nodes(&self) -> std::ops::Range<NodeIndex> {
+        0..self.context.endpoints.len() as NodeIndex
     }
 
     pub(crate) fn get_shared_connection(
         &self,
-        validator_index: ValidatorIndex,
+        validator_index: NodeIndex,
         now: Instant,
     ) -> Arc<Connection> {
         let mut slot = self.shared_connections[usize::from(validator_index)].lock();

@@ -48,3 +48,7 @@ pub use proto::LogContent;
 pub use receipts::{Committed, Settled};
 pub use scoped_log::ScopedLogReader;
 pub use submission::{Submission, SubmissionHistory};
+
+/// The position of a node in a [`ClientGroup`]'s list of endpoints. For a group that connects to
+/// the validators, it is the validator's position in the genesis file.
+pub type NodeIndex = u16;

@@ -12,13 +12,13 @@ use futures_util::{FutureExt, future::try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 use vatrena_types::{
-    Batch, BlockHeader, CommitVote, FinalizedBlock, Outcome, ProofError, ResultHeader,
+    Batch, BlockHeader, CommitVote, FinalizedBlock, Height, Outcome, ProofError, ResultHeader,
     SettlementReceipt, Transaction, ValidatorIndex, ValidatorSet, decode, hash_batch_results,
     hash_result, merkle,
 };
 
 use crate::{
-    Client, LogContent, NodeError, ReadError, ValidatorHealth,
+    Client, LogContent, NodeError, NodeIndex, ReadError, ValidatorHealth,
     connection::Connection,
     context::GroupContext,
     error::Denials,
@@ -50,7 +50,7 @@ pub struct VerifiedBlock {
     /// Instead of the batches and outcomes, with [`LogContent::Settlements`]. In execution order.
     pub settlements: Vec<SettlementReceipt>,
     /// The validator that delivered the block.
-    pub validator_index: ValidatorIndex,
+    pub validator_index: NodeIndex,
 }
 
 impl VerifiedBlock {
@@ -71,13 +71,13 @@ impl VerifiedBlock {
 pub struct LogReader {
     client: Client,
     content: LogContent,
-    next_height: u64,
+    next_height: Height,
     source: Option<Source>,
     /// The connections that replace those of `source` once they are established.
     next_connections: Vec<Arc<Connection>>,
     stripe_count: usize,
     /// The validator of the latest source, which the next one avoids.
-    previous_validator: Option<ValidatorIndex>,
+    previous_validator: Option<NodeIndex>,
     excluded_validators: ValidatorSet,
     last_timestamp_ms: Option<u64>,
     stall_timeout: Duration,
@@ -96,7 +96,7 @@ struct Source {
 }
 
 impl LogReader {
-    pub(crate) fn new(client: Client, next_height: u64, content: LogContent) -> Self {
+    pub(crate) fn new(client: Client, next_height: Height, content: LogContent) -> Self {
         Self {
             client,
             content,
@@ -113,10 +113,10 @@ impl LogReader {
 
     /// Returns the height of the block that [`Self::read_block`] returns next.
     pub fn get_next_height(&self) -> u64 {
-        self.next_height
+        u64::from(self.next_height)
     }
 
-    pub(crate) fn get_source_index(&self) -> Option<ValidatorIndex> {
+    pub(crate) fn get_source_index(&self) -> Option<NodeIndex> {
         Some(self.source.as_ref()?.connections[0].validator_index)
     }
 
@@ -124,9 +124,10 @@ impl LogReader {
     pub(crate) fn exclude_validators(&mut self, validators: ValidatorSet) {
         self.excluded_validators = validators;
         self.next_connections
-            .retain(|next| !validators.contains(next.validator_index));
-        self.source
-            .take_if(|source| validators.contains(source.connections[0].validator_index));
+            .retain(|next| !validators.contains(ValidatorIndex(next.validator_index)));
+        self.source.take_if(|source| {
+            validators.contains(ValidatorIndex(source.connections[0].validator_index))
+        });
     }
 
     /// Continues at another validator, as soon as that one is connected.
@@ -207,7 +208,7 @@ impl LogReader {
         let block = source
             .read_block(
                 &self.client.get_group().context,
-                self.next_height,
+                u64::from(self.next_height),
                 self.content,
             )
             .await?;
@@ -232,12 +233,13 @@ impl LogReader {
     }
 
     /// Returns the preferred validator at first, and then any good one but the latest.
-    fn choose_validator(&self) -> ValidatorIndex {
+    fn choose_validator(&self) -> NodeIndex {
         let (group, preferred) = (
             self.client.get_group(),
             self.client.get_preferred_validator(),
         );
-        let is_allowed = |index: &ValidatorIndex| !self.excluded_validators.contains(*index);
+        let is_allowed =
+            |index: &NodeIndex| !self.excluded_validators.contains(ValidatorIndex(*index));
         let mut scoreboard = group.context.scoreboard.lock();
         if self.previous_validator.is_none()
             && is_allowed(&preferred)
@@ -252,7 +254,7 @@ impl LogReader {
             .expect("a node is not excluded")
     }
 
-    fn open_connections(&self, validator_index: ValidatorIndex) -> Vec<Arc<Connection>> {
+    fn open_connections(&self, validator_index: NodeIndex) -> Vec<Arc<Connection>> {
         let context = &self.client.get_group().context;
         (0..self.stripe_count)
             .map(|_| Connection::open(context, validator_index))
@@ -266,7 +268,7 @@ impl LogReader {
         let connections = std::mem::take(&mut self.next_connections);
         self.previous_validator = Some(connections[0].validator_index);
         let request = ReadLogRequest {
-            from_height: self.next_height,
+            from_height: u64::from(self.next_height),
             content: self.content.into(),
             stripe_count: connections.len() as u32,
             stripe_index: 0,

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
-use vatrena_types::{Claim, PaymentId};
+use vatrena_types::{Claim, Height, PaymentId, ValidatorIndex};
 
 tonic::include_proto!("vatrena.v1");
 
@@ -20,8 +20,8 @@ pub type CertificateGroupId = [u8; 16];
 
 impl ReadLogRequest {
     /// Returns the index of the stripe that has the batch at `position` of the block at `height`.
-    pub fn get_batch_stripe(&self, height: u64, position: usize) -> u32 {
-        (height.wrapping_add(position as u64) % u64::from(self.stripe_count.max(1))) as u32
+    pub fn get_batch_stripe(&self, height: Height, position: usize) -> u32 {
+        (height.0.wrapping_add(position as u64) % u64::from(self.stripe_count.max(1))) as u32
     }
 }
 
@@ -83,7 +83,8 @@ impl GetSettlementRequest {
 
     /// Returns the requested claim, or the reason why the fields name none.
     pub fn parse_claim(&self) -> Result<Claim, String> {
-        let member = (self.member.try_into())
+        let member = u16::try_from(self.member)
+            .map(ValidatorIndex)
             .map_err(|_| format!("member {} is out of range", self.member))?;
         let create_claim = |id| Claim::Payment { member, id };
         match (&*self.payer, &*self.uetr, &*self.reference) {

@@ -8,12 +8,12 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_types::{
-    AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Digest, Directory, ProofError,
-    SettlementReceipt, ValidatorIndex, ValidatorSet, decode,
+    AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Digest, Directory, Height,
+    ProofError, SettlementReceipt, ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
-    Client, NodeError, ReadError, Settled,
+    Client, NodeError, NodeIndex, ReadError, Settled,
     connection::Connection,
     error::Denials,
     failover::Stage,
@@ -47,7 +47,7 @@ pub(crate) enum Purpose {
     Submission {
         transaction_id: Digest,
         /// The validator whose settlement is overdue.
-        late_validator: Option<ValidatorIndex>,
+        late_validator: Option<NodeIndex>,
     },
 }
 
@@ -59,14 +59,14 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    fn check_block(self, height: u64, timestamp_ms: u64) -> Result<(), NodeError> {
+    fn check_block(self, height: Height, timestamp_ms: u64) -> Result<(), NodeError> {
         let Self {
             minimum_height,
             minimum_timestamp_ms,
         } = self;
         if height < minimum_height {
             return Err(NodeError::Stale {
-                height,
+                height: u64::from(height),
                 minimum_height,
             });
         }
@@ -82,7 +82,7 @@ impl Freshness {
 
 impl<T> Answer<T> {
     fn check_absence(absence: Absence, freshness: Freshness) -> Result<Self, NodeError> {
-        freshness.check_block(absence.height, absence.timestamp_ms)?;
+        freshness.check_block(Height(absence.height), absence.timestamp_ms)?;
         Ok(Self::Absent {
             timestamp_ms: absence.timestamp_ms,
         })
@@ -188,14 +188,15 @@ impl Client {
             .read_hedged(hedge_delay, Purpose::Query, ask_validator)
             .await?
             .into_option()
-            .unwrap_or(minimum_height))
+            .map_or(minimum_height, u64::from))
     }
 
     /// Returns what one member of the committee reports about itself. Nothing in it is verified.
     pub async fn get_status(
         &self,
-        validator_index: ValidatorIndex,
+        validator_index: impl Into<ValidatorIndex>,
     ) -> Result<GetStatusResponse, NodeError> {
+        let validator_index = NodeIndex::from(validator_index.into());
         let connection = self
             .get_group()
             .get_shared_connection(validator_index, Instant::now());
@@ -318,7 +319,7 @@ impl Client {
         &self,
         hedge_delay: Duration,
         purpose: Purpose,
-        ask_validator: impl Fn(ValidatorIndex, RpcClient) -> Call,
+        ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
         let deadline = started_at + self.get_timeout();
@@ -352,12 +353,12 @@ impl Client {
             .filter(|connection| Some(connection.validator_index) != avoided_validator)
         {
             Some(connection) => {
-                asked.insert(connection.validator_index);
+                asked.insert(ValidatorIndex(connection.validator_index));
                 calls.push(start_call(connection));
             }
             None => avoided_validator
                 .into_iter()
-                .for_each(|index| _ = failed.insert(index)),
+                .for_each(|index| _ = failed.insert(ValidatorIndex(index))),
         }
         let absence_quorum = group.get_witness_count();
         let mut denials = Denials::default();
@@ -373,7 +374,10 @@ impl Client {
                 absence_quorum - absence_count
             };
             while calls.len() < needed_count + hedge_count {
-                let is_excluded = |index| asked.contains(index) || failed.contains(index);
+                let is_excluded = |index| {
+                    let validator = ValidatorIndex(index);
+                    asked.contains(validator) || failed.contains(validator)
+                };
                 let is_extra = call_count >= absence_count + needed_count;
                 let choice = group.context.scoreboard.lock().choose_reader(is_excluded);
                 let Some(index) = choice.filter(|_| !is_extra || limiter.admit_extra_call(now))
@@ -384,7 +388,7 @@ impl Client {
                     break;
                 };
                 call_count += 1;
-                asked.insert(index);
+                asked.insert(ValidatorIndex(index));
                 calls.push(start_call(group.get_shared_connection(index, now)));
             }
             tokio::select! {
@@ -402,8 +406,8 @@ impl Client {
                             return Err(create_error((validator_index, last_error)));
                         }
                         group.context.record_error(validator_index, &error);
-                        asked.remove(validator_index);
-                        failed.insert(validator_index);
+                        asked.remove(ValidatorIndex(validator_index));
+                        failed.insert(ValidatorIndex(validator_index));
                         last_error = (validator_index, error);
                     }
                 },

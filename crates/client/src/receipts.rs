@@ -1,24 +1,23 @@
 //! Verified results of a submission.
 
 use vatrena_types::{
-    Claim, CommitReceipt, Digest, Outcome, SettlementProof, SettlementReceipt, Transaction,
-    ValidatorIndex, decode,
+    Claim, CommitReceipt, Digest, Outcome, SettlementProof, SettlementReceipt, Transaction, decode,
 };
 
-use crate::NodeError;
+use crate::{NodeError, NodeIndex};
 
 /// The transaction is in the finalized log. That does not mean that it moved money.
 #[derive(Debug, Clone)]
 pub struct Committed {
     pub receipt: CommitReceipt,
     /// The validator that delivered the receipt.
-    pub validator_index: ValidatorIndex,
+    pub validator_index: NodeIndex,
 }
 
 impl Committed {
     /// Returns the height of the block that orders the transaction.
     pub fn get_height(&self) -> u64 {
-        self.receipt.proof.get_block().height
+        u64::from(self.receipt.proof.get_block().height)
     }
 
     pub fn get_block_hash(&self) -> Digest {
@@ -34,13 +33,13 @@ pub struct Settled {
     /// Whether a transaction other than the submitted one consumed the sequence.
     pub is_other_transaction: bool,
     /// The validator that delivered the receipt.
-    pub validator_index: ValidatorIndex,
+    pub validator_index: NodeIndex,
 }
 
 impl Settled {
     /// Returns the height of the block in which the sequence was consumed.
     pub fn get_height(&self) -> u64 {
-        self.receipt.proof.header.height
+        u64::from(self.receipt.proof.header.height)
     }
 
     /// Returns the outcome of the submitted transaction: [`Outcome::SequenceUsed`] or

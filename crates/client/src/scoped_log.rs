@@ -3,7 +3,7 @@
 //! With only `read-own`, a node sends the member's settlements instead of whole blocks. Each has a
 //! proof, but their completeness has none, so the reader merges the streams of f + 1 validators.
 
-use vatrena_types::{SettlementReceipt, ValidatorSet};
+use vatrena_types::{Height, SettlementReceipt, ValidatorIndex, ValidatorSet};
 
 use crate::{Client, LogContent, LogReader, ReadError, Scope, VerifiedBlock};
 
@@ -18,7 +18,12 @@ pub struct ScopedLogReader {
 impl Client {
     /// Like [`Self::read_log`]. If the credential may not read `content`, the blocks hold the
     /// settlements that it may read instead, complete unless more than f validators omit one.
-    pub fn read_scoped_log(&self, from_height: u64, content: LogContent) -> ScopedLogReader {
+    pub fn read_scoped_log(
+        &self,
+        from_height: impl Into<Height>,
+        content: LogContent,
+    ) -> ScopedLogReader {
+        let from_height = from_height.into();
         let group = self.get_group();
         let is_filtered = match content {
             LogContent::Headers => false,
@@ -55,11 +60,11 @@ impl ScopedLogReader {
                 .expect("a reader has not delivered");
             let mut excluded = self.witnesses;
             for index in later_readers.iter().filter_map(LogReader::get_source_index) {
-                excluded.insert(index);
+                excluded.insert(ValidatorIndex(index));
             }
             reader.exclude_validators(excluded);
             let block = reader.read_block().await?;
-            self.witnesses.insert(block.validator_index);
+            self.witnesses.insert(ValidatorIndex(block.validator_index));
             match &mut self.partial_block {
                 Some(merged) => {
                     merged.settlements.extend(block.settlements);

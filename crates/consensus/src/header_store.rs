@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use vatrena_types::{BlockHeader, Digest};
+use vatrena_types::{BlockHeader, Digest, Height};
 
 use crate::SyncToken;
 
@@ -23,12 +23,12 @@ struct Entry {
 /// The progress of the block store; see [`crate::Input::LogStored`].
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct StoredHeights {
-    pub contiguous: u64,
-    pub emitted: u64,
+    pub contiguous: Height,
+    pub emitted: Height,
 }
 
 impl Entry {
-    fn needs_logging(&self, stored: StoredHeights, finalized_height: u64) -> bool {
+    fn needs_logging(&self, stored: StoredHeights, finalized_height: Height) -> bool {
         let height = self.header.height;
         let is_stored =
             height <= stored.contiguous || (self.is_emitted && height <= stored.emitted);
@@ -78,14 +78,17 @@ impl HeaderStore {
     }
 
     /// Iterates over the headers that a checkpoint must preserve.
-    pub fn iter_logged_headers(&self, finalized_height: u64) -> impl Iterator<Item = &BlockHeader> {
+    pub fn iter_logged_headers(
+        &self,
+        finalized_height: Height,
+    ) -> impl Iterator<Item = &BlockHeader> {
         self.entries
             .values()
             .filter(move |entry| entry.needs_logging(self.stored, finalized_height))
             .map(|entry| &entry.header)
     }
 
-    pub fn prune_headers(&mut self, finalized_height: u64) {
+    pub fn prune_headers(&mut self, finalized_height: Height) {
         let stored = self.stored;
         self.entries.retain(|_, entry| {
             entry.header.height + CACHED_HEIGHT_COUNT > finalized_height

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use vatrena_types::{
-    BatchId, BlockHeader, BlockRef, CommitCertificate, Digest, FinalizedBlock, ValidatorIndex,
-    ValidatorSet,
+    BatchId, BlockHeader, BlockRef, CommitCertificate, Digest, FinalizedBlock, Height,
+    ValidatorIndex, ValidatorSet,
 };
 
 use crate::{Equivocation, LeaderStage, Message, Phase, WalRecord};
@@ -52,9 +52,9 @@ pub enum Input {
     /// Progress of the block store. Should be the first input, or stored blocks are emitted again.
     LogStored {
         /// Every block up to this height is durable.
-        contiguous_height: u64,
+        contiguous_height: Height,
         /// Every block that this instance emitted up to this height is durable; initially 0.
-        emitted_height: u64,
+        emitted_height: Height,
     },
     /// Searches the own and the peers' write-ahead logs for a header that the block store lacks.
     /// The search ends silently after 5Δ if no one has it.
@@ -196,7 +196,7 @@ pub struct ConsensusStatus {
     pub leader: ValidatorIndex,
     pub is_view_active: bool,
     pub lock: Option<BlockRef>,
-    pub finalized_height: u64,
+    pub finalized_height: Height,
     /// The peers that have finished start-up and were heard within 3Δ.
     pub live_peers: ValidatorSet,
     pub timely_peers: ValidatorSet,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    BatchId, BlockHeader, BlockRef, Certificate, CommitCertificate, DecodeError, Digest, Signature,
-    Statement, decode, encode,
+    BatchId, BlockHeader, BlockRef, Certificate, CommitCertificate, DecodeError, Digest, Height,
+    Signature, Statement, decode, encode,
 };
 
 use crate::{
@@ -61,7 +61,7 @@ pub enum Message {
     /// To all, whenever Δ passes without an echo.
     Heartbeat {
         view: u64,
-        finalized_height: u64,
+        finalized_height: Height,
         phase: Phase,
     },
 
@@ -101,7 +101,7 @@ pub enum Message {
     /// C2, to all: the sender accepted the proposal.
     Echo {
         proposal: SignedProposal,
-        finalized_height: u64,
+        finalized_height: Height,
         /// A signature on [`crate::FastVote`].
         fast_vote: Option<Signature>,
     },
@@ -152,7 +152,7 @@ pub enum Message {
 
     /// C8: asks for the receiver's latest commit certificate, if it is above `finalized_height`.
     CommitRequest {
-        finalized_height: u64,
+        finalized_height: Height,
     },
     /// C8: asks for the header with this hash.
     HeaderRequest(Digest),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::{ValidatorIndex, ValidatorSet};
+use vatrena_types::{Height, ValidatorIndex, ValidatorSet};
 
 use crate::{Phase, clock::Clock, config::Settings};
 
@@ -61,7 +61,7 @@ struct Peer {
     muted_until: Duration,
     has_started: bool,
     round_trip: Option<Duration>,
-    commit_vote_height: u64,
+    commit_vote_height: Height,
     /// When this view first committed a block above the peer's last commit vote.
     commit_vote_awaited_since: Option<Duration>,
     limiters: [Option<RateLimiter>; Work::KIND_COUNT],
@@ -98,7 +98,7 @@ impl Peers {
     }
 
     fn get_peer(&mut self, peer: ValidatorIndex) -> &mut Peer {
-        &mut self.peers[usize::from(peer)]
+        &mut self.peers[peer]
     }
 
     pub fn get_connected(&self) -> ValidatorSet {
@@ -169,7 +169,7 @@ impl Peers {
         self.update_quorum_round_trip();
     }
 
-    pub fn record_commit_vote(&mut self, peer: ValidatorIndex, height: u64) {
+    pub fn record_commit_vote(&mut self, peer: ValidatorIndex, height: Height) {
         let state = self.get_peer(peer);
         // The commit votes for a lock's ancestors follow the one for the lock.
         state.commit_vote_height = state.commit_vote_height.max(height);
@@ -179,8 +179,8 @@ impl Peers {
 
     /// Notes a commit of the current view. A correct peer has the lock within Δ, its header within
     /// 2Δ more, and then commit-votes.
-    pub fn record_commit(&mut self, height: u64, now: Duration) {
-        for (peer, state) in (0..).zip(&mut self.peers) {
+    pub fn record_commit(&mut self, height: Height, now: Duration) {
+        for (peer, state) in ValidatorIndex::enumerate(&mut self.peers) {
             if state.commit_vote_height < height
                 && now
                     >= *state.commit_vote_awaited_since.get_or_insert(now) + 5 * self.settings.delta
@@ -213,7 +213,7 @@ impl Peers {
     }
 
     pub fn get_limiter(&mut self, peer: ValidatorIndex, work: Work) -> &mut RateLimiter {
-        self.peers[usize::from(peer)].limiters[work as usize]
+        self.peers[peer].limiters[work as usize]
             .get_or_insert_with(|| RateLimiter::new(work.get_limit(&self.settings)))
     }
 

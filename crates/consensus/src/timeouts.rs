@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::VoteSetting;
+use vatrena_types::{Height, VoteSetting};
 
 use crate::{LeaderStage, config::IDLE_BLOCK_INTERVAL, config::Settings};
 
@@ -29,7 +29,7 @@ pub(crate) struct BackOff {
     failed_view_count: usize,
     /// Those of them that ended since this validator learned of `committed_height`.
     recent_failed_view_count: usize,
-    committed_height: u64,
+    committed_height: Height,
 }
 
 impl BackOff {
@@ -45,7 +45,7 @@ impl BackOff {
     }
 
     /// A commit that arrives after its view ended may have reset the other validators' counts.
-    pub fn record_committed_height(&mut self, height: u64) {
+    pub fn record_committed_height(&mut self, height: Height) {
         if height > self.committed_height {
             self.committed_height = height;
             self.recent_failed_view_count = 0;
@@ -171,7 +171,7 @@ mod tests {
         let settings = Settings::new(&Config::new(network.genesis.parameters), &network.committee);
         let mut back_off = BackOff::default();
         (0..30).for_each(|_| back_off.record_view_end(false));
-        back_off.record_committed_height(1);
+        back_off.record_committed_height(Height(1));
         let timeouts = Timeouts::new(
             &settings,
             settings.delta,

@@ -9,7 +9,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use vatrena_storage::sequence_index::{Entry, Key, Position, SequenceIndex};
 use vatrena_types::testing::TestNetwork;
-use vatrena_types::{PaymentDetails, Transaction, Uetr, encode};
+use vatrena_types::{Height, PaymentDetails, Transaction, Uetr, encode};
 
 const BLOCK_PAYMENT_COUNT: u64 = 5_000;
 const REPORT_BLOCK_COUNT: u64 = 2_000;
@@ -23,7 +23,7 @@ fn main() -> Result<()> {
     let block_count = millions.parse::<u64>()? * 1_000_000 / BLOCK_PAYMENT_COUNT;
     let directory = tempfile::tempdir_in(directory)?;
     let (index, is_done) = (
-        SequenceIndex::open(directory.path().to_owned(), 1)?,
+        SequenceIndex::open(directory.path().to_owned(), Height(1))?,
         AtomicBool::new(false),
     );
     let is_done = |value: bool| is_done.fetch_or(value, Ordering::Relaxed);
@@ -72,7 +72,7 @@ fn insert_blocks(index: &SequenceIndex, block_count: u64) -> Result<()> {
         let payments = numbers.map(create_payment).collect::<Result<Vec<_>, _>>()?;
         let started_at = Instant::now();
         ensure!(
-            index.find_used_ids(&payments, height)? == Some(Vec::new()),
+            index.find_used_ids(&payments, Height(height))? == Some(Vec::new()),
             "a new id counts as used"
         );
         let keys = payments
@@ -80,16 +80,19 @@ fn insert_blocks(index: &SequenceIndex, block_count: u64) -> Result<()> {
             .flat_map(|payment| Key::iter_consumed(payment, 0));
         let entries = keys.zip(0..).map(|(key, ordinal)| Entry {
             key,
-            position: Position { height, ordinal },
+            position: Position {
+                height: Height(height),
+                ordinal,
+            },
         });
-        index.insert_block(height, &entries.collect::<Vec<_>>());
+        index.insert_block(Height(height), &entries.collect::<Vec<_>>());
         while index.is_full() {
             thread::sleep(IDLE_INTERVAL);
         }
         busy_time += started_at.elapsed();
         if height % REPORT_BLOCK_COUNT == 0 {
             let oldest = create_payment(BLOCK_PAYMENT_COUNT)?;
-            let used_ids = index.find_used_ids(&[oldest], height + 1)?;
+            let used_ids = index.find_used_ids(&[oldest], Height(height + 1))?;
             ensure!(
                 used_ids.is_some_and(|ids| ids.len() == 1),
                 "the oldest id counts as new"

@@ -15,7 +15,7 @@ use anyhow::{Context as _, Result, bail};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use serde::Serialize;
 use vatrena_storage::NodeDirectory;
-use vatrena_types::{Batch, Committee, Digest, Genesis, find_invalid_signatures};
+use vatrena_types::{Batch, Committee, Digest, Genesis, Height, find_invalid_signatures};
 
 use self::{
     replay::Replay,
@@ -33,9 +33,9 @@ const QUEUED_JOBS_PER_THREAD: usize = 3;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct AuditSummary {
     /// The height of the last stored block with a commit certificate. Every header up to it is verified.
-    pub finalized_height: u64,
+    pub finalized_height: Height,
     /// The height of the last executed block. It is lower if the node stopped before it had every body.
-    pub height: u64,
+    pub height: Height,
     /// The hash of the block at `height`.
     pub block_hash: Digest,
     /// The root of the accounts at `height`.

@@ -9,7 +9,6 @@ use anyhow::Result;
 use crossbeam_utils::sync::Parker;
 use vatrena_ledger::{BatchResults, Certificates, ResultRecord};
 use vatrena_replica::{
-    PeerIndex,
     certification::{
         Action, Certifier, Config, Input, LogProgress, OrderedLog, RecordStore, Request,
         ResultServer,
@@ -18,7 +17,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, stages::Stage};
 use vatrena_storage::{FinalizedLog, ResultStore, StorageError};
-use vatrena_types::{Batch, BlockHeader, ValidatorIndex};
+use vatrena_types::{Batch, BlockHeader, Height, PeerIndex, ValidatorIndex};
 
 use crate::{ExecutionContext, ExecutionQueues, Shared, state::StateInput};
 
@@ -33,7 +32,7 @@ struct StoredRecords<'a>(&'a ResultStore);
 impl RecordStore for StoredRecords<'_> {
     type Error = StorageError;
 
-    fn read_record(&self, height: u64) -> Result<Option<ResultRecord>, StorageError> {
+    fn read_record(&self, height: Height) -> Result<Option<ResultRecord>, StorageError> {
         self.0.read_record(height)
     }
 
@@ -45,11 +44,11 @@ impl RecordStore for StoredRecords<'_> {
         self.0.write_record(certificates, batches)
     }
 
-    fn get_stored_height(&self) -> u64 {
+    fn get_stored_height(&self) -> Height {
         self.0.get_stored_height()
     }
 
-    fn find_corrupt_height(&self) -> Option<u64> {
+    fn find_corrupt_height(&self) -> Option<Height> {
         self.0.find_corrupt_height()
     }
 }
@@ -57,7 +56,7 @@ impl RecordStore for StoredRecords<'_> {
 struct StoredLog<'a>(&'a FinalizedLog);
 
 impl OrderedLog for StoredLog<'_> {
-    fn get_header(&self, height: u64) -> Option<BlockHeader> {
+    fn get_header(&self, height: Height) -> Option<BlockHeader> {
         self.0.get_header(height).ok()?
     }
 
@@ -189,7 +188,10 @@ impl CertifierThread {
             } => {
                 let header = block.get_certificate().statement;
                 self.shared.results.publish_block(block, complete_height);
-                context.metrics.certified_height.set(header.height);
+                context
+                    .metrics
+                    .certified_height
+                    .set(u64::from(header.height));
                 context
                     .metrics
                     .stages

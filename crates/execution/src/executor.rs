@@ -162,7 +162,7 @@ impl Executor {
             .executed_height
             .set_value(ExecutedHeight(block.height));
         let metrics = &self.context.metrics;
-        metrics.executed_height.set(block.height);
+        metrics.executed_height.set(u64::from(block.height));
         metrics.executed_timestamp_ms.set(block.timestamp_ms);
         metrics
             .stages

@@ -11,7 +11,7 @@ use vatrena_storage::{
     },
     snapshot_store::decode_snapshot,
 };
-use vatrena_types::Committee;
+use vatrena_types::{Committee, Height};
 
 use vatrena_replica::certification::messages::{
     BulkMessage, HeaderSignature, decode_message, encode_message,
@@ -34,7 +34,7 @@ pub fn check_message(committee: &Committee, bytes: &[u8]) {
 
 /// Returns whether `bytes` is accepted as a snapshot.
 pub fn accepts_snapshot(committee: &Committee, bytes: &[u8]) -> bool {
-    decode_snapshot(bytes.to_vec(), committee, u64::MAX).is_ok()
+    decode_snapshot(bytes.to_vec(), committee, Height::MAX).is_ok()
 }
 
 /// Writes a run file of one page to `path`, with correct checksums, and reads it back.

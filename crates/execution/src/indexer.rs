@@ -9,6 +9,7 @@ use vatrena_storage::{
     LogError,
     sequence_index::{Entry, Key, Position, is_run_complete},
 };
+use vatrena_types::Height;
 
 use super::{ExecutionContext, Shared};
 
@@ -43,10 +44,10 @@ pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> R
 fn rebuild_run(
     context: &ExecutionContext,
     shared: &Shared,
-    gap: RangeInclusive<u64>,
+    gap: RangeInclusive<Height>,
 ) -> Result<bool> {
     let (mut entries, mut block_count, last_height) = (Vec::new(), 0, *gap.end());
-    for height in gap.rev() {
+    for height in Height::iter_range(gap).rev() {
         if is_run_complete(entries.len(), block_count) || context.is_stopping() {
             break;
         }
@@ -68,7 +69,7 @@ fn rebuild_run(
 fn read_entries(
     context: &ExecutionContext,
     shared: &Shared,
-    height: u64,
+    height: Height,
 ) -> Result<Option<Vec<Entry>>> {
     let Some(block) = shared.results.get_block(height)? else {
         return Ok(None);

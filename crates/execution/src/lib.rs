@@ -42,7 +42,7 @@ use vatrena_runtime::{STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
     NodeDirectory, ResultStore, sequence_index::SequenceIndex, snapshot_store::load_snapshot,
 };
-use vatrena_types::Genesis;
+use vatrena_types::{Genesis, Height};
 
 pub use self::{
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
@@ -65,7 +65,7 @@ struct Shared {
     /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
     certified_state: RwLock<CertifiedState>,
-    certified_state_height: watch::Sender<u64>,
+    certified_state_height: watch::Sender<Height>,
 }
 
 /// Loads the newest valid snapshot, or else the opening accounts, and starts the execution threads.
@@ -86,22 +86,22 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
             (ledger, tree, None)
         }
     };
-    let (height, timestamp_ms) = certificate.as_ref().map_or((0, 0), |certificate| {
+    let (height, timestamp_ms) = certificate.as_ref().map_or((Height(0), 0), |certificate| {
         (
             certificate.statement.height,
             certificate.statement.timestamp_ms,
         )
     });
     tracing::info!(
-        height,
+        height = height.0,
         account_count = ledger.get_accounts().len(),
         "execution resumes"
     );
     results.resume_after(height);
     context.executed_height.set_value(ExecutedHeight(height));
-    context.metrics.executed_height.set(height);
+    context.metrics.executed_height.set(u64::from(height));
     context.metrics.executed_timestamp_ms.set(timestamp_ms);
-    context.metrics.certified_height.set(height);
+    context.metrics.certified_height.set(u64::from(height));
 
     let shared = Arc::new(Shared {
         index: SequenceIndex::open(context.directory.get_sequence_index_directory(), height + 1)?,

@@ -7,7 +7,7 @@ use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::LogError;
-use vatrena_types::{Batch, BlockHeader};
+use vatrena_types::{Batch, BlockHeader, Height};
 
 use crate::ExecutionContext;
 
@@ -24,7 +24,10 @@ pub struct Chunk {
     pub ends_block: bool,
 }
 
-pub fn start_thread(context: &Arc<ExecutionContext>, first_height: u64) -> Result<Receiver<Chunk>> {
+pub fn start_thread(
+    context: &Arc<ExecutionContext>,
+    first_height: Height,
+) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
     context.spawn_thread("execution-read", move |context| {
         let mut height = first_height;
@@ -42,7 +45,7 @@ pub fn start_thread(context: &Arc<ExecutionContext>, first_height: u64) -> Resul
 }
 
 /// Returns false if the node stopped before the whole block was sent.
-fn send_block(context: &ExecutionContext, height: u64, sender: &Sender<Chunk>) -> Result<bool> {
+fn send_block(context: &ExecutionContext, height: Height, sender: &Sender<Chunk>) -> Result<bool> {
     let Some(header) = wait_for_data(context, || Ok(context.log.get_header(height)?))? else {
         return Ok(false);
     };

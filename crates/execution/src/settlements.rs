@@ -12,7 +12,7 @@ use vatrena_storage::{
     FinalizedLog, LanePosition, LogError, ResultStore,
     sequence_index::{Key, Lookup, Position, SequenceIndex},
 };
-use vatrena_types::{AccountProof, Batch, Claim, IdDigest, SettlementReceipt, Transaction};
+use vatrena_types::{AccountProof, Batch, Claim, Height, IdDigest, SettlementReceipt, Transaction};
 
 use super::Shared;
 
@@ -60,17 +60,17 @@ impl Settlements {
     }
 
     /// Returns the height up to which the results of every block are certified.
-    pub fn get_certified_height(&self) -> u64 {
+    pub fn get_certified_height(&self) -> Height {
         self.shared.results.get_certified_height()
     }
 
-    pub fn subscribe_height(&self) -> watch::Receiver<u64> {
+    pub fn subscribe_height(&self) -> watch::Receiver<Height> {
         self.shared.results.subscribe_height()
     }
 
     /// Returns the block at `height`, or `None` if it is not certified yet. Blocks.
-    pub fn get_block(&self, height: u64) -> Result<Option<Arc<SettledBlock>>, LookupError> {
-        if !(1..=self.get_certified_height()).contains(&height) {
+    pub fn get_block(&self, height: Height) -> Result<Option<Arc<SettledBlock>>, LookupError> {
+        if !(Height(1)..=self.get_certified_height()).contains(&height) {
             return Ok(None);
         }
         let block = self
@@ -126,7 +126,7 @@ impl Settlements {
     }
 
     /// The height of the state from which [`Self::prove_account`] proves.
-    pub fn subscribe_state_height(&self) -> watch::Receiver<u64> {
+    pub fn subscribe_state_height(&self) -> watch::Receiver<Height> {
         self.shared.certified_state_height.subscribe()
     }
 

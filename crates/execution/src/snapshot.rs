@@ -9,7 +9,7 @@ use anyhow::Result;
 use crossbeam_channel::Sender;
 use vatrena_ledger::AccountState;
 use vatrena_storage::snapshot_store::{encode_snapshot, write_snapshot};
-use vatrena_types::StateCertificate;
+use vatrena_types::{Height, StateCertificate};
 
 use crate::{ExecutionContext, Shared, receive_item};
 
@@ -21,10 +21,10 @@ const MIN_INTERVAL_TRANSACTIONS: u64 = 1_000_000;
 /// Decides when to take a snapshot, and hands it to the writer thread.
 pub struct SnapshotScheduler {
     /// Takes the height and the contents.
-    writer: Sender<(u64, Vec<u8>)>,
+    writer: Sender<(Height, Vec<u8>)>,
     shared: Arc<Shared>,
     is_writing: Arc<AtomicBool>,
-    last_height: u64,
+    last_height: Height,
     last_transaction_count: u64,
 }
 
@@ -70,13 +70,13 @@ pub fn start_thread(
         last_height,
         last_transaction_count: 0,
     };
-    context.metrics.snapshot_height.set(last_height);
+    context.metrics.snapshot_height.set(u64::from(last_height));
     context.spawn_thread("snapshot-writer", move |context| {
         while let Some((height, contents)) = receive_item(context, &snapshots) {
             // The snapshot is the cursor, so the records up to its height become durable first.
             shared.results.sync_records()?;
             write_snapshot(&directory, &contents, || context.is_stopping())?;
-            context.metrics.snapshot_height.set(height);
+            context.metrics.snapshot_height.set(u64::from(height));
             is_writing.store(false, Ordering::Relaxed);
         }
         Ok(())

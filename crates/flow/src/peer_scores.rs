@@ -1,5 +1,7 @@
 //! What a node knows about its peers as sources of data.
 
+use vatrena_types::PeerIndex;
+
 use std::{sync::OnceLock, time::Duration};
 
 /// Assumed until a connection is measured.
@@ -69,12 +71,12 @@ impl PeerScores {
         copy
     }
 
-    pub fn set_connected(&mut self, peer: usize, is_connected: bool) {
+    pub fn set_connected(&mut self, peer: PeerIndex, is_connected: bool) {
         self.peers[peer].is_connected = is_connected;
         self.sorted_round_trips.take();
     }
 
-    pub fn record_round_trip(&mut self, peer: usize, round_trip: Duration) {
+    pub fn record_round_trip(&mut self, peer: PeerIndex, round_trip: Duration) {
         let round_trip = round_trip.min(MAX_ROUND_TRIP);
         let smoothed = self.peers[peer].round_trip.get_or_insert(round_trip);
         *smoothed = (*smoothed * (SMOOTHING_DIVISOR - 1) + round_trip) / SMOOTHING_DIVISOR;
@@ -83,7 +85,7 @@ impl PeerScores {
         self.sorted_round_trips.take();
     }
 
-    pub fn record_outcome(&mut self, now: Duration, peer: usize, outcome: Outcome) {
+    pub fn record_outcome(&mut self, now: Duration, peer: PeerIndex, outcome: Outcome) {
         let peer = &mut self.peers[peer];
         let points = match outcome {
             Outcome::Answered => {
@@ -102,7 +104,7 @@ impl PeerScores {
     }
 
     /// Returns the relative cost of asking `peer`: its response time, doubled for each penalty point.
-    pub fn get_cost(&self, now: Duration, peer: usize) -> f64 {
+    pub fn get_cost(&self, now: Duration, peer: PeerIndex) -> f64 {
         let penalty = self.peers[peer].penalized_until.saturating_sub(now);
         // Claiming a round trip of zero attracts no more requests than half the median does.
         let round_trip = self
@@ -113,23 +115,23 @@ impl PeerScores {
 
     /// Returns the time in which `peer` should answer, before the transfer itself. A peer cannot
     /// extend it by inflating its own round trip beyond twice the median.
-    pub fn get_response_timeout(&self, peer: usize) -> Duration {
+    pub fn get_response_timeout(&self, peer: PeerIndex) -> Duration {
         2 * self
             .get_round_trip(peer)
             .min(2 * self.get_median_round_trip())
     }
 
-    pub fn is_source(&self, peer: usize) -> bool {
+    pub fn is_source(&self, peer: PeerIndex) -> bool {
         self.peers[peer].is_source
     }
 
-    pub fn get_round_trip(&self, peer: usize) -> Duration {
+    pub fn get_round_trip(&self, peer: PeerIndex) -> Duration {
         self.peers[peer].round_trip.unwrap_or(INITIAL_ROUND_TRIP)
     }
 
     /// Iterates over the connected sources. On a validator, those are the other validators.
-    pub fn iter_sources(&self) -> impl Iterator<Item = usize> {
-        (0..self.peers.len())
+    pub fn iter_sources(&self) -> impl Iterator<Item = PeerIndex> {
+        PeerIndex::iter_below(self.peers.len())
             .filter(|&peer| self.peers[peer].is_source && self.peers[peer].is_connected)
     }
 
@@ -165,21 +167,30 @@ mod tests {
         for serial in 1..=100 {
             now += Duration::from_millis(20);
             let outcome = [Outcome::TimedOut, Outcome::Answered][usize::from(serial % 10 != 0)];
-            scores.record_outcome(now, 0, outcome);
+            scores.record_outcome(now, PeerIndex(0), outcome);
         }
-        assert!(scores.get_cost(now, 0) > 500.0 * scores.get_cost(now, 1));
+        assert!(scores.get_cost(now, PeerIndex(0)) > 500.0 * scores.get_cost(now, PeerIndex(1)));
         now += MAX_PENALTY_POINTS * PENALTY_POINT;
-        assert_eq!(scores.get_cost(now, 0), scores.get_cost(now, 1));
+        assert_eq!(
+            scores.get_cost(now, PeerIndex(0)),
+            scores.get_cost(now, PeerIndex(1))
+        );
     }
 
     #[test]
     fn a_false_round_trip_has_a_bounded_effect() {
         let mut scores = PeerScores::new(&[true; 3]);
         for (peer, round_trip_ms) in [0, 100, u64::MAX].into_iter().enumerate() {
-            scores.set_connected(peer, true);
-            scores.record_round_trip(peer, Duration::from_millis(round_trip_ms));
+            scores.set_connected(PeerIndex(peer), true);
+            scores.record_round_trip(PeerIndex(peer), Duration::from_millis(round_trip_ms));
         }
-        assert!(2.0 * scores.get_cost(Duration::ZERO, 0) > scores.get_cost(Duration::ZERO, 1));
-        assert_eq!(scores.get_response_timeout(2), Duration::from_millis(400));
+        assert!(
+            2.0 * scores.get_cost(Duration::ZERO, PeerIndex(0))
+                > scores.get_cost(Duration::ZERO, PeerIndex(1))
+        );
+        assert_eq!(
+            scores.get_response_timeout(PeerIndex(2)),
+            Duration::from_millis(400)
+        );
     }
 }

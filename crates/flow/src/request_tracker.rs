@@ -1,5 +1,7 @@
 //! The requests that peers have not answered yet.
 
+use vatrena_types::PeerIndex;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -11,7 +13,7 @@ use std::{
 pub struct RequestTracker<K> {
     /// For each peer, the deadline and weight of its requests.
     requests: Vec<BTreeMap<K, (Duration, u64)>>,
-    deadlines: BTreeSet<(Duration, usize, K)>,
+    deadlines: BTreeSet<(Duration, PeerIndex, K)>,
     peer_weights: Vec<u64>,
     total_weight: u64,
 }
@@ -27,7 +29,7 @@ impl<K: Ord + Copy> RequestTracker<K> {
     }
 
     /// Adds a request, and replaces any of `peer` for `key`.
-    pub fn add_request(&mut self, peer: usize, key: K, deadline: Duration, weight: u64) {
+    pub fn add_request(&mut self, peer: PeerIndex, key: K, deadline: Duration, weight: u64) {
         self.remove_request(peer, key);
         self.requests[peer].insert(key, (deadline, weight));
         self.deadlines.insert((deadline, peer, key));
@@ -36,7 +38,7 @@ impl<K: Ord + Copy> RequestTracker<K> {
     }
 
     /// Returns the deadline of the request, or `None` if `peer` owes no answer for `key`.
-    pub fn remove_request(&mut self, peer: usize, key: K) -> Option<Duration> {
+    pub fn remove_request(&mut self, peer: PeerIndex, key: K) -> Option<Duration> {
         let (deadline, weight) = self.requests[peer].remove(&key)?;
         self.deadlines.remove(&(deadline, peer, key));
         self.peer_weights[peer] -= weight;
@@ -45,7 +47,7 @@ impl<K: Ord + Copy> RequestTracker<K> {
     }
 
     /// Removes the requests of a disconnected peer, and returns their keys.
-    pub fn remove_peer(&mut self, peer: usize) -> Vec<K> {
+    pub fn remove_peer(&mut self, peer: PeerIndex) -> Vec<K> {
         let keys: Vec<_> = self.iter_keys(peer).collect();
         for &key in &keys {
             self.remove_request(peer, key);
@@ -54,13 +56,13 @@ impl<K: Ord + Copy> RequestTracker<K> {
     }
 
     /// Removes and returns a request whose deadline has passed.
-    pub fn pop_expired(&mut self, now: Duration) -> Option<(usize, K)> {
+    pub fn pop_expired(&mut self, now: Duration) -> Option<(PeerIndex, K)> {
         let &(_, peer, key) = self.deadlines.first().filter(|first| first.0 <= now)?;
         self.remove_request(peer, key);
         Some((peer, key))
     }
 
-    pub fn iter_keys(&self, peer: usize) -> impl Iterator<Item = K> {
+    pub fn iter_keys(&self, peer: PeerIndex) -> impl Iterator<Item = K> {
         self.requests[peer].keys().copied()
     }
 
@@ -68,7 +70,7 @@ impl<K: Ord + Copy> RequestTracker<K> {
         self.deadlines.first().map(|first| first.0)
     }
 
-    pub fn get_peer_weight(&self, peer: usize) -> u64 {
+    pub fn get_peer_weight(&self, peer: PeerIndex) -> u64 {
         self.peer_weights[peer]
     }
 
@@ -85,14 +87,14 @@ mod tests {
     fn each_request_ends_once_and_releases_its_weight() {
         let (mut tracker, second) = (RequestTracker::new(3), Duration::from_secs(1));
         for (peer, key, weight) in [(0, 'a', 9), (0, 'a', 1), (1, 'a', 2), (2, 'b', 4)] {
-            tracker.add_request(peer, key, (peer as u32 + 1) * second, weight);
+            tracker.add_request(PeerIndex(peer), key, (peer as u32 + 1) * second, weight);
         }
         assert_eq!(tracker.get_total_weight(), 7);
-        assert_eq!(tracker.remove_request(1, 'b'), None);
-        assert_eq!(tracker.pop_expired(second), Some((0, 'a')));
+        assert_eq!(tracker.remove_request(PeerIndex(1), 'b'), None);
+        assert_eq!(tracker.pop_expired(second), Some((PeerIndex(0), 'a')));
         assert_eq!(tracker.pop_expired(second), None);
-        assert_eq!(tracker.remove_peer(2), ['b']);
-        assert_eq!(tracker.remove_request(1, 'a'), Some(2 * second));
+        assert_eq!(tracker.remove_peer(PeerIndex(2)), ['b']);
+        assert_eq!(tracker.remove_request(PeerIndex(1), 'a'), Some(2 * second));
         assert_eq!(tracker.get_total_weight(), 0);
         assert_eq!(tracker.get_next_deadline(), None);
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use vatrena_types::PeerIndex;
+
 use crate::{RateLimit, RateLimiter};
 
 /// For all answers, whoever asks and however often.
@@ -48,7 +50,7 @@ impl ServingBudget {
         }
     }
 
-    pub fn admits_peer(&self, now: Duration, peer: usize) -> bool {
+    pub fn admits_peer(&self, now: Duration, peer: PeerIndex) -> bool {
         self.total.has_tokens(now)
             && self.peers[peer].is_none_or(|own| own.has_tokens(now) || self.excess.has_tokens(now))
     }
@@ -63,16 +65,16 @@ impl ServingBudget {
         is_below_half(&self.total, now)
     }
 
-    pub fn charge_answer(&mut self, now: Duration, peer: usize, size_bytes: usize) {
+    pub fn charge_answer(&mut self, now: Duration, peer: PeerIndex, size_bytes: usize) {
         self.charge_bytes(now, peer, size_bytes, 1);
     }
 
     /// Charges an answer with data that few peers have yet, of which a validator may take more.
-    pub fn charge_scarce_answer(&mut self, now: Duration, peer: usize, size_bytes: usize) {
+    pub fn charge_scarce_answer(&mut self, now: Duration, peer: PeerIndex, size_bytes: usize) {
         self.charge_bytes(now, peer, size_bytes, SCARCE_DATA_FACTOR);
     }
 
-    fn charge_bytes(&mut self, now: Duration, peer: usize, size_bytes: usize, divisor: u64) {
+    fn charge_bytes(&mut self, now: Duration, peer: PeerIndex, size_bytes: usize, divisor: u64) {
         let charged_bytes = size_bytes.max(MIN_ANSWER_BYTES) as u64;
         self.total.consume_tokens(now, charged_bytes);
         match &mut self.peers[peer] {

@@ -7,9 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use vatrena_flow::{PeerScores, RateLimit, RateLimiter, RateMeter};
-use vatrena_types::{ValidatorIndex, ValidatorSet};
-
-use crate::PeerIndex;
+use vatrena_types::{PeerIndex, ValidatorIndex, ValidatorSet};
 
 /// The share of the egress rate for own batches while the direct copies reach half a quorum.
 const DIRECT_EGRESS_SHARE: f64 = 0.8;
@@ -112,14 +110,15 @@ impl Disseminator {
     }
 
     pub fn record_deliveries(&mut self, peer: PeerIndex, heights: &[u64]) {
+        let Some(validator) = peer.to_validator(self.receivers.len()) else {
+            return;
+        };
         for &height in heights {
             if let Ok(index) = self
                 .recent_batches
                 .binary_search_by_key(&height, |batch| batch.height)
             {
-                self.recent_batches[index]
-                    .delivered
-                    .insert(peer as ValidatorIndex);
+                self.recent_batches[index].delivered.insert(validator);
                 let receiver = &mut self.receivers[peer];
                 receiver.reported_height = receiver.reported_height.max(height);
             }
@@ -273,7 +272,7 @@ impl Disseminator {
                 .iter()
                 .skip(relay_rank % share_count)
                 .step_by(share_count)
-                .map(|&peer| peer as ValidatorIndex)
+                .filter_map(|peer| peer.to_validator(self.receivers.len()))
                 .collect()
         };
         let create_route = |peer| {
@@ -303,9 +302,7 @@ impl Disseminator {
         {
             self.due_height = batch.height;
             for (relay, mut targets) in batch.relays {
-                targets.retain(|&target| {
-                    self.receivers[usize::from(target)].reported_height >= batch.height
-                });
+                targets.retain(|&target| self.receivers[target].reported_height >= batch.height);
                 let delivered_count = targets
                     .iter()
                     .filter(|&&target| batch.delivered.contains(target))

@@ -4,9 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::ValidatorIndex;
-
-use crate::PeerIndex;
+use vatrena_types::{PeerIndex, ValidatorIndex};
 
 /// While this many unordered bytes await a verdict, each peer may add only up to its reserve.
 const SHARED_PIPELINE_BYTES: usize = 64 << 20;

@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, BlockHeader, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{BatchId, BlockHeader, Height, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 use crate::{BatchRange, Message};
-
-/// A validator index, or a higher number for a follower or an upstream that is not a validator.
-pub type PeerIndex = usize;
 
 /// A liveness rule that the simulator removes, to show that it can find the resulting halt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,7 +33,7 @@ pub struct Config {
 #[derive(Debug, Clone)]
 pub struct Recovered<L> {
     /// The last block whose body is complete.
-    pub assembled_height: u64,
+    pub assembled_height: Height,
     /// Each lane's height in that block.
     pub lane_heights: Vec<u64>,
     /// The stored batches above those heights.

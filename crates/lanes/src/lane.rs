@@ -9,7 +9,8 @@ use std::{
 
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_types::{
-    BatchHeader, BatchId, Digest, LaneEntry, MAX_BATCH_BYTES, SignedBatchHeader, ValidatorIndex,
+    BatchHeader, BatchId, Digest, LaneEntry, MAX_BATCH_BYTES, PeerIndex, SignedBatchHeader,
+    ValidatorIndex,
 };
 
 use crate::{BatchRange, intake::Delivery, need::Need};
@@ -138,7 +139,7 @@ impl<L: Copy> Lane<L> {
 
     /// Returns whether there is room for a batch that no block is known to order. Only verified
     /// batches and the sender's own deliveries count, so a peer cannot fill another owner's lane.
-    pub fn admits_batch(&self, now: Duration, header: &BatchHeader, sender: usize) -> bool {
+    pub fn admits_batch(&self, now: Duration, header: &BatchHeader, sender: PeerIndex) -> bool {
         self.has_room(now, header.height, get_quota_charge(header), Some(sender))
     }
 
@@ -147,7 +148,13 @@ impl<L: Copy> Lane<L> {
         self.has_room(now, height, MAX_BATCH_BYTES, None)
     }
 
-    fn has_room(&self, now: Duration, height: u64, charge: usize, sender: Option<usize>) -> bool {
+    fn has_room(
+        &self,
+        now: Duration,
+        height: u64,
+        charge: usize,
+        sender: Option<PeerIndex>,
+    ) -> bool {
         let LaneProgress {
             finalized_height,
             assembled_height,

@@ -20,7 +20,7 @@ mod window;
 
 #[cfg(feature = "simulation")]
 pub use interface::RemovedRule;
-pub use interface::{Action, Config, Input, PeerIndex, Priority, ReadRequest, Recovered};
+pub use interface::{Action, Config, Input, Priority, ReadRequest, Recovered};
 pub use lane::{LANE_QUOTA_BYTES, LaneProgress, OWN_LANE_QUOTA_BYTES, get_quota_charge};
 pub use machine::Lanes;
 pub use message::{BatchRange, Demand, Message};

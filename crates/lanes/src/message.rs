@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_types::{BatchId, DecodeError, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchId, DecodeError, Height, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex,
+};
 
 /// The maximum number of ranges in one `Fetch`, and of heights in one `Delivered`.
 pub(crate) const MAX_LIST_LENGTH: usize = 256;
@@ -60,7 +62,7 @@ pub enum Message {
     /// tell the owner that, because one lost batch withholds all later ones.
     Delivered(Vec<u64>),
     /// The sender stores the bodies of all blocks up to this height.
-    Assembled(u64),
+    Assembled(Height),
     /// Asks for each new batch of this lane, for a short time, since its owner does not deliver them.
     Subscribe(ValidatorIndex),
     /// Like `Fetched`, from a busy source. The receiver serves the other validators that wait for it.

@@ -1,5 +1,7 @@
 //! Why this node needs a batch. A finalized block or a verified child names every needed digest.
 
+use vatrena_types::Height;
+
 /// Why a batch is needed, from least to most binding.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Purpose {
@@ -7,7 +9,7 @@ pub(crate) enum Purpose {
     Ancestor,
     /// The finalized block at this height orders it.
     Ordered {
-        block_height: u64,
+        block_height: Height,
         is_catch_up: bool,
     },
     /// It is ordered, and its stored copy is corrupt.
@@ -51,7 +53,7 @@ impl Need {
     /// Repairs go first, then the blocks in order.
     pub fn get_rank(&self) -> u64 {
         match self.purpose {
-            Purpose::Ordered { block_height, .. } => block_height,
+            Purpose::Ordered { block_height, .. } => u64::from(block_height),
             Purpose::Ancestor | Purpose::Repair => 0,
         }
     }

@@ -6,9 +6,9 @@ use std::{
 };
 
 use vatrena_flow::{FairScheduler, ServingBudget};
-use vatrena_types::{BatchId, ValidatorIndex};
+use vatrena_types::{BatchId, PeerIndex, ValidatorIndex};
 
-use crate::{BatchRange, Demand, PeerIndex};
+use crate::{BatchRange, Demand};
 
 /// The ranges that one peer may have queued, about 500 kB of memory.
 const MAX_QUEUED_RANGES: usize = 4_096;
@@ -211,16 +211,16 @@ impl Server {
         now: Duration,
         id: BatchId,
         parent: BatchId,
-        is_eligible: impl Fn(PeerIndex) -> bool,
+        is_eligible: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<ValidatorIndex> {
         let mut waiting_peers = Vec::new();
-        for (peer, client) in self.clients.iter_mut().enumerate() {
+        for (validator, client) in ValidatorIndex::enumerate(&mut self.clients) {
             let lower_keys = (id.lane, 0)..=(id.lane, id.height);
             if let Some((&key, queued)) = client.ranges.range_mut(lower_keys).next_back()
                 && queued.range.tip == id
                 && queued.demand != Demand::CatchUp
                 && queued.waiting_since.is_some()
-                && is_eligible(peer)
+                && is_eligible(validator)
                 && client
                     .delegated_ids
                     .iter()
@@ -236,7 +236,7 @@ impl Server {
                     client.delegated_ids.pop_front();
                 }
                 client.delegated_ids.push_back(id);
-                waiting_peers.push(peer as ValidatorIndex);
+                waiting_peers.push(validator);
             }
         }
         waiting_peers
@@ -261,7 +261,7 @@ mod tests {
 
     fn build_range(first_height: u64, height: u64) -> BatchRange {
         let tip = BatchId {
-            lane: 0,
+            lane: ValidatorIndex(0),
             height,
             digest: Digest::ZERO,
         };
@@ -272,8 +272,8 @@ mod tests {
     fn retries_of_a_range_in_service_cause_no_further_read() {
         let (mut server, now) = (Server::new(1), Duration::ZERO);
         let budget = ServingBudget::new(&[true], 1e9);
-        server.add_range(now, 0, build_range(3, 5), Demand::Urgent);
-        server.add_range(now, 0, build_range(1, 2), Demand::Urgent);
+        server.add_range(now, PeerIndex(0), build_range(3, 5), Demand::Urgent);
+        server.add_range(now, PeerIndex(0), build_range(1, 2), Demand::Urgent);
         let mut read_heights = Vec::new();
         while let Some((peer, range, demand)) = server.start_read(now, &budget) {
             read_heights.push(range.tip.height);
@@ -289,8 +289,8 @@ mod tests {
     /// A follower asks for batches of 1 MiB without pause. A read takes one millisecond.
     #[test]
     fn a_follower_cannot_make_a_validator_wait_for_each_batch_of_a_range() {
-        const VALIDATOR: PeerIndex = 0;
-        const FOLLOWER: PeerIndex = 1;
+        const VALIDATOR: PeerIndex = PeerIndex(0);
+        const FOLLOWER: PeerIndex = PeerIndex(1);
         let (mut server, now) = (Server::new(2), Duration::ZERO);
         let mut budget = ServingBudget::new(&[true, false], 250e6);
         for first_height in (0..64).map(|index| index * 1_000) {
@@ -321,8 +321,9 @@ mod tests {
         let (mut server, now) = (Server::new(1), Duration::ZERO);
         let budget = ServingBudget::new(&[true], 1e9);
         for (heights, demand) in [(1..=100, Demand::Ancestor), (85..=100, Demand::CatchUp)] {
-            heights
-                .for_each(|height| server.add_range(now, 0, build_range(height, height), demand));
+            heights.for_each(|height| {
+                server.add_range(now, PeerIndex(0), build_range(height, height), demand)
+            });
         }
         let reads = std::iter::from_fn(|| server.start_read(now, &budget));
         let heights: Vec<_> = reads.take(10).map(|read| read.1.tip.height).collect();

@@ -14,9 +14,9 @@ use std::{
 };
 
 use vatrena_flow::{MIN_ANSWER_BYTES, PeerScores, RateLimit, RateLimiter};
-use vatrena_types::{BatchHeader, BatchId, BlockHeader, MAX_BATCH_BYTES};
-
-use crate::PeerIndex;
+use vatrena_types::{
+    BatchHeader, BatchId, BlockHeader, Height, MAX_BATCH_BYTES, PeerIndex, ValidatorIndex,
+};
 
 /// The shares of all windows add up to this time at the link rate, and so do the equal parts.
 const WINDOW_TIME: Duration = Duration::from_secs(1);
@@ -86,9 +86,9 @@ impl LaneWindow {
 pub(crate) struct Windows {
     lanes: Vec<LaneWindow>,
     /// For each peer, the assembled height that it reported last.
-    reported_heights: Vec<Option<u64>>,
+    reported_heights: Vec<Option<Height>>,
     /// The height and the lane heights of the finalized blocks that have not spread.
-    blocks: VecDeque<(u64, Vec<u64>)>,
+    blocks: VecDeque<(Height, Vec<u64>)>,
     limiters: [RateLimiter; 2],
     /// The sum of the shares of all windows.
     shared_bytes: f64,
@@ -146,26 +146,26 @@ impl Windows {
         };
     }
 
-    pub fn record_report(&mut self, peer: PeerIndex, assembled_height: u64) {
+    pub fn record_report(&mut self, peer: PeerIndex, assembled_height: Height) {
         self.reported_heights[peer] = Some(assembled_height);
     }
 
-    pub fn get_reported_heights(&self) -> &[Option<u64>] {
+    pub fn get_reported_heights(&self) -> &[Option<Height>] {
         &self.reported_heights
     }
 
     /// Returns the highest block that nearly all of the reporting sources have.
-    pub fn get_spread_height(&self, peers: &PeerScores) -> u64 {
+    pub fn get_spread_height(&self, peers: &PeerScores) -> Height {
         self.find_spread_height(&self.list_reported_heights(peers, None))
     }
 
-    fn find_spread_height(&self, sorted_heights: &[u64]) -> u64 {
+    fn find_spread_height(&self, sorted_heights: &[Height]) -> Height {
         let lagging_count = (LAGGING_SHARE * self.lanes.len() as f64) as usize;
         let height = sorted_heights.get(lagging_count).or(sorted_heights.last());
-        height.map_or(u64::MAX, |&height| height)
+        height.map_or(Height::MAX, |&height| height)
     }
 
-    fn list_reported_heights(&self, peers: &PeerScores, own_height: Option<u64>) -> Vec<u64> {
+    fn list_reported_heights(&self, peers: &PeerScores, own_height: Option<Height>) -> Vec<Height> {
         let reports = peers
             .iter_sources()
             .filter_map(|peer| self.reported_heights[peer]);
@@ -175,10 +175,10 @@ impl Windows {
     }
 
     pub fn has_spread(&self, id: BatchId) -> bool {
-        id.height <= self.lanes[usize::from(id.lane)].spread_height
+        id.height <= self.lanes[id.lane].spread_height
     }
 
-    pub fn get_log_share(&self, lane: usize) -> f64 {
+    pub fn get_log_share(&self, lane: ValidatorIndex) -> f64 {
         self.lanes[lane].recent_bytes / self.recent_bytes.max(1.0)
     }
 
@@ -186,8 +186,8 @@ impl Windows {
     pub fn admit_batch(&mut self, now: Duration, header: &BatchHeader) -> bool {
         let equal_part =
             WINDOW_TIME.as_secs_f64() * self.link_bytes_per_second / self.lanes.len() as f64;
-        let share = self.get_log_share(header.lane.into()) * self.shared_bytes;
-        let lane = &mut self.lanes[usize::from(header.lane)];
+        let share = self.get_log_share(header.lane) * self.shared_bytes;
+        let lane = &mut self.lanes[header.lane];
         let is_admitted = (lane.used_bytes as f64)
             < equal_part.max(lane.largest_batch_bytes as f64) + share
             && lane.total_bytes < self.max_lane_bytes
@@ -201,7 +201,7 @@ impl Windows {
 
     /// Charges a held or ordered batch. Of several at one height, a block orders only one.
     pub fn record_batch(&mut self, header: &BatchHeader) {
-        let lane = &mut self.lanes[usize::from(header.lane)];
+        let lane = &mut self.lanes[header.lane];
         if header.height > lane.spread_height {
             let known_size = lane.sizes.get(&header.height).copied().flatten();
             lane.set_size(header.height, known_size.max(Some(get_size(header))));
@@ -209,7 +209,7 @@ impl Windows {
     }
 
     /// Charges the batches that a block orders above `previous_height`, as absent unless they are held.
-    pub fn record_ordered(&mut self, lane: usize, previous_height: u64, height: u64) {
+    pub fn record_ordered(&mut self, lane: ValidatorIndex, previous_height: u64, height: u64) {
         let lane = &mut self.lanes[lane];
         if height - previous_height <= MAX_STEP_HEIGHTS && lane.sizes.len() < 1 << 16 {
             for height in previous_height + 1..=height {
@@ -229,7 +229,7 @@ impl Windows {
     }
 
     /// Releases the blocks that have spread from the windows. This node has `assembled_height`.
-    pub fn release_blocks(&mut self, now: Duration, peers: &PeerScores, assembled_height: u64) {
+    pub fn release_blocks(&mut self, now: Duration, peers: &PeerScores, assembled_height: Height) {
         if self.blocks.is_empty() {
             return;
         }
@@ -240,7 +240,7 @@ impl Windows {
         let quorum_height = heights
             .len()
             .checked_sub(self.quorum)
-            .map_or(0, |index| heights[index]);
+            .map_or(Height(0), |index| heights[index]);
         let spread_height = quorum_height.min(self.find_spread_height(&heights));
 
         while let Some(&(height, _)) = self.blocks.front() {
@@ -284,7 +284,7 @@ impl Windows {
     ) {
         let mut recent_bytes = self.recent_bytes;
         for header in headers {
-            let (lane, size) = (&mut self.lanes[usize::from(header.lane)], get_size(header));
+            let (lane, size) = (&mut self.lanes[header.lane], get_size(header));
             lane.assembled_height = lane.assembled_height.max(header.height);
             lane.total_bytes += size;
             lane.recent_bytes += size as f64;

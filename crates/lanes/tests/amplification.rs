@@ -10,17 +10,22 @@ use cluster::{
     load::{Load, get_percentile},
 };
 use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
-use vatrena_types::{BatchId, SignedBatchHeader, testing::extend_block};
+use vatrena_types::{
+    BatchId, Height, PeerIndex, SignedBatchHeader, ValidatorIndex, testing::extend_block,
+};
 
 const EMPTY_BATCH_BYTES: usize = SignedBatchHeader::ENCODED_BYTES;
 const MIB: usize = 1 << 20;
 
-fn report_height(cluster: &mut Cluster, senders: Range<usize>, height: u64) {
+fn report_height(cluster: &mut Cluster, senders: Range<usize>, height: Height) {
     for (sender, receiver) in senders
         .clone()
         .flat_map(|sender| (0..senders.start).map(move |receiver| (sender, receiver)))
     {
-        cluster.deliver_input(receiver, Input::Message(sender, Message::Assembled(height)));
+        cluster.deliver_input(
+            receiver,
+            Input::Message(PeerIndex(sender), Message::Assembled(height)),
+        );
     }
 }
 
@@ -40,7 +45,7 @@ fn push_padded_batch(
 fn get_penalty_factor(cluster: &mut Cluster, peers: Range<usize>) -> f64 {
     let (now, scores) = (cluster.now, cluster.nodes[0].machine.get_peer_scores());
     let get_factor = |peer| scores.get_cost(now, peer) / scores.get_cost(Duration::MAX, peer);
-    peers.map(get_factor).fold(1.0, f64::max)
+    peers.map(PeerIndex).map(get_factor).fold(1.0, f64::max)
 }
 
 /// A validator cannot know the size of an ordered batch that it lacks. 15 of 32 validators report the
@@ -51,7 +56,7 @@ fn withheld_empty_batches_do_not_close_the_windows_of_honest_lanes() {
     (load.honest_count, load.cluster.muted_count) = (17, 15);
     load.owners[0].bytes_per_second = 36e6;
     for _ in 0..2 {
-        report_height(&mut load.cluster, 17..32, u64::MAX);
+        report_height(&mut load.cluster, 17..32, Height::MAX);
         load.run_for_ms(500);
         for lane in 17..21 {
             load.owners[lane].receivers = vec![1, 2];
@@ -59,7 +64,7 @@ fn withheld_empty_batches_do_not_close_the_windows_of_honest_lanes() {
         }
         load.run_for_ms(1_500);
     }
-    report_height(&mut load.cluster, 17..32, 0);
+    report_height(&mut load.cluster, 17..32, Height(0));
     load.run_for_ms(10_000);
     let owner = &load.owners[0];
     let ordered_seconds = owner.ordered_bytes as f64 / owner.bytes_per_second;
@@ -102,9 +107,12 @@ fn a_long_run_of_withheld_empty_batches_takes_few_round_trips() {
 fn measure_search_among_false_reporters() -> Duration {
     let mut cluster = Cluster::new(64);
     cluster.muted_count = 31;
-    report_height(&mut cluster, 33..64, u64::MAX);
+    report_height(&mut cluster, 33..64, Height::MAX);
     for (node, peer) in (0..33).flat_map(|node| (33..64).map(move |peer| (node, peer))) {
-        cluster.deliver_input(node, Input::RoundTrip(peer, Duration::from_millis(1)));
+        cluster.deliver_input(
+            node,
+            Input::RoundTrip(PeerIndex(peer), Duration::from_millis(1)),
+        );
     }
     let id = push_padded_batch(&mut cluster, (63, None), 1_000, 0..2);
     cluster.finalize_tips(&[id]);
@@ -169,11 +177,11 @@ fn an_ancestor_is_not_requested_from_a_relay_that_is_banned_for_its_lane() {
             cluster
                 .invalid_batches
                 .insert(signed_header.header.compute_id());
-            let relay_targets = vec![0];
+            let relay_targets = vec![ValidatorIndex(0)];
             cluster.deliver_input(
                 relay,
                 Input::Message(
-                    7,
+                    PeerIndex(7),
                     Message::Batch {
                         relay_targets,
                         bytes,
@@ -197,11 +205,11 @@ fn an_owner_cannot_get_a_source_penalized_with_an_unordered_batch() {
     cluster.deliver_input(1, Input::Finalized(header));
     let (rival, bytes) = cluster.create_padded_batch(2, None, EMPTY_BATCH_BYTES);
     cluster.invalid_batches.insert(rival.header.compute_id());
-    let waiting_peers = vec![0];
+    let waiting_peers = vec![ValidatorIndex(0)];
     cluster.deliver_input(
         1,
         Input::Message(
-            2,
+            PeerIndex(2),
             Message::Delegated {
                 waiting_peers,
                 bytes,
@@ -217,11 +225,11 @@ fn a_copy_that_overtakes_the_owner_does_not_stop_a_relay() {
     let mut cluster = Cluster::new(4);
     let (signed_header, bytes) = cluster.create_padded_batch(0, None, 1_000);
     cluster.push_bytes(3, 1, bytes.clone());
-    let relay_targets = vec![2];
+    let relay_targets = vec![ValidatorIndex(2)];
     cluster.deliver_input(
         1,
         Input::Message(
-            0,
+            PeerIndex(0),
             Message::Batch {
                 relay_targets,
                 bytes,
@@ -246,19 +254,22 @@ fn the_state_of_a_follower_does_not_grow_with_the_log() {
         link_bytes_per_second: 250e6,
     };
     let recovered = Recovered {
-        assembled_height: 0,
+        assembled_height: Height(0),
         lane_heights: vec![0; 3],
         pending: Vec::new(),
     };
     let mut follower = Lanes::new(config, cluster.network.committee.clone(), recovered);
-    follower.handle_input(Duration::ZERO, Input::Connected(0));
+    follower.handle_input(Duration::ZERO, Input::Connected(PeerIndex(0)));
     let (mut header, mut tip, mut state_lengths) = (cluster.chain[0].clone(), None, Vec::new());
     for now in (0..400).map(|step| step * Duration::from_millis(25)) {
         let (signed_header, bytes): (_, Bytes) = cluster.create_padded_batch(0, tip, MIB);
         let id = signed_header.header.compute_id();
         (header, tip) = (extend_block(&header, &[id]), Some(id));
         follower.handle_input(now, Input::NextBlock(header.clone()));
-        follower.handle_input(now, Input::Message(0, Message::Fetched { bytes }));
+        follower.handle_input(
+            now,
+            Input::Message(PeerIndex(0), Message::Fetched { bytes }),
+        );
         follower.handle_input(now, Input::Stored(id, ()));
         follower.handle_timers(now);
         let actions = std::iter::from_fn(|| follower.poll_action());

@@ -7,14 +7,16 @@ use std::{cell::Cell, ops::Range, rc::Rc};
 use bytes::Bytes;
 use cluster::Cluster;
 use vatrena_lanes::{Action, Input, LANE_QUOTA_BYTES, Message};
-use vatrena_types::{Batch, BatchHeader, Digest, Signature, SignedBatchHeader, encode};
+use vatrena_types::{
+    Batch, BatchHeader, Digest, PeerIndex, Signature, SignedBatchHeader, ValidatorIndex, encode,
+};
 
 const BYZANTINE: usize = 63;
 const MIB: usize = 1 << 20;
 
 fn create_unsigned_header(lane: usize, height: u64) -> Bytes {
     let header = BatchHeader {
-        lane: lane as u16,
+        lane: ValidatorIndex::from_usize(lane),
         height,
         parent: Digest::ZERO,
         transactions_root: Digest::ZERO,
@@ -247,12 +249,12 @@ fn all_owners_together_get_a_bounded_share_of_a_relay() {
     for lane in (0..1_000).map(|serial| 33 + serial % 31) {
         let (signed_header, bytes) = cluster.create_padded_batch(lane, tips[lane], 100_000);
         tips[lane] = Some(signed_header.header.compute_id());
-        let relay_targets = (1..64).collect();
+        let relay_targets = (1..64).map(ValidatorIndex).collect();
         let message = Message::Batch {
             relay_targets,
             bytes,
         };
-        cluster.deliver_input(0, Input::Message(lane, message));
+        cluster.deliver_input(0, Input::Message(PeerIndex(lane), message));
         cluster.run_for_ms(1);
     }
     let share = cluster.nodes[0].sent_bytes as f64 / 250e6;
@@ -278,7 +280,7 @@ fn a_source_that_trickles_a_range_is_replaced() {
     for batch in batches.iter().rev().take(4) {
         cluster.run_for_ms(150);
         let bytes = batch.get_bytes().clone();
-        cluster.deliver_input(3, Input::Message(1, Message::Fetched { bytes }));
+        cluster.deliver_input(3, Input::Message(PeerIndex(1), Message::Fetched { bytes }));
     }
     assert_eq!(cluster.nodes[3].assembled_height, 1);
 }

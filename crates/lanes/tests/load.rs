@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cluster::load::{Load, PACED_BYTES_PER_SECOND, get_percentile};
 use vatrena_lanes::{Input, Message};
+use vatrena_types::{Height, PeerIndex};
 
 const LEDGER_BYTES_PER_SECOND: f64 = 77e6;
 const SECOND: Duration = Duration::from_secs(1);
@@ -45,7 +46,7 @@ fn list_honest_assembly_delays(load: &Load, start: Duration) -> Vec<Duration> {
 fn create_withholding_load(
     bytes_per_second: f64,
     get_holder: impl Fn(usize) -> usize,
-    assembled_height: Option<u64>,
+    assembled_height: Option<Height>,
 ) -> Load {
     let mut load = Load::new(32, get_delay_ms);
     load.honest_count = 17;
@@ -55,7 +56,10 @@ fn create_withholding_load(
         load.owners[lane].bytes_per_second = bytes_per_second;
         load.owners[lane].receivers = vec![get_holder(lane), get_holder(lane) + 1];
         for (node, height) in (0..17).zip(assembled_height.into_iter().cycle()) {
-            (load.cluster).deliver_input(node, Input::Message(lane, Message::Assembled(height)));
+            (load.cluster).deliver_input(
+                node,
+                Input::Message(PeerIndex(lane), Message::Assembled(height)),
+            );
         }
     }
     load
@@ -73,7 +77,7 @@ fn a_hot_lane_is_held_within_two_hops_from_its_first_batch_on() {
 
 #[test]
 fn false_reports_of_lag_do_not_slow_a_hot_lane() {
-    let mut load = create_withholding_load(0.0, |_| 0, Some(0));
+    let mut load = create_withholding_load(0.0, |_| 0, Some(Height(0)));
     load.cluster.muted_count = 0;
     load.cluster.filter = Box::new(|sender, _, message| {
         (sender < 17 || !matches!(message, Message::Assembled(_))).then_some(message)
@@ -105,7 +109,7 @@ fn measure_backlog(mut load: Load, duration_s: u64) -> usize {
         let heights = load.cluster.nodes[..17]
             .iter()
             .map(|node| node.assembled_height);
-        let assembled_bytes = ordered_totals[heights.min().unwrap() as usize];
+        let assembled_bytes = ordered_totals[heights.min().unwrap().0 as usize];
         max_backlog_bytes = max_backlog_bytes.max(ordered_bytes - assembled_bytes);
     }
     max_backlog_bytes
@@ -119,7 +123,7 @@ fn byzantine_lanes_order_only_as_fast_as_their_batches_spread() {
 
 #[test]
 fn false_reports_of_progress_do_not_let_byzantine_lanes_outrun_two_holders() {
-    let load = create_withholding_load(50e6, |_| 0, Some(u64::MAX));
+    let load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
     assert!(measure_backlog(load, 10) < 1_100_000_000);
 }
 
@@ -147,7 +151,7 @@ fn catch_up_uses_the_spare_link_rate_whatever_the_round_trip() {
         load.cluster.links.isolated_nodes.insert(RETURNING);
         for peer in 0..RETURNING {
             load.cluster
-                .deliver_input(RETURNING, Input::Disconnected(peer));
+                .deliver_input(RETURNING, Input::Disconnected(PeerIndex(peer)));
         }
         load.run_for_ms(10_000);
         load.cluster.links.isolated_nodes.clear();
@@ -180,9 +184,9 @@ fn delays_are_normal_3_s_after_all_links_were_2_s_slower() {
                 delay_ms + measured_extra_ms * u64::from(time_ms < 9_000),
             );
             load.cluster
-                .deliver_input(node, Input::RoundTrip(peer, round_trip));
+                .deliver_input(node, Input::RoundTrip(PeerIndex(peer), round_trip));
             load.cluster
-                .deliver_input(peer, Input::RoundTrip(node, round_trip));
+                .deliver_input(peer, Input::RoundTrip(PeerIndex(node), round_trip));
         }
         load.run_for_ms(100);
     }
@@ -212,7 +216,8 @@ fn delays_are_normal_a_second_after_31_of_64_validators_crash() {
     }
     load.run_for_ms(50);
     for (node, peer) in (0..33).flat_map(|node| (33..64).map(move |peer| (node, peer))) {
-        load.cluster.deliver_input(node, Input::Disconnected(peer));
+        load.cluster
+            .deliver_input(node, Input::Disconnected(PeerIndex(peer)));
     }
     load.run_for_ms(1_500);
     for (start, limit_ms) in [(SECOND, 500), (2 * SECOND, 150)] {

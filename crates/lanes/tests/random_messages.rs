@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cluster::Cluster;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use vatrena_lanes::{BatchRange, Demand, Input, Message};
-use vatrena_types::{BatchId, SignedBatchHeader};
+use vatrena_types::{BatchId, Height, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 const SIZE: usize = 5;
 const HONEST_COUNT: usize = 3;
@@ -25,13 +25,18 @@ fn create_message(random: &mut StdRng, batches: &[(BatchId, Bytes)]) -> Message 
     }
     let height = *EXTREME_HEIGHTS.choose(random).unwrap();
     if random.random_bool(0.2) {
-        (id.lane, id.height) = (*[0, 4, 5, u16::MAX].choose(random).unwrap(), height);
+        (id.lane, id.height) = (
+            ValidatorIndex(*[0, 4, 5, u16::MAX].choose(random).unwrap()),
+            height,
+        );
     }
-    let peers = vec![
+    let peers = [
         random.random_range(0..6),
         random.random_range(0..6),
         u16::MAX,
-    ];
+    ]
+    .map(ValidatorIndex)
+    .to_vec();
     let demands = [
         Demand::Urgent,
         Demand::CatchUp,
@@ -56,7 +61,7 @@ fn create_message(random: &mut StdRng, batches: &[(BatchId, Bytes)]) -> Message 
             demand: *demands.choose(random).unwrap(),
         },
         6 => Message::Missing(id),
-        7 => Message::Assembled(height),
+        7 => Message::Assembled(Height(height)),
         8 => Message::Subscribe(id.lane),
         _ => Message::Delivered(vec![id.height, height]),
     }
@@ -87,7 +92,7 @@ fn run_seed(seed: u64) {
         batches.push((id, bytes));
         for _ in 0..4 {
             let sender = random.random_range(HONEST_COUNT..SIZE);
-            let input = Input::Message(sender, create_message(&mut random, &batches));
+            let input = Input::Message(PeerIndex(sender), create_message(&mut random, &batches));
             cluster.deliver_input(random.random_range(0..HONEST_COUNT), input);
         }
         if step % 10 == 0 {

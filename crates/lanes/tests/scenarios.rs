@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cluster::Cluster;
 use proptest::prelude::*;
 use vatrena_lanes::{BatchRange, Input, LANE_QUOTA_BYTES, Message, get_quota_charge};
-use vatrena_types::Batch;
+use vatrena_types::{Batch, PeerIndex, ValidatorIndex};
 
 fn corrupt_body(bytes: &Bytes) -> Bytes {
     let mut altered = bytes.to_vec();
@@ -59,8 +59,14 @@ fn everyone_obtains_a_body_that_only_two_honest_validators_hold() {
     cluster.finalize_tips(&[second.get_id()]);
     cluster.run_for_ms(3_500);
     for index in 31..64 {
-        assert_eq!(cluster.read_ordered(index, 0, 1), first.get_bytes());
-        assert_eq!(cluster.read_ordered(index, 0, 2), second.get_bytes());
+        assert_eq!(
+            cluster.read_ordered(index, ValidatorIndex(0), 1),
+            first.get_bytes()
+        );
+        assert_eq!(
+            cluster.read_ordered(index, ValidatorIndex(0), 2),
+            second.get_bytes()
+        );
     }
 }
 
@@ -73,7 +79,12 @@ fn assembles_the_ordered_branch_of_a_forked_lane() {
     cluster.push_batch(&ordered, 2);
     cluster.finalize_tips(&[ordered.get_id()]);
     cluster.run_for_ms(1_000);
-    (0..4).for_each(|index| assert_eq!(cluster.read_ordered(index, 0, 1), ordered.get_bytes()));
+    (0..4).for_each(|index| {
+        assert_eq!(
+            cluster.read_ordered(index, ValidatorIndex(0), 1),
+            ordered.get_bytes()
+        )
+    });
     assert_eq!(cluster.nodes[1].fork_count, 1);
 }
 
@@ -96,8 +107,8 @@ fn rivals_or_gaps_at_every_height_do_not_cost_a_round_trip_each() {
     cluster.run_for_ms(2_000);
     for index in [1, 3] {
         assert_eq!(
-            cluster.read_ordered(index, 0, 1),
-            cluster.read_ordered(2, 0, 1)
+            cluster.read_ordered(index, ValidatorIndex(0), 1),
+            cluster.read_ordered(2, ValidatorIndex(0), 1)
         );
     }
 }
@@ -124,7 +135,10 @@ fn a_full_quota_jams_only_its_own_lane_and_not_ordered_data() {
     cluster.push_batch(&fork, 2);
     cluster.finalize_tips(&[fork.get_id()]);
     cluster.run_for_ms(500);
-    assert_eq!(cluster.read_ordered(1, 0, 1), fork.get_bytes());
+    assert_eq!(
+        cluster.read_ordered(1, ValidatorIndex(0), 1),
+        fork.get_bytes()
+    );
 }
 
 #[test]
@@ -191,7 +205,7 @@ fn repairs_an_ordered_batch() {
     let tip = cluster.append_chain(0, None, 3, 1);
     cluster.finalize_tips(&[tip]);
     cluster.run_for_ms(100);
-    let location = cluster.nodes[1].ordered[&(0, 2)];
+    let location = cluster.nodes[1].ordered[&(ValidatorIndex(0), 2)];
     cluster.nodes[1].disk[location] = Bytes::new();
     cluster.deliver_input(
         1,
@@ -201,7 +215,10 @@ fn repairs_an_ordered_batch() {
         }),
     );
     cluster.run_for_ms(200);
-    assert_eq!(cluster.read_ordered(1, 0, 2), cluster.read_ordered(0, 0, 2));
+    assert_eq!(
+        cluster.read_ordered(1, ValidatorIndex(0), 2),
+        cluster.read_ordered(0, ValidatorIndex(0), 2)
+    );
 }
 
 #[test]
@@ -255,7 +272,7 @@ proptest! {
     fn arbitrary_frames_hold_nothing(tag in 0..9_u8, tail in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..300)) {
         let mut cluster = Cluster::new(3);
         if let Ok(message) = Message::decode([&[tag], &tail[..]].concat().into()) {
-            cluster.deliver_input(0, Input::Message(1, message));
+            cluster.deliver_input(0, Input::Message(PeerIndex(1), message));
         }
         cluster.run_for_ms(5);
         prop_assert!(cluster.nodes[0].held.is_empty());
@@ -266,7 +283,7 @@ proptest! {
 fn a_distant_owner_sends_through_its_nearest_peers() {
     let mut cluster = Cluster::new(9);
     for peer in (3..9).flat_map(|peer| [peer; 20]) {
-        cluster.deliver_input(0, Input::RoundTrip(peer, Duration::from_secs(4)));
+        cluster.deliver_input(0, Input::RoundTrip(PeerIndex(peer), Duration::from_secs(4)));
     }
     cluster.filter = Box::new(
         |sender, receiver, message| // Only the two nearest peers are reachable, and one of them forwards nothing.
@@ -284,10 +301,10 @@ fn relaying_an_invalid_batch_does_not_ban_the_relay_as_a_source_of_ordered_batch
     let ordered = cluster.create_batch(0, None, 1);
     cluster.push_batch(&ordered, 1);
     let invalid = Message::Batch {
-        relay_targets: vec![2],
+        relay_targets: vec![ValidatorIndex(2)],
         bytes: corrupt_body(cluster.create_batch(0, None, 2).get_bytes()),
     };
-    cluster.deliver_input(1, Input::Message(0, invalid));
+    cluster.deliver_input(1, Input::Message(PeerIndex(0), invalid));
     cluster.run_for_ms(100);
 
     cluster.finalize_tips(&[ordered.get_id()]);
@@ -311,7 +328,7 @@ fn a_validator_that_requests_without_pause_gets_a_small_share_of_the_uplink() {
             ranges: ranges.clone(),
             demand: vatrena_lanes::Demand::Urgent,
         };
-        cluster.deliver_input(1, Input::Message(3, fetch));
+        cluster.deliver_input(1, Input::Message(PeerIndex(3), fetch));
         cluster.run_for_ms(1);
     }
     let share = cluster.nodes[1].sent_bytes as f64 / (2.0 * LINK_BYTES_PER_SECOND);

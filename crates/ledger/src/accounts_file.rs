@@ -184,7 +184,7 @@ pub(crate) fn open_accounts(
         .validators
         .iter()
         .map(|validator| validator.name.as_str())
-        .zip(0..)
+        .zip(ValidatorIndex::iter_below(genesis.validators.len()))
         .collect();
     // The limit is renewed for each record, since an unclosed quote joins any number of lines.
     let max_record_bytes = MAX_LINE_BYTES + BUFFER_BYTES as u64;
@@ -240,7 +240,7 @@ fn open_account(
         .get(member)
         .ok_or_else(|| format!("member {member:?} is not in the genesis file"))?;
     if let Some(directory) = ledger.get_directory() {
-        let member_name = genesis.validators[usize::from(member)].name;
+        let member_name = genesis.validators[member].name;
         name_column("account", directory.check_ownership(member_name, id))?;
     }
     let currency = name_column("currency", currency.parse())?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    Batch, CertificateError, Committee, Digest, Outcome, ResultCertificate, ResultHeader,
+    Batch, CertificateError, Committee, Digest, Height, Outcome, ResultCertificate, ResultHeader,
     SettlementProof, StateCertificate, ValidatorIndex,
     merkle::{MerklePath, MerkleTree},
 };
@@ -92,7 +92,7 @@ impl SettledBlock {
         }
     }
 
-    pub fn get_height(&self) -> u64 {
+    pub fn get_height(&self) -> Height {
         self.certificate.statement.height
     }
 

@@ -74,7 +74,7 @@ impl Ledger {
                 AccountState::new(
                     validator.name,
                     Role::Member {
-                        member: index as ValidatorIndex,
+                        member: ValidatorIndex::from_usize(index),
                     },
                     validator.admin_key,
                 )

@@ -19,7 +19,7 @@ pub const RANGES_PER_ACCOUNT: u32 = 4;
 pub const MAX_REVOKED_CREDENTIALS: usize = 16_384;
 
 /// The member whose record holds the directory.
-const DIRECTORY_HOLDER: ValidatorIndex = 0;
+const DIRECTORY_HOLDER: ValidatorIndex = ValidatorIndex(0);
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Usage {
@@ -42,7 +42,7 @@ impl Members {
 
     pub fn is_agent(&self, member: ValidatorIndex, agent: &RoutingId) -> bool {
         self.get_directory()
-            .is_some_and(|directory| directory.members[usize::from(member)].is_agent(agent))
+            .is_some_and(|directory| directory.members[member].is_agent(agent))
     }
 
     /// Records an account. The members' accounts come first.
@@ -57,7 +57,7 @@ impl Members {
                 }
             }
             Role::Customer { member, .. } => {
-                self.usages[usize::from(member)].account_count += 1;
+                self.usages[member].account_count += 1;
                 self.update_range_count(account, 0);
             }
             Role::Issuer { .. } => {}
@@ -70,7 +70,7 @@ impl Members {
         if let Some(member) = account.get_member() {
             let [previous, current] = [previous_count, account.sequences.get_range_count()]
                 .map(|count| u64::from(count.saturating_sub(RANGES_PER_ACCOUNT)));
-            let pooled_count = &mut self.usages[usize::from(member)].pooled_range_count;
+            let pooled_count = &mut self.usages[member].pooled_range_count;
             *pooled_count = *pooled_count + current - previous;
         }
     }
@@ -96,7 +96,7 @@ impl Members {
         max_accounts: u32,
     ) -> bool {
         account.sequences.get_range_count() < RANGES_PER_ACCOUNT
-            || self.usages[usize::from(member)].pooled_range_count
+            || self.usages[member].pooled_range_count
                 < u64::from(max_accounts) * u64::from(RANGES_PER_ACCOUNT)
     }
 
@@ -126,10 +126,10 @@ impl Members {
         let Some(directory) = &self.directory else {
             return Ok(());
         };
-        let profile = &directory.members[usize::from(member)];
+        let profile = &directory.members[member];
         let is_owner = directory.check_ownership(profile.name, account).is_ok();
         check_condition(is_owner, Outcome::ForeignAccount)?;
-        let account_count = self.usages[usize::from(member)].account_count;
+        let account_count = self.usages[member].account_count;
         check_condition(account_count < profile.max_accounts, Outcome::MemberLimit)
     }
 }
@@ -143,7 +143,7 @@ pub(crate) fn approve_directory(
     let directory: Directory = decode(encoding).map_err(|_| Outcome::InvalidDirectory)?;
     let approval = Some(directory.compute_digest());
     let member_count = ledger.members.names.len();
-    let members = 0..member_count as ValidatorIndex;
+    let members = ValidatorIndex::iter_below(member_count);
     let get_approval = |ledger: &Ledger, member| find_record(ledger, member)?.approval;
     let approvers = (members.clone())
         .filter(|&other| other == member || get_approval(ledger, other) == approval);

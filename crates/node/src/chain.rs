@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Result;
 use vatrena_replica::{
-    Peer, PeerIndex, Role,
+    Peer, Role,
     header_sync::{
         Action, HeaderStore, HeaderSync, Server,
         message::{Request, get_chunk_length},
@@ -23,7 +23,7 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{BlockStore, FinalizedLog, NodeDirectory, StorageError};
-use vatrena_types::{Committee, FinalizedBlock, HeightSet};
+use vatrena_types::{Committee, FinalizedBlock, Height, HeightSet, PeerIndex};
 
 use crate::{finality::FinalityPublisher, fork::record_fork};
 
@@ -50,11 +50,11 @@ pub(crate) struct StoredHeaders(pub BlockStore);
 impl HeaderStore for StoredHeaders {
     type Error = StorageError;
 
-    fn get_block(&self, height: u64) -> Option<FinalizedBlock> {
+    fn get_block(&self, height: Height) -> Option<FinalizedBlock> {
         self.0.get_block(height).unwrap_or_else(|error| {
             // The store lists a corrupt block for repair, and has logged it.
             if !error.is_corruption() {
-                tracing::warn!(height, %error, "cannot read a block");
+                tracing::warn!(height = height.0, %error, "cannot read a block");
             }
             None
         })
@@ -64,11 +64,11 @@ impl HeaderStore for StoredHeaders {
         self.0.get_heights()
     }
 
-    fn get_contiguous_height(&self) -> u64 {
+    fn get_contiguous_height(&self) -> Height {
         self.0.get_contiguous_height()
     }
 
-    fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+    fn get_corrupt_heights(&self) -> BTreeSet<Height> {
         self.0.get_corrupt_heights()
     }
 

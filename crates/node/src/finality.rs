@@ -24,7 +24,7 @@ impl FinalityPublisher {
         let heap_bytes = block.get_heap_bytes();
         self.finalized_height
             .set_value(FinalizedHeight(header.height));
-        self.status.finalized_height.set(header.height);
+        self.status.finalized_height.set(u64::from(header.height));
         self.status.finalized_timestamp_ms.set(header.timestamp_ms);
         self.receipts.push_or_drop(block.clone(), heap_bytes);
         self.bulk

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    BlockHeader, CertificateError, CommitCertificate, Committee, Digest, FinalizedBlock,
+    BlockHeader, CertificateError, CommitCertificate, Committee, Digest, FinalizedBlock, Height,
     ResultCertificate,
 };
 
@@ -16,11 +16,11 @@ pub enum ForkEvidenceError {
     #[error(transparent)]
     InvalidCertificate(#[from] CertificateError),
     #[error("the headers do not lead from height {0} to the certified block")]
-    BrokenChain(u64),
+    BrokenChain(Height),
     #[error("the node had no certificate for its own block at height {0}")]
-    MissingProof(u64),
+    MissingProof(Height),
     #[error("both certificates finalize the same block at height {0}")]
-    SameBlock(u64),
+    SameBlock(Height),
 }
 
 /// A commit certificate, which finalizes its block and every ancestor of that block.
@@ -35,11 +35,11 @@ impl FinalityProof {
     /// Collects the blocks from `first_height` up to the first that has a certificate. It verifies
     /// the links between them, but no signature.
     pub fn collect_blocks(
-        first_height: u64,
-        get_block: impl Fn(u64) -> Option<FinalizedBlock>,
+        first_height: Height,
+        get_block: impl Fn(Height) -> Option<FinalizedBlock>,
     ) -> Option<Self> {
         let mut headers = Vec::<BlockHeader>::new();
-        for height in (first_height..=u64::MAX).take(MAX_PROOF_HEADERS) {
+        for height in Height::iter_range(first_height..=Height::MAX).take(MAX_PROOF_HEADERS) {
             let FinalizedBlock {
                 header,
                 certificate,
@@ -65,7 +65,7 @@ impl FinalityProof {
     pub fn verify_hash(
         &self,
         committee: &Committee,
-        height: u64,
+        height: Height,
     ) -> Result<Digest, ForkEvidenceError> {
         let certified = self.certificate.statement.0;
         let (mut proven_height, mut proven_hash) = (certified.height, certified.hash);
@@ -90,7 +90,11 @@ pub enum ConflictingProof {
 }
 
 impl ConflictingProof {
-    fn verify_hash(&self, committee: &Committee, height: u64) -> Result<Digest, ForkEvidenceError> {
+    fn verify_hash(
+        &self,
+        committee: &Committee,
+        height: Height,
+    ) -> Result<Digest, ForkEvidenceError> {
         match self {
             Self::Commit(proof) => proof.verify_hash(committee, height),
             Self::Results(certificate) if certificate.statement.height == height => {
@@ -104,7 +108,7 @@ impl ConflictingProof {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ForkEvidence {
-    pub height: u64,
+    pub height: Height,
     /// For the node's own block. `None` if its block store lacked that block or its certificate.
     pub own: Option<FinalityProof>,
     pub conflicting: ConflictingProof,

@@ -17,4 +17,3 @@ pub mod routing;
 mod sources;
 
 pub use role::{Peer, Role};
-pub use vatrena_lanes::PeerIndex;

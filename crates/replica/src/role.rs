@@ -31,7 +31,7 @@ impl Role {
 }
 
 /// A node that may connect on the bulk plane. A node lists the validators in genesis order, then its
-/// other upstreams, then its followers; a [`PeerIndex`](crate::PeerIndex) is an index into that list.
+/// other upstreams, then its followers; a [`PeerIndex`](vatrena_types::PeerIndex) is an index into that list.
 #[derive(Debug, Clone)]
 pub struct Peer {
     pub key: PublicKey,

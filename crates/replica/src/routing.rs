@@ -8,11 +8,11 @@ use bytes::Bytes;
 use vatrena_flow::{Outcome, PeerScores};
 use vatrena_lanes::BatchRange;
 use vatrena_types::{
-    BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, ResultCertificate,
-    ValidatorIndex,
+    BatchId, BlockHeader, CommitCertificate, Digest, FinalizedBlock, Height, PeerIndex,
+    ResultCertificate, ValidatorIndex,
 };
 
-use crate::{PeerIndex, fork_evidence::FinalityProof};
+use crate::fork_evidence::FinalityProof;
 
 /// What the bulk thread reports about one channel of the bulk plane.
 #[derive(Debug, Clone)]
@@ -31,12 +31,12 @@ pub enum ControlInput {
     /// The block store durably holds every header up to `contiguous_height`, and every
     /// [`ChainInput::Finalized`] up to `received_height`.
     LogStored {
-        contiguous_height: u64,
-        received_height: u64,
+        contiguous_height: Height,
+        received_height: Height,
     },
     /// No peer's block store has this finalized header; ask their write-ahead logs. The answer is a
     /// [`ChainInput::Header`].
-    RequestHeader { height: u64, hash: Digest },
+    RequestHeader { height: Height, hash: Digest },
     /// Signatures on execution results for all other validators, at most 3,000 bytes, sent lazily.
     BroadcastExecution(Bytes),
 }
@@ -51,7 +51,7 @@ pub enum ChainInput {
     CheckCertificate(Arc<CommitCertificate>),
     /// Consensus has verified that `proof` contradicts the block that it finalized at `height`.
     SafetyViolation {
-        height: u64,
+        height: Height,
         proof: FinalityProof,
     },
     /// A verified certificate on the results of another block than this node has at that height.

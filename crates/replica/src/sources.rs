@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use vatrena_flow::{Outcome, PeerScores};
+use vatrena_types::PeerIndex;
 
-use crate::{
-    PeerIndex,
-    routing::{BulkInput, PeerEvent},
-};
+use crate::routing::{BulkInput, PeerEvent};
 
 /// A copy of the table. It is updated locally between the bulk plane's copies, which also correct any
 /// connection event that a full queue has dropped.

@@ -7,7 +7,7 @@ use vatrena_consensus::{Action, Config, Message, Now};
 use vatrena_replica::control_plane::{
     ControlChannel, ControlEvent, ControlFrame, ControlIo, ControlPlane, ReceiveBudget,
 };
-use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet, testing::TestNetwork};
+use vatrena_types::{FinalizedBlock, Height, ValidatorIndex, ValidatorSet, testing::TestNetwork};
 
 #[derive(Debug, PartialEq, Eq)]
 enum Call {
@@ -90,11 +90,14 @@ fn start_plane() -> (ControlPlane, RecordingHost) {
     let mut host = RecordingHost::default();
     let config = Config::new(network.genesis.parameters);
     let signer = network.signers[0].clone();
-    let mut plane = ControlPlane::new(config, signer, Vec::new(), 0, 0, host.read_clock());
+    let mut plane = ControlPlane::new(config, signer, Vec::new(), 0, Height(0), host.read_clock());
     host.run_iteration(&mut plane, Vec::new());
     host.run_iteration(
         &mut plane,
-        vec![ControlEvent::Connected(1), ControlEvent::BarrierPassed(1)],
+        vec![
+            ControlEvent::Connected(ValidatorIndex(1)),
+            ControlEvent::BarrierPassed(1),
+        ],
     );
     (plane, host)
 }
@@ -105,7 +108,7 @@ fn build_frame(channel: ControlChannel, payload: Vec<u8>) -> ControlEvent {
         timestamp_us: 0,
         payload: payload.into(),
     };
-    ControlEvent::Frame(1, frame.encode())
+    ControlEvent::Frame(ValidatorIndex(1), frame.encode())
 }
 
 fn has_sent(calls: &[Call], predicate: fn(&Message) -> bool) -> bool {

@@ -3,17 +3,19 @@
 //! Neither end ever waits. A reader that sees a value also sees everything that the writer did
 //! before it set that value. Each watch has a type of its own, so two cannot be wired crosswise.
 
+use vatrena_types::Height;
+
 use std::sync::Arc;
 
 use crossbeam_utils::atomic::AtomicCell;
 
 /// The highest block that the node knows to be finalized.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct FinalizedHeight(pub u64);
+pub struct FinalizedHeight(pub Height);
 
 /// The highest block that the node has executed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct ExecutedHeight(pub u64);
+pub struct ExecutedHeight(pub Height);
 
 /// The validators to which the node has a bulk connection, and the node itself if it is one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -79,7 +79,7 @@ impl Summary {
             .max_iteration_time
             .max((report.max_iteration_time, seed));
         self.event_count += report.event_count;
-        self.block_count += report.committed_height;
+        self.block_count += report.committed_height.0;
         self.simulated_time += report.simulated_time;
         self.coverage.add_coverage(&report.coverage);
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use vatrena_storage::BatchStore;
 use vatrena_types::testing::TestNetwork;
-use vatrena_types::{Batch, Digest};
+use vatrena_types::{Batch, Digest, Height};
 
 const LANE_COUNT: usize = 64;
 const BATCHES_PER_SECOND: u64 = 3200;
@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let due_at = start + Duration::from_micros(first * 1_000_000 / BATCHES_PER_SECOND);
         std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
         if first % BATCHES_PER_SECOND == 0 {
-            writer.write_checkpoint(first, &[first / LANE_COUNT as u64; LANE_COUNT])?;
+            writer.write_checkpoint(Height(first), &[first / LANE_COUNT as u64; LANE_COUNT])?;
         }
         for index in first..first + BATCHES_PER_GROUP {
             let batch = &batches[index as usize % LANE_COUNT];

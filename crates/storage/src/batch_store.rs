@@ -13,7 +13,7 @@ use std::thread::{self, JoinHandle};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use vatrena_types::{Batch, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{Batch, Height, SignedBatchHeader, ValidatorIndex};
 
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
@@ -37,7 +37,7 @@ struct PendingBatch {
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Checkpoint {
     replay_from: Position,
-    assembled_height: u64,
+    assembled_height: Height,
     lane_heights: Vec<u64>,
     pending: BTreeSet<PendingBatch>,
 }
@@ -47,7 +47,7 @@ struct Checkpoint {
 pub struct Recovered {
     /// Every batch of the blocks up to this height is in the ordered index. It is 0 after the
     /// index or the checkpoint was lost; then every stored batch is pending.
-    pub assembled_height: u64,
+    pub assembled_height: Height,
     /// Each lane's height in the block at `assembled_height`.
     pub lane_heights: Vec<u64>,
     /// The intact, durable batches above `lane_heights`, in the order in which they were appended.
@@ -227,7 +227,7 @@ impl Shared {
                     if error.is_corruption()
                         || skips_unavailable && error.is_archive_unavailable() =>
                 {
-                    tracing::warn!(lane, height, %error, "dropping an unreadable pending batch");
+                    tracing::warn!(lane = lane.0, height, %error, "dropping an unreadable pending batch");
                 }
                 Err(error) => return Err(error),
             }
@@ -311,14 +311,18 @@ impl BatchWriter {
     ///
     /// Every batch up to `lane_heights`, the lanes' heights in the block at `assembled_height`,
     /// must have been marked as ordered. Dropping the writer waits for the checkpoint.
-    pub fn write_checkpoint(&mut self, assembled_height: u64, lane_heights: &[u64]) -> Result<()> {
+    pub fn write_checkpoint(
+        &mut self,
+        assembled_height: Height,
+        lane_heights: &[u64],
+    ) -> Result<()> {
         self.sync_batches()?;
         self.shared
             .assembled_lane_heights
             .lock()
             .copy_from_slice(lane_heights);
         self.pending
-            .retain(|batch| batch.height > lane_heights[usize::from(batch.lane)]);
+            .retain(|batch| batch.height > lane_heights[batch.lane]);
         self.checkpointer.submit_checkpoint(Checkpoint {
             replay_from: self.synced_end,
             assembled_height,

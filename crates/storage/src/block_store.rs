@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use vatrena_types::{FinalizedBlock, HeightSet, decode, encode};
+use vatrena_types::{FinalizedBlock, Height, HeightSet, decode, encode};
 
 use crate::DirectReader;
 use crate::error::{Result, StorageError};
@@ -17,7 +17,7 @@ const CACHED_BLOCK_COUNT: usize = 256;
 #[derive(Debug)]
 struct Shared {
     store: HeightStore,
-    recent_blocks: Mutex<BTreeMap<u64, FinalizedBlock>>,
+    recent_blocks: Mutex<BTreeMap<Height, FinalizedBlock>>,
     put_mutex: Mutex<()>,
 }
 
@@ -71,7 +71,7 @@ impl BlockStore {
 
     /// Returns the block at `height`. A corrupt one is an error, and is listed by
     /// [`Self::get_corrupt_heights`] until it is stored again.
-    pub fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>> {
+    pub fn get_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
         if let Some(block) = self.0.recent_blocks.lock().get(&height) {
             return Ok(Some(block.clone()));
         }
@@ -94,7 +94,7 @@ impl BlockStore {
     pub fn verify_block(
         &self,
         reader: &mut DirectReader,
-        height: u64,
+        height: Height,
     ) -> Result<Option<FinalizedBlock>> {
         let store = &self.0.store;
         let bytes = store.read_direct(reader, height);
@@ -109,7 +109,7 @@ impl BlockStore {
     }
 
     /// [`Self::put_block`] would compare a peer's copy with the cached block, and not store it.
-    fn rewrite_cached(&self, height: u64) -> Result<()> {
+    fn rewrite_cached(&self, height: Height) -> Result<()> {
         let _guard = self.0.put_mutex.lock();
         let block = self.0.recent_blocks.lock().get(&height).cloned();
         block.map_or(Ok(()), |block| {
@@ -128,7 +128,7 @@ impl BlockStore {
     }
 
     /// Returns the greatest `h` for which all blocks `1..=h` are stored.
-    pub fn get_contiguous_height(&self) -> u64 {
+    pub fn get_contiguous_height(&self) -> Height {
         self.0.store.get_contiguous_height()
     }
 
@@ -138,7 +138,7 @@ impl BlockStore {
     }
 
     /// Returns the heights at which a read found a corrupt record.
-    pub fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+    pub fn get_corrupt_heights(&self) -> BTreeSet<Height> {
         self.0.store.get_corrupt_heights()
     }
 

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use vatrena_types::Digest;
+use vatrena_types::{Digest, Height};
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -48,7 +48,7 @@ pub enum StorageError {
         "safety violation: block {offered} was finalized at height {height}, where block {stored} is stored"
     )]
     ConflictingBlock {
-        height: u64,
+        height: Height,
         stored: Digest,
         offered: Digest,
     },

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, FinalizedBlock, SignedBatchHeader, ValidatorIndex,
+    Batch, BatchId, BlockHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex,
 };
 
 use crate::{BatchReader, BlockStore, Location, StorageError};
@@ -38,16 +38,16 @@ pub struct FinalizedLog {
     batches: BatchReader,
     cache: Mutex<BatchCache>,
     corrupt_batches: Mutex<BTreeSet<LanePosition>>,
-    assembled_height: Mutex<u64>,
+    assembled_height: Mutex<Height>,
     assembled_condition: Condvar,
-    assembled_watch: watch::Sender<u64>,
+    assembled_watch: watch::Sender<Height>,
 }
 
 impl FinalizedLog {
     pub fn new(
         blocks: BlockStore,
         batches: BatchReader,
-        assembled_height: u64,
+        assembled_height: Height,
         cache_bytes: usize,
     ) -> Self {
         Self {
@@ -70,7 +70,7 @@ impl FinalizedLog {
 
     /// Returns the finalized block at `height`, or `None` while it is missing or being repaired.
     /// After a crash, that can be the case even below the assembled height.
-    pub fn get_block(&self, height: u64) -> Result<Option<FinalizedBlock>, StorageError> {
+    pub fn get_block(&self, height: Height) -> Result<Option<FinalizedBlock>, StorageError> {
         match self.blocks.get_block(height) {
             Err(error) if error.is_corruption() => Ok(None),
             result => result,
@@ -78,7 +78,7 @@ impl FinalizedLog {
     }
 
     /// Like [`Self::get_block`], but it also finds a block that was assembled before it was stored.
-    pub fn get_header(&self, height: u64) -> Result<Option<BlockHeader>, StorageError> {
+    pub fn get_header(&self, height: Height) -> Result<Option<BlockHeader>, StorageError> {
         let cached = self
             .cache
             .lock()
@@ -93,12 +93,12 @@ impl FinalizedLog {
     }
 
     /// Returns the height up to which the body of every block is stored.
-    pub fn get_assembled_height(&self) -> u64 {
+    pub fn get_assembled_height(&self) -> Height {
         *self.assembled_height.lock()
     }
 
     /// Blocks until the assembled height reaches `height` or `timeout` passes, and returns it.
-    pub fn wait_for_height(&self, height: u64, timeout: Duration) -> u64 {
+    pub fn wait_for_height(&self, height: Height, timeout: Duration) -> Height {
         let mut assembled_height = self.assembled_height.lock();
         self.assembled_condition.wait_while_for(
             &mut assembled_height,
@@ -108,7 +108,7 @@ impl FinalizedLog {
         *assembled_height
     }
 
-    pub fn subscribe_height(&self) -> watch::Receiver<u64> {
+    pub fn subscribe_height(&self) -> watch::Receiver<Height> {
         self.assembled_watch.subscribe()
     }
 

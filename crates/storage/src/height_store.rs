@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use vatrena_types::HeightSet;
+use vatrena_types::{Height, HeightSet};
 
 use crate::error::{Result, StorageError};
 use crate::files::{
@@ -44,7 +44,7 @@ pub struct HeightStore {
     reader: RecordReader,
     index: LocationIndex,
     heights: Mutex<HeightSet>,
-    corrupt_heights: Mutex<BTreeSet<u64>>,
+    corrupt_heights: Mutex<BTreeSet<Height>>,
     checkpoint_mutex: Mutex<()>,
     _lock: Option<DirectoryLock>,
 }
@@ -83,9 +83,9 @@ impl HeightStore {
     }
 
     /// Stores `value`. It is readable at once, and durable after the next [`Self::sync_records`].
-    pub fn put_record(&self, height: u64, value: &[u8]) -> Result<()> {
+    pub fn put_record(&self, height: Height, value: &[u8]) -> Result<()> {
         let mut log = self.lock_log()?;
-        let location = log.append_parts(&[&height.to_le_bytes(), value])?;
+        let location = log.append_parts(&[&height.0.to_le_bytes(), value])?;
         self.index_record(height, location);
         self.corrupt_heights.lock().remove(&height);
         Ok(())
@@ -93,13 +93,13 @@ impl HeightStore {
 
     /// Returns the value at `height`. A corrupt one is an error, and is listed by
     /// [`Self::get_corrupt_heights`] until it is stored again.
-    pub fn get_record(&self, height: u64) -> Result<Option<Bytes>> {
+    pub fn get_record(&self, height: Height) -> Result<Option<Bytes>> {
         if !self.contains_height(height) {
             return Ok(None);
         }
         match self
             .index
-            .get_entry(0, height)
+            .get_entry(0, u64::from(height))
             .and_then(|location| self.reader.read_record(location))
         {
             Ok(record) => Ok(Some(record.slice(HEIGHT_BYTES..))),
@@ -109,7 +109,7 @@ impl HeightStore {
                     && corrupt_heights.len() < MAX_CORRUPT_HEIGHTS
                     && corrupt_heights.insert(height)
                 {
-                    tracing::warn!(height, %error, "a stored value is corrupt");
+                    tracing::warn!(height = height.0, %error, "a stored value is corrupt");
                 }
                 Err(error)
             }
@@ -123,12 +123,12 @@ impl HeightStore {
 
     /// Returns whether the disk has the value at `height` and its index entry intact, or no value is
     /// stored. A corrupt one is listed by [`Self::get_corrupt_heights`].
-    pub fn verify_record(&self, reader: &mut DirectReader, height: u64) -> bool {
+    pub fn verify_record(&self, reader: &mut DirectReader, height: Height) -> bool {
         self.read_direct(reader, height).is_some() || self.get_record(height).is_ok()
     }
 
-    pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: u64) -> Option<Bytes> {
-        let record = reader.read_indexed(&self.index, &self.reader, (0, height))?;
+    pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {
+        let record = reader.read_indexed(&self.index, &self.reader, (0, u64::from(height)))?;
         Some(Bytes::from(record).slice(HEIGHT_BYTES..))
     }
 
@@ -168,12 +168,12 @@ impl HeightStore {
         })
     }
 
-    pub fn contains_height(&self, height: u64) -> bool {
+    pub fn contains_height(&self, height: Height) -> bool {
         self.heights.lock().contains_height(height)
     }
 
     /// Returns the greatest `h` for which all of `1..=h` are stored.
-    pub fn get_contiguous_height(&self) -> u64 {
+    pub fn get_contiguous_height(&self) -> Height {
         self.heights.lock().get_contiguous_height()
     }
 
@@ -183,7 +183,7 @@ impl HeightStore {
     }
 
     /// Returns the heights at which a read found a corrupt value.
-    pub fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+    pub fn get_corrupt_heights(&self) -> BTreeSet<Height> {
         self.corrupt_heights.lock().clone()
     }
 
@@ -196,7 +196,7 @@ impl HeightStore {
         let mut checkpoint: Checkpoint =
             read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?
                 .unwrap_or_default();
-        if !index.is_plausible(0, checkpoint.heights.get_contiguous_height())? {
+        if !index.is_plausible(0, u64::from(checkpoint.heights.get_contiguous_height()))? {
             checkpoint = Checkpoint::default();
         }
         let store = Self {
@@ -219,12 +219,12 @@ impl HeightStore {
                 format!("the record at {location:?} has no height"),
             )
         })?;
-        self.index_record(u64::from_le_bytes(*height), location);
+        self.index_record(Height(u64::from_le_bytes(*height)), location);
         Ok(())
     }
 
-    fn index_record(&self, height: u64, location: Location) {
-        self.index.insert_entry(0, height, location);
+    fn index_record(&self, height: Height, location: Location) {
+        self.index.insert_entry(0, u64::from(height), location);
         self.heights.lock().insert_height(height);
     }
 

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, path::Path, sync::Arc};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vatrena_ledger::{BatchResults, Certificates, ResultRecord, SettledBlock};
-use vatrena_types::{decode, encode};
+use vatrena_types::{Height, decode, encode};
 
 use crate::{HeightStore, Result, StorageError};
 
@@ -17,7 +17,7 @@ const MAX_RECENT_BLOCKS: usize = 512;
 const MAX_RECENT_BYTES: usize = 48 << 20;
 
 /// Reads the record at `height` of a result store's `store`.
-pub fn read_result_record(store: &HeightStore, height: u64) -> Result<Option<ResultRecord>> {
+pub fn read_result_record(store: &HeightStore, height: Height) -> Result<Option<ResultRecord>> {
     let Some(bytes) = store.get_record(height)? else {
         return Ok(None);
     };
@@ -44,7 +44,7 @@ struct RecentBlocks {
 pub struct ResultStore {
     store: HeightStore,
     recent: Mutex<RecentBlocks>,
-    certified_height: watch::Sender<u64>,
+    certified_height: watch::Sender<Height>,
 }
 
 impl ResultStore {
@@ -52,7 +52,7 @@ impl ResultStore {
         Ok(Self {
             store: HeightStore::open(directory)?,
             recent: Mutex::default(),
-            certified_height: watch::Sender::new(0),
+            certified_height: watch::Sender::new(Height(0)),
         })
     }
 
@@ -61,25 +61,25 @@ impl ResultStore {
     }
 
     /// Declares the blocks up to the snapshot at `height` certified.
-    pub fn resume_after(&self, height: u64) {
+    pub fn resume_after(&self, height: Height) {
         self.certified_height.send_replace(height);
     }
 
     /// Returns the height up to which every record was stored.
-    pub fn get_stored_height(&self) -> u64 {
+    pub fn get_stored_height(&self) -> Height {
         self.store.get_contiguous_height()
     }
 
-    pub fn get_certified_height(&self) -> u64 {
+    pub fn get_certified_height(&self) -> Height {
         *self.certified_height.borrow()
     }
 
-    pub fn subscribe_height(&self) -> watch::Receiver<u64> {
+    pub fn subscribe_height(&self) -> watch::Receiver<Height> {
         self.certified_height.subscribe()
     }
 
     /// Makes the next certified block visible, and evicts old blocks up to `complete_height`.
-    pub fn publish_block(&self, block: Arc<SettledBlock>, complete_height: u64) {
+    pub fn publish_block(&self, block: Arc<SettledBlock>, complete_height: Height) {
         let (height, block_bytes) = (block.get_height(), block.get_memory_bytes());
         let mut recent = self.recent.lock();
         recent.blocks.push_back((block, block_bytes));
@@ -95,14 +95,14 @@ impl ResultStore {
         self.certified_height.send_replace(height);
     }
 
-    fn get_recent_block(&self, height: u64) -> Option<Arc<SettledBlock>> {
+    fn get_recent_block(&self, height: Height) -> Option<Arc<SettledBlock>> {
         let recent = self.recent.lock();
         let offset = height.checked_sub(recent.blocks.front()?.0.get_height())?;
         Some(recent.blocks.get(usize::try_from(offset).ok()?)?.0.clone())
     }
 
     /// Returns `None` if the block is not certified, or if its record is corrupt and awaits repair.
-    pub fn get_block(&self, height: u64) -> Result<Option<Arc<SettledBlock>>> {
+    pub fn get_block(&self, height: Height) -> Result<Option<Arc<SettledBlock>>> {
         if height > self.get_certified_height() {
             return Ok(None);
         }
@@ -115,7 +115,7 @@ impl ResultStore {
     }
 
     /// Returns `None` if the record is missing or corrupt.
-    pub fn read_record(&self, height: u64) -> Result<Option<ResultRecord>> {
+    pub fn read_record(&self, height: Height) -> Result<Option<ResultRecord>> {
         match read_result_record(&self.store, height) {
             Err(error) if error.is_corruption() => Ok(None),
             result => result,
@@ -133,7 +133,7 @@ impl ResultStore {
     }
 
     /// Returns the lowest height at which a read found a corrupt record.
-    pub fn find_corrupt_height(&self) -> Option<u64> {
+    pub fn find_corrupt_height(&self) -> Option<Height> {
         self.store.get_corrupt_heights().first().copied()
     }
 

@@ -16,7 +16,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use vatrena_ledger::{AccountState, Ledger, StateTree};
-use vatrena_types::{Committee, StateCertificate, decode};
+use vatrena_types::{Committee, Height, StateCertificate, decode};
 
 use crate::{DirectReader, create_directory, direct_reader::WINDOW_BYTES, sync_directory};
 
@@ -42,7 +42,11 @@ pub struct Snapshot {
 }
 
 /// Returns the newest valid snapshot at or below `max_height`.
-pub fn load_snapshot(directory: &Path, committee: &Committee, max_height: u64) -> Option<Snapshot> {
+pub fn load_snapshot(
+    directory: &Path,
+    committee: &Committee,
+    max_height: Height,
+) -> Option<Snapshot> {
     [CURRENT_FILE, PREVIOUS_FILE].into_iter().find_map(|name| {
         let path = directory.join(name);
         let snapshot = match fs::read(&path) {
@@ -62,7 +66,7 @@ pub fn load_snapshot(directory: &Path, committee: &Committee, max_height: u64) -
 pub fn decode_snapshot(
     contents: Vec<u8>,
     committee: &Committee,
-    max_height: u64,
+    max_height: Height,
 ) -> Result<Snapshot> {
     let encoding = match (&contents[..], contents.split_last_chunk::<CHECKSUM_BYTES>()) {
         ([1..FORMAT_VERSION, encoding @ ..], _) => encoding,
@@ -105,7 +109,7 @@ pub fn encode_snapshot(certificate: &StateCertificate, accounts: &[AccountState]
 }
 
 /// Returns the height of the oldest snapshot, at which a restart may resume, or 0. It verifies nothing.
-pub(crate) fn read_lowest_height(directory: &Path) -> u64 {
+pub(crate) fn read_lowest_height(directory: &Path) -> Height {
     let read_height = |name| {
         let mut reader = BufReader::new(File::open(directory.join(name)).ok()?);
         let (_, certificate) = <(u8, StateCertificate)>::deserialize_reader(&mut reader).ok()?;
@@ -114,7 +118,7 @@ pub(crate) fn read_lowest_height(directory: &Path) -> u64 {
     let heights = [PREVIOUS_FILE, CURRENT_FILE]
         .into_iter()
         .filter_map(read_height);
-    heights.min().unwrap_or(0)
+    heights.min().unwrap_or(Height(0))
 }
 
 /// What [`verify_snapshots`] found. Unless it is the default, a new snapshot is needed.
@@ -239,17 +243,22 @@ mod tests {
         ));
         let contents = encode_snapshot(&certificate, &accounts);
 
-        let snapshot = decode_snapshot(contents.clone(), &network.committee, 1).unwrap();
+        let snapshot = decode_snapshot(contents.clone(), &network.committee, Height(1)).unwrap();
         assert_eq!(snapshot.ledger.get_accounts(), accounts);
-        assert!(decode_snapshot(contents.clone(), &network.committee, 0).is_err());
-        assert!(decode_snapshot(contents.clone(), &TestNetwork::new(2).committee, 1).is_err());
+        assert!(decode_snapshot(contents.clone(), &network.committee, Height(0)).is_err());
+        assert!(
+            decode_snapshot(contents.clone(), &TestNetwork::new(2).committee, Height(1)).is_err()
+        );
         for offset in 0..contents.len() {
-            assert!(decode_snapshot(contents[..offset].to_vec(), &network.committee, 1).is_err());
+            assert!(
+                decode_snapshot(contents[..offset].to_vec(), &network.committee, Height(1))
+                    .is_err()
+            );
             for mask in [1, 2, 0x80] {
                 let mut changed = contents.clone();
                 changed[offset] ^= mask;
                 assert!(
-                    decode_snapshot(changed, &network.committee, 1).is_err(),
+                    decode_snapshot(changed, &network.committee, Height(1)).is_err(),
                     "offset {offset}"
                 );
             }

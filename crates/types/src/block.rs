@@ -12,7 +12,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchId, Certificate, Committee, Digest, MAX_VALIDATORS, Statement, ValidatorIndex, encode,
+    BatchId, Certificate, Committee, Digest, Height, MAX_VALIDATORS, Statement, ValidatorIndex,
+    encode,
     encoding::to_io_error,
     merkle::{self, MerkleTree},
 };
@@ -88,7 +89,7 @@ impl LaneEntry {
 pub struct BlockFields {
     pub view: u64,
     pub round: u64,
-    pub height: u64,
+    pub height: Height,
     pub parent: Digest,
     /// Unix time; strictly increasing along the chain.
     pub timestamp_ms: u64,
@@ -108,11 +109,12 @@ impl BlockFields {
     pub fn iter_advanced_lanes(&self) -> impl Iterator<Item = (ValidatorIndex, &LaneEntry)> {
         let first_lane = self
             .height
+            .0
             .checked_rem(self.lanes.len() as u64)
             .unwrap_or(0) as usize;
         (first_lane..self.lanes.len())
             .chain(0..first_lane)
-            .map(|lane| (lane as ValidatorIndex, &self.lanes[lane]))
+            .map(|lane| (ValidatorIndex::from_usize(lane), &self.lanes[lane]))
             .filter(|(_, entry)| entry.batch_count > 0)
     }
 
@@ -128,7 +130,7 @@ impl BlockFields {
 pub struct BlockSummary {
     pub view: u64,
     pub round: u64,
-    pub height: u64,
+    pub height: Height,
     pub parent: Digest,
     pub timestamp_ms: u64,
     pub child_setting: VoteSetting,
@@ -154,7 +156,7 @@ impl BlockSummary {
 pub struct BlockRef {
     pub view: u64,
     pub round: u64,
-    pub height: u64,
+    pub height: Height,
     pub hash: Digest,
 }
 
@@ -215,7 +217,7 @@ impl BlockHeader {
         Self::new(BlockFields {
             view: 0,
             round: 0,
-            height: 0,
+            height: Height(0),
             parent: committee.get_chain_id(),
             timestamp_ms: 0,
             child_setting: VoteSetting::Wide,

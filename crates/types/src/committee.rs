@@ -5,12 +5,9 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    Digest, PublicKey, SecretKey, Signature, SignatureCheck, encode, find_invalid_signatures,
-    verify_signatures,
+    Digest, PublicKey, SecretKey, Signature, SignatureCheck, ValidatorIndex, encode,
+    find_invalid_signatures, verify_signatures,
 };
-
-/// The position of a validator in the genesis file. It also numbers the validator's lane.
-pub type ValidatorIndex = u16;
 
 pub const MAX_VALIDATORS: usize = 256;
 
@@ -41,7 +38,7 @@ impl Committee {
             "invalid committee size {}",
             keys.len()
         );
-        let mut leader_schedule: Vec<_> = (0..keys.len() as ValidatorIndex).collect();
+        let mut leader_schedule: Vec<_> = ValidatorIndex::iter_below(keys.len()).collect();
         leader_schedule
             .sort_by_cached_key(|index| Digest::hash_value("vatrena/1/leader", &(chain_id, index)));
         Self {
@@ -95,8 +92,10 @@ impl Committee {
             .find(|&validator| self.get_key(validator) == Some(key))
     }
 
-    pub fn iter_validators(&self) -> std::ops::Range<ValidatorIndex> {
-        0..self.get_size() as ValidatorIndex
+    pub fn iter_validators(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = ValidatorIndex> + ExactSizeIterator + Clone + use<> {
+        ValidatorIndex::iter_below(self.get_size())
     }
 
     /// Returns the message that is signed, under `T::DOMAIN`, for `statement`.

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Digest, Statement, merkle};
+use crate::{Certificate, Digest, Height, Statement, merkle};
 
 /// What executing one transaction did.
 ///
@@ -106,7 +106,7 @@ pub fn hash_batch_results(batch_results_root: &Digest) -> Digest {
 /// The outcomes of one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ResultHeader {
-    pub height: u64,
+    pub height: Height,
     pub block_hash: Digest,
     pub timestamp_ms: u64,
     /// The root over [`hash_batch_results`] of the block's batches in execution order.
@@ -120,7 +120,7 @@ impl Statement for ResultHeader {
 /// The accounts after one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct StateHeader {
-    pub height: u64,
+    pub height: Height,
     pub block_hash: Digest,
     pub timestamp_ms: u64,
     /// The root over the leaves of all accounts in order of creation.

@@ -304,7 +304,7 @@ impl Genesis {
             .validators
             .iter()
             .position(|validator| validator.name == *name);
-        index.map(|index| index as ValidatorIndex)
+        index.map(ValidatorIndex::from_usize)
     }
 
     /// Hashes everything but the addresses. Members compare this value before they launch.

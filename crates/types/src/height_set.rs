@@ -1,5 +1,7 @@
 //! A set of heights stored as ranges.
 
+use crate::Height;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -9,11 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeightSet {
     /// The first and last height of disjoint ranges, none adjacent to another.
-    ranges: BTreeMap<u64, u64>,
+    ranges: BTreeMap<Height, Height>,
 }
 
 impl HeightSet {
-    pub fn insert_height(&mut self, height: u64) {
+    pub fn insert_height(&mut self, height: Height) {
         if self.contains_height(height) {
             return;
         }
@@ -29,24 +31,27 @@ impl HeightSet {
         );
     }
 
-    pub fn contains_height(&self, height: u64) -> bool {
+    pub fn contains_height(&self, height: Height) -> bool {
         self.get_range(height).is_some()
     }
 
     /// Returns the greatest `h` for which the set contains all of `1..=h`.
-    pub fn get_contiguous_height(&self) -> u64 {
-        self.get_range(1).map_or(0, |range| *range.end())
+    pub fn get_contiguous_height(&self) -> Height {
+        self.get_range(Height(1))
+            .map_or(Height(0), |range| *range.end())
     }
 
     /// Returns the greatest height, or 0 for the empty set.
-    pub fn get_highest_height(&self) -> u64 {
-        self.ranges.last_key_value().map_or(0, |(_, last)| *last)
+    pub fn get_highest_height(&self) -> Height {
+        self.ranges
+            .last_key_value()
+            .map_or(Height(0), |(_, last)| *last)
     }
 
     /// Returns the maximal ranges of `1..=limit` that are absent, in ascending order.
-    pub fn iter_gaps(&self, limit: u64) -> impl Iterator<Item = RangeInclusive<u64>> + '_ {
-        let starts =
-            std::iter::once(1).chain(self.ranges.values().map(|last| last.saturating_add(1)));
+    pub fn iter_gaps(&self, limit: Height) -> impl Iterator<Item = RangeInclusive<Height>> + '_ {
+        let starts = std::iter::once(Height(1))
+            .chain(self.ranges.values().map(|last| last.saturating_add(1)));
         let ends = self
             .ranges
             .keys()
@@ -58,7 +63,7 @@ impl HeightSet {
             .filter(|gap| !gap.is_empty())
     }
 
-    fn get_range(&self, height: u64) -> Option<RangeInclusive<u64>> {
+    fn get_range(&self, height: Height) -> Option<RangeInclusive<Height>> {
         let (first, last) = self.ranges.range(..=height).next_back()?;
         (height <= *last).then_some(*first..=*last)
     }
@@ -74,12 +79,12 @@ mod tests {
         #[test]
         fn agrees_with_a_list(heights in prop::collection::vec(0..40u64, 0..80), limit in 0..50u64) {
             let mut set = HeightSet::default();
-            heights.iter().for_each(|height| set.insert_height(*height));
+            heights.iter().for_each(|height| set.insert_height(Height(*height)));
             let absent: Vec<u64> = (1..=50).filter(|height| !heights.contains(height)).collect();
             prop_assert_eq!(set.get_contiguous_height(), absent[0] - 1);
             prop_assert_eq!(set.get_highest_height(), heights.iter().copied().max().unwrap_or(0));
             let expected: Vec<u64> = absent.into_iter().filter(|height| *height <= limit).collect();
-            prop_assert_eq!(set.iter_gaps(limit).flatten().collect::<Vec<_>>(), expected);
+            prop_assert_eq!(set.iter_gaps(Height(limit)).flat_map(Height::iter_range).collect::<Vec<_>>(), expected);
         }
     }
 }

@@ -14,7 +14,9 @@ mod directory;
 mod encoding;
 mod execution;
 mod genesis;
+mod height;
 mod height_set;
+mod indexes;
 pub mod merkle;
 mod parallel_hash;
 mod payment;
@@ -38,7 +40,7 @@ pub use block::{
     FinalizedBlock, LaneEntry, Proposal, QuorumCertificate, Vote, VoteSetting,
 };
 pub use certificate::{Certificate, CertificateError, Collection, SignatureCollector};
-pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, ValidatorIndex};
+pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement};
 pub use crypto::{Digest, PublicKey, SecretKey, Signature};
 pub use directory::{
     AccountPrefix, DEFAULT_MAX_ACCOUNTS, Directory, DirectoryError, MAX_DIRECTORY_BYTES,
@@ -53,7 +55,9 @@ pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,
     is_valid_host,
 };
+pub use height::Height;
 pub use height_set::HeightSet;
+pub use indexes::{PeerIndex, ValidatorIndex};
 pub use payment::{Claim, IdDigest, PaymentDetails, PaymentHeader, PaymentId, Reference, Uetr};
 pub use receipt::{
     AccountProof, CommitProof, CommitReceipt, ProofError, Receipt, SettlementProof,

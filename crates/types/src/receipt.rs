@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Account, BatchHeader, BlockSummary, Certificate, CertificateError, CommitCertificate,
     CommitVote, Committee, DecodeError, Digest, LaneEntry, Outcome, ResultCertificate,
-    ResultHeader, SequenceSet, StateCertificate, Statement, Transaction, TransactionError, decode,
-    encode, hash_batch_results, hash_result, merkle::MerklePath,
+    ResultHeader, SequenceSet, StateCertificate, Statement, Transaction, TransactionError,
+    ValidatorIndex, decode, encode, hash_batch_results, hash_result, merkle::MerklePath,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -21,7 +21,7 @@ pub enum ProofError {
     #[error("the {0} headers are missing or do not form a hash chain")]
     HashChain(&'static str),
     #[error("the block does not order the batch at height {height} of lane {lane}")]
-    BatchNotOrdered { lane: u16, height: u64 },
+    BatchNotOrdered { lane: ValidatorIndex, height: u64 },
     #[error("outcome {0} does not consume the sequence, so it is not final")]
     NotFinal(Outcome),
     #[error("the certificate is for a different statement than the proof")]

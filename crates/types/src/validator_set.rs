@@ -12,20 +12,20 @@ impl ValidatorSet {
     /// Adds `index`, which must be below [`MAX_VALIDATORS`], and returns whether it was absent.
     pub fn insert(&mut self, index: ValidatorIndex) -> bool {
         let was_absent = !self.contains(index);
-        self.0[usize::from(index / 64)] |= 1 << (index % 64);
+        self.0[usize::from(index) / 64] |= 1 << (index.0 % 64);
         was_absent
     }
 
     pub fn remove(&mut self, index: ValidatorIndex) {
-        if let Some(word) = self.0.get_mut(usize::from(index / 64)) {
-            *word &= !(1 << (index % 64));
+        if let Some(word) = self.0.get_mut(usize::from(index) / 64) {
+            *word &= !(1 << (index.0 % 64));
         }
     }
 
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         self.0
-            .get(usize::from(index / 64))
-            .is_some_and(|word| word >> (index % 64) & 1 == 1)
+            .get(usize::from(index) / 64)
+            .is_some_and(|word| word >> (index.0 % 64) & 1 == 1)
     }
 
     pub fn contains_all(&self, other: &Self) -> bool {
@@ -60,7 +60,7 @@ impl ValidatorSet {
                 std::iter::from_fn(move || {
                     let bit = (word != 0).then(|| word.trailing_zeros() as u16)?;
                     word &= word - 1;
-                    Some(offset + bit)
+                    Some(ValidatorIndex(offset + bit))
                 })
             })
     }

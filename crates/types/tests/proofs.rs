@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use vatrena_types::{
-    Batch, BlockHeader, CommitProof, CommitReceipt, CommitVote, Digest, Outcome, ProofError,
-    Receipt, ResultHeader, SettlementProof, SettlementReceipt, hash_batch_results, hash_result,
+    Batch, BlockHeader, CommitProof, CommitReceipt, CommitVote, Digest, Height, Outcome,
+    ProofError, Receipt, ResultHeader, SettlementProof, SettlementReceipt, ValidatorIndex,
+    hash_batch_results, hash_result,
     merkle::{MerkleTree, hash_leaf, hash_node},
     testing::{TestNetwork, extend_block},
 };
@@ -53,7 +54,7 @@ fn create_settlement_receipt(network: &TestNetwork, outcome: Outcome) -> Settlem
     ]);
     let batches = MerkleTree::new([Digest::ZERO, hash_batch_results(&results.get_root())]);
     let header = ResultHeader {
-        height: 3,
+        height: Height(3),
         block_hash: Digest([1; 32]),
         timestamp_ms: 9,
         results_root: batches.get_root(),
@@ -104,7 +105,10 @@ fn an_unordered_ancestor_of_an_ordered_tip_has_no_receipt() {
     let result = create_commit_receipt(&network, false).verify_receipt(&network.committee);
     assert_eq!(
         result,
-        Err(ProofError::BatchNotOrdered { lane: 2, height: 1 })
+        Err(ProofError::BatchNotOrdered {
+            lane: ValidatorIndex(2),
+            height: 1
+        })
     );
 }
 

@@ -3,11 +3,11 @@
 use proptest::prelude::*;
 use vatrena_types::{
     BatchBackend, BlockHeader, Certificate, CertificateError, CommitVote, PublicKey, Signature,
-    SignatureCheck, SignatureCollector, Vote, find_invalid_signatures,
+    SignatureCheck, SignatureCollector, ValidatorIndex, Vote, find_invalid_signatures,
     testing::{TestNetwork, derive_key},
 };
 
-type Signatures = Vec<(u16, Signature)>;
+type Signatures = Vec<(ValidatorIndex, Signature)>;
 
 const DOMAIN: &str = "vatrena/1/test";
 
@@ -156,7 +156,10 @@ fn refuses_short_long_repeated_junk_wrong_type_and_wrong_network_certificates() 
             expected: 5
         }
     );
-    let extra = (5, network.signers[5].sign_statement(&statement));
+    let extra = (
+        ValidatorIndex(5),
+        network.signers[5].sign_statement(&statement),
+    );
     assert_eq!(
         verify_altered(&|list| list.push(extra)),
         SignatureCount {
@@ -165,7 +168,10 @@ fn refuses_short_long_repeated_junk_wrong_type_and_wrong_network_certificates() 
         }
     );
     assert_eq!(verify_altered(&|list| list[1] = list[0]), SignerOrder);
-    assert_eq!(verify_altered(&|list| list[4].0 = 9), InvalidSignature);
+    assert_eq!(
+        verify_altered(&|list| list[4].0 = ValidatorIndex(9)),
+        InvalidSignature
+    );
     assert_eq!(
         verify_altered(&|list| list[4].1 = Signature([7; 64])),
         InvalidSignature
@@ -189,7 +195,7 @@ fn collector_counts_one_valid_signature_per_validator() {
     let mut add_signature = |sender: u16, signer: usize| {
         collector.add_signature(
             &network.committee,
-            sender,
+            ValidatorIndex(sender),
             network.signers[signer].sign_statement(&statement),
         )
     };

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vatrena_execution::audit::audit_log;
 use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location};
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, Genesis, LaneEntry, ValidatorIndex,
+    Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, ValidatorIndex,
 };
 
 use super::HostState;
@@ -124,7 +124,7 @@ impl StoredLog {
         let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
         let mut headers = Vec::new();
         let mut parent = BlockHeader::create_genesis(committee);
-        for height in 1..=blocks.get_contiguous_height() {
+        for height in Height::iter_range(Height(1)..=blocks.get_contiguous_height()) {
             let block = blocks
                 .get_block(height)?
                 .with_context(|| format!("block {height} is missing"))?;
@@ -142,7 +142,7 @@ impl StoredLog {
         Ok(Self {
             validator,
             headers,
-            assembled_height: recovered.assembled_height,
+            assembled_height: u64::from(recovered.assembled_height),
             batches,
             pending: pending.collect(),
         })

@@ -124,7 +124,7 @@ impl ClientPool {
 
 pub fn create_client(group: &ClientGroup, preferred_validator: usize) -> Client {
     group.create_client(ClientOptions {
-        preferred_validator: Some(preferred_validator as ValidatorIndex),
+        preferred_validator: Some(ValidatorIndex::from_usize(preferred_validator).into()),
         ..ClientOptions::default()
     })
 }

@@ -58,7 +58,7 @@ async fn run_payment(context: &LoadContext, payment: SignedPayment, deadline: In
     let mut submission = tracked.client.submit(payment.transaction);
     if let Some(offset) = planned.duplicate_offset {
         let validator = (tracked.preferred_validator + offset) % context.plan.workload.validators;
-        submission.send_copy_to(validator as ValidatorIndex);
+        submission.send_copy_to(ValidatorIndex::from_usize(validator));
     }
     if !is_valid {
         _ = timeout_at(deadline, wait_for_refusal(context, &planned, submission)).await;
@@ -194,17 +194,17 @@ async fn wait_for_receipts(
         Outcome::InsufficientFunds => Verdict::InsufficientFunds,
         _ => Verdict::Other,
     };
-    tracked.raise_seen_height(header.height);
+    tracked.raise_seen_height(u64::from(header.height));
     *tracked.last_outcome.lock() = Some(KnownOutcome {
         payer: body.payer,
         sequence: body.sequence,
-        height: header.height,
+        height: u64::from(header.height),
         outcome,
     });
     let mut records = context.records.lock();
     (records.history).record_settlement(
         &record,
-        header.height,
+        u64::from(header.height),
         get_hash_prefix(&header.block_hash.0),
         verdict,
     );

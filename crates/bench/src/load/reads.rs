@@ -113,11 +113,11 @@ async fn read_balance(
         return None;
     };
     let height = proof.certificate.statement.height;
-    history.record_read(tracked.index, seen_height, height);
-    tracked.raise_seen_height(height);
+    history.record_read(tracked.index, seen_height, u64::from(height));
+    tracked.raise_seen_height(u64::from(height));
     Some(BalanceRead {
         account,
-        height,
+        height: u64::from(height),
         balance: proof.account.balance,
     })
 }
@@ -189,7 +189,7 @@ async fn follow_log(context: Arc<LoadContext>, index: usize) {
             [header.get_hash(), header.parent].map(|digest| get_hash_prefix(&digest.0));
         records
             .history
-            .record_log_block(&mut monitor, header.height, hash, parent);
+            .record_log_block(&mut monitor, u64::from(header.height), hash, parent);
         records.statistics.counters.add_count("log_blocks_read", 1);
         let block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
         if block_time_s >= 0.0 {

@@ -33,8 +33,8 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let directory = NodeDirectory(arguments.directory);
     let progress_bar = create_progress_bar(0, "blocks");
     let summary = audit_log(&genesis, &directory, thread_count, move |summary| {
-        progress_bar.set_length(summary.finalized_height);
-        progress_bar.set_position(summary.height);
+        progress_bar.set_length(u64::from(summary.finalized_height));
+        progress_bar.set_position(u64::from(summary.height));
     })
     .with_context(|| format!("audit of {} failed", directory.0.display()))?;
 

@@ -104,7 +104,7 @@ async fn list_claims(session: &Session, arguments: &Arguments) -> Result<Vec<Cla
             Role::Customer { member, .. } => vec![member],
             _ => bail!("{payer} is not a customer account"),
         },
-        _ => Vec::from_iter(0..session.genesis.validators.len() as ValidatorIndex),
+        _ => ValidatorIndex::iter_below(session.genesis.validators.len()).collect(),
     };
     let create_claim = |member| Claim::Payment {
         member,

@@ -13,7 +13,7 @@ use jiff::civil::Date;
 use jiff::tz::Offset;
 use vatrena_client::{Client, LogContent};
 use vatrena_types::{
-    AccountId, Currency, Operation, Outcome, PaymentDetails, Transaction, format_amount,
+    AccountId, Currency, Height, Operation, Outcome, PaymentDetails, Transaction, format_amount,
 };
 
 use crate::describe::list_details;
@@ -46,7 +46,7 @@ pub struct Arguments {
 /// One debit or credit, or a rejected payment.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Entry {
-    height: u64,
+    height: Height,
     timestamp_ms: u64,
     kind: String,
     counterparty: AccountId,
@@ -116,7 +116,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let (client, last_height) = (session.get_reader(), proof.certificate.statement.height);
     let first_height = match arguments.since {
         Some(date) => find_first_height(client, convert_to_ms(date)?, last_height).await?,
-        None => 1,
+        None => Height(1),
     };
     let end_ms = match arguments.until {
         Some(date) => convert_to_ms(date.tomorrow()?)?,
@@ -150,10 +150,10 @@ fn convert_to_ms(date: Date) -> Result<u64> {
 }
 
 /// Finds the first block at or after `start_ms` by binary search; timestamps increase with height.
-async fn find_first_height(client: &Client, start_ms: u64, last_height: u64) -> Result<u64> {
-    let (mut low, mut high) = (1, last_height + 1);
+async fn find_first_height(client: &Client, start_ms: u64, last_height: Height) -> Result<Height> {
+    let (mut low, mut high) = (Height(1), last_height + 1);
     while low < high {
-        let middle = low.midpoint(high);
+        let middle = low + (high - low) / 2;
         let block = client
             .read_log(middle, LogContent::Headers)
             .read_block()
@@ -170,8 +170,8 @@ async fn find_first_height(client: &Client, start_ms: u64, last_height: u64) -> 
 async fn read_entries(
     client: &Client,
     arguments: &Arguments,
-    first_height: u64,
-    last_height: u64,
+    first_height: Height,
+    last_height: Height,
     spool: &mut Spool,
 ) -> Result<()> {
     let progress_bar = create_progress_bar(last_height + 1 - first_height, "blocks");

@@ -11,6 +11,7 @@ use vatrena_node::control::Phase;
 use vatrena_node::operator::{
     MemberReport, RECENT_SECONDS, STATUS_VERSION, StatusReport, format_milliseconds,
 };
+use vatrena_types::ValidatorIndex;
 
 use crate::output::{Exit, print_line};
 use crate::table::{format_microseconds, print_table};
@@ -90,7 +91,7 @@ fn fetch_report(address: SocketAddr) -> Result<StatusReport> {
 }
 
 fn print_summary(report: &StatusReport) -> Result<()> {
-    let get_name = |index: u16| {
+    let get_name = |index: ValidatorIndex| {
         report
             .members
             .get(usize::from(index))

@@ -2,8 +2,8 @@
 
 use vatrena_payment_file::Refusal;
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Genesis, Operation, Outcome, PaymentDetails, SettlementReceipt,
-    Transaction,
+    AccountId, Claim, CurrencyCode, Genesis, Height, Operation, Outcome, PaymentDetails,
+    SettlementReceipt, Transaction,
 };
 
 use crate::describe::{describe_claims, describe_outcome, describe_transaction};
@@ -34,7 +34,7 @@ pub enum Status {
     /// The outcome of this payment.
     Final {
         outcome: Outcome,
-        height: u64,
+        height: Height,
         /// Whether another run obtained the outcome.
         is_repeated: bool,
     },
@@ -70,7 +70,7 @@ pub struct Payment {
 pub struct FirstOutcome<'a> {
     pub transaction: &'a Transaction,
     pub outcome: Outcome,
-    pub height: u64,
+    pub height: Height,
     pub timestamp_ms: u64,
 }
 

@@ -243,7 +243,7 @@ impl Accounts {
 
         let mut refuse =
             |code: ReasonCode, message: String| refusals.push(code.with_message(message));
-        let member_name = session.genesis.validators[usize::from(payer.member)].name;
+        let member_name = session.genesis.validators[payer.member].name;
         if let Some((name, id)) = agents
             .debtor
             .as_ref()

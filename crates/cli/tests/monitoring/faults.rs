@@ -16,7 +16,7 @@ use vatrena_node::key_file::read_secret_key;
 use vatrena_node::{Hooks, Node};
 use vatrena_replica::control_plane::{ControlChannel, ControlFrame};
 use vatrena_replica::routing::Channel;
-use vatrena_types::{Batch, BlockRef, Digest, Proposal, Signer};
+use vatrena_types::{Batch, BlockRef, Digest, Height, Proposal, Signer};
 
 use crate::harness::Process;
 use crate::harness::cluster::Cluster;
@@ -219,7 +219,7 @@ impl FaultyFilter {
                 block,
                 signature: self.signer.sign_statement(&Proposal(block)),
             },
-            finalized_height: 0,
+            finalized_height: Height(0),
             fast_vote: None,
         };
         let payload = echo.encode_bounded(validator_count).unwrap().into();

@@ -7,9 +7,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use vatrena_types::{Outcome, Transaction, ValidatorIndex};
+use vatrena_types::{Outcome, Transaction};
 
-use crate::{Committed, NodeError, Settled};
+use crate::{Committed, NodeError, NodeIndex, Settled};
 
 /// Every event but `Committed` ends its copy, so a copy produces at most two.
 pub(crate) enum Event {
@@ -26,7 +26,7 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct State {
-    events: VecDeque<(ValidatorIndex, Event)>,
+    events: VecDeque<(NodeIndex, Event)>,
     waker: Option<Waker>,
     is_sent: bool,
     is_withdrawn: bool,
@@ -59,7 +59,7 @@ impl Inbox {
         state.is_withdrawn
     }
 
-    pub fn push_event(&self, validator_index: ValidatorIndex, event: Event) {
+    pub fn push_event(&self, validator_index: NodeIndex, event: Event) {
         let mut state = self.state.lock();
         state.events.push_back((validator_index, event));
         let waker = state.waker.take();
@@ -69,11 +69,11 @@ impl Inbox {
         }
     }
 
-    pub async fn receive_event(&self) -> (ValidatorIndex, Event) {
+    pub async fn receive_event(&self) -> (NodeIndex, Event) {
         std::future::poll_fn(|context| self.poll_event(context)).await
     }
 
-    fn poll_event(&self, context: &Context<'_>) -> Poll<(ValidatorIndex, Event)> {
+    fn poll_event(&self, context: &Context<'_>) -> Poll<(NodeIndex, Event)> {
         let mut state = self.state.lock();
         match state.events.pop_front() {
             Some(event) => Poll::Ready(event),

@@ -13,10 +13,9 @@ pub(crate) use inbox::{Event, Inbox};
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::AbortHandle, time::Instant};
 use tonic::metadata::MetadataValue;
-use vatrena_types::ValidatorIndex;
 
 use crate::{
-    NodeError,
+    NodeError, NodeIndex,
     context::GroupContext,
     proto::{CERTIFICATE_GROUP_KEY, SubmitRequest},
     transport::RpcClient,
@@ -24,7 +23,7 @@ use crate::{
 
 /// Dropping the last reference closes the connection.
 pub(crate) struct Connection {
-    pub validator_index: ValidatorIndex,
+    pub validator_index: NodeIndex,
     pub opened_at: Instant,
     copies: Arc<Mutex<CopyTable>>,
     /// `None` until the validator has answered or the connection has failed.
@@ -76,7 +75,7 @@ impl CopyTable {
     }
 
     /// Fails all pending and future copies, and ends the request stream.
-    fn fail_copies(&mut self, validator_index: ValidatorIndex, error: NodeError) {
+    fn fail_copies(&mut self, validator_index: NodeIndex, error: NodeError) {
         for (_, copy) in std::mem::take(&mut self.pending) {
             copy.inbox
                 .push_event(validator_index, Event::Failed(error.clone()));
@@ -90,7 +89,7 @@ impl CopyTable {
 
 impl Connection {
     /// Starts to connect. Copies can be sent at once, and wait for the handshake.
-    pub fn open(context: &Arc<GroupContext>, validator_index: ValidatorIndex) -> Arc<Self> {
+    pub fn open(context: &Arc<GroupContext>, validator_index: NodeIndex) -> Arc<Self> {
         context.counters.connections.fetch_add(1, Ordering::Relaxed);
         let copies = Arc::new(Mutex::new(CopyTable::default()));
         let (rpc_sender, rpc_client) = watch::channel(None);
@@ -167,7 +166,7 @@ impl Drop for Connection {
 }
 
 impl TransactionCopy {
-    pub fn get_validator_index(&self) -> ValidatorIndex {
+    pub fn get_validator_index(&self) -> NodeIndex {
         self.connection.validator_index
     }
 }
@@ -181,7 +180,7 @@ impl Drop for TransactionCopy {
 /// Connects, and handles the stream's responses until one is invalid or the connection fails.
 async fn run_stream(
     context: &GroupContext,
-    validator_index: ValidatorIndex,
+    validator_index: NodeIndex,
     copies: &Arc<Mutex<CopyTable>>,
     rpc_sender: &watch::Sender<Option<Result<RpcClient, NodeError>>>,
 ) -> Result<std::convert::Infallible, NodeError> {

@@ -8,13 +8,12 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use vatrena_types::{
-    Certificate, CommitProof, CommitReceipt, Outcome, SettlementReceipt, Transaction,
-    ValidatorIndex, decode,
+    Certificate, CommitProof, CommitReceipt, Outcome, SettlementReceipt, Transaction, decode,
 };
 
 use super::{CopyTable, Event};
 use crate::{
-    Committed, NodeError, Settled,
+    Committed, NodeError, NodeIndex, Settled,
     certificates::{CertificateCache, HeightStatement},
     context::GroupContext,
     failover::Stage,
@@ -29,7 +28,7 @@ const CERTIFICATE_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct ResponseHandler<'a> {
     pub context: &'a GroupContext,
-    pub validator_index: ValidatorIndex,
+    pub validator_index: NodeIndex,
     pub copies: &'a Mutex<CopyTable>,
     pub rpc_client: RpcClient,
 }
@@ -217,7 +216,7 @@ impl ResponseHandler<'_> {
                 .fetch_add(1, Ordering::Relaxed);
             let request = GetCertificateRequest {
                 kind: kind.into(),
-                height: statement.get_height(),
+                height: u64::from(statement.get_height()),
             };
             let mut rpc_client = self.rpc_client.clone();
             let call = timeout(

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
+use crate::NodeIndex;
 use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use tokio::time::Instant;
-use vatrena_types::ValidatorIndex;
 
 /// A validator is demoted when the late fraction of its recent receipts exceeds twice the median of the
 /// committee by the margin, or else the maximum. What delays all validators is no reason to leave one.
@@ -82,8 +82,8 @@ impl Score {
 /// Iterates over the validators of the best health among those that are not excluded.
 fn iter_best_candidates(
     scores: &[Score],
-    is_excluded: impl Fn(ValidatorIndex) -> bool,
-) -> impl Iterator<Item = (ValidatorIndex, &Score)> {
+    is_excluded: impl Fn(NodeIndex) -> bool,
+) -> impl Iterator<Item = (NodeIndex, &Score)> {
     let candidates = (0..).zip(scores);
     let included = candidates.clone().filter(|(index, _)| !is_excluded(*index));
     let best_health = included.map(|(_, score)| score.health).min();
@@ -121,12 +121,12 @@ impl Scoreboard {
         }
     }
 
-    pub fn get_health(&self, validator_index: ValidatorIndex) -> ValidatorHealth {
+    pub fn get_health(&self, validator_index: NodeIndex) -> ValidatorHealth {
         self.scores[usize::from(validator_index)].health
     }
 
     /// Whether the validator should get a payment's only copy now.
-    pub fn is_usable(&self, validator_index: ValidatorIndex, now: Instant) -> bool {
+    pub fn is_usable(&self, validator_index: NodeIndex, now: Instant) -> bool {
         let score = &self.scores[usize::from(validator_index)];
         score.health == ValidatorHealth::Healthy && !score.is_busy(now)
     }
@@ -137,8 +137,8 @@ impl Scoreboard {
     pub fn choose_validator(
         &mut self,
         now: Instant,
-        is_excluded: impl Fn(ValidatorIndex) -> bool,
-    ) -> Option<ValidatorIndex> {
+        is_excluded: impl Fn(NodeIndex) -> bool,
+    ) -> Option<NodeIndex> {
         iter_best_candidates(&self.scores, is_excluded)
             .filter(|(_, score)| !score.is_busy(now))
             .map(|(index, _)| index)
@@ -151,8 +151,8 @@ impl Scoreboard {
         &mut self,
         now: Instant,
         proven_after: Instant,
-        is_excluded: impl Fn(ValidatorIndex) -> bool,
-    ) -> Option<ValidatorIndex> {
+        is_excluded: impl Fn(NodeIndex) -> bool,
+    ) -> Option<NodeIndex> {
         iter_best_candidates(&self.scores, &is_excluded)
             .filter(|(_, score)| !score.is_busy(now) && score.last_timely_at > Some(proven_after))
             .map(|(index, _)| index)
@@ -161,17 +161,14 @@ impl Scoreboard {
     }
 
     /// Like [`Self::choose_validator`], for a read, which a full lane does not prevent.
-    pub fn choose_reader(
-        &mut self,
-        is_excluded: impl Fn(ValidatorIndex) -> bool,
-    ) -> Option<ValidatorIndex> {
+    pub fn choose_reader(&mut self, is_excluded: impl Fn(NodeIndex) -> bool) -> Option<NodeIndex> {
         iter_best_candidates(&self.scores, is_excluded)
             .map(|(index, _)| index)
             .choose(&mut self.generator)
     }
 
     /// Records whether a receipt arrived before a copy sent later was committed elsewhere.
-    pub fn record_receipt(&mut self, validator_index: ValidatorIndex, is_late: bool, now: Instant) {
+    pub fn record_receipt(&mut self, validator_index: NodeIndex, is_late: bool, now: Instant) {
         let score = &mut self.scores[usize::from(validator_index)];
         let elapsed =
             now.saturating_duration_since(score.last_receipt_at.replace(now).unwrap_or(now));
@@ -199,7 +196,7 @@ impl Scoreboard {
     /// Returns whether `validator_index` may be demoted for lateness. That must leave 3/8 of the
     /// committee healthy, or the load would concentrate on a few. At that limit, the suspect with the
     /// most timely probes is promoted in exchange.
-    fn make_room_for_demotion(&mut self, validator_index: ValidatorIndex, now: Instant) -> bool {
+    fn make_room_for_demotion(&mut self, validator_index: NodeIndex, now: Instant) -> bool {
         if self.get_health(validator_index) != ValidatorHealth::Healthy
             || 8 * self.count_healthy() >= 3 * self.scores.len() + 8
         {
@@ -223,7 +220,7 @@ impl Scoreboard {
 
     /// Whether a receipt that was merely slower than those of other validators counts as late. That
     /// takes half a window of receipts, and leaves three quarters of the committee healthy.
-    pub fn may_demote_outlier(&self, validator_index: ValidatorIndex) -> bool {
+    pub fn may_demote_outlier(&self, validator_index: NodeIndex) -> bool {
         self.scores[usize::from(validator_index)].total_weight >= WINDOW_RECEIPT_COUNT / 2.0
             && 4 * self.count_healthy() >= 3 * self.scores.len() + 4
     }
@@ -234,31 +231,26 @@ impl Scoreboard {
     }
 
     /// Records an invalid answer or a report of being unavailable.
-    pub fn record_fault(&mut self, validator_index: ValidatorIndex, now: Instant) {
+    pub fn record_fault(&mut self, validator_index: NodeIndex, now: Instant) {
         if self.get_health(validator_index) != ValidatorHealth::Unreachable {
             self.demote_validator(validator_index, ValidatorHealth::Suspect, now);
         }
     }
 
     /// Records a retry hint.
-    pub fn record_busy(
-        &mut self,
-        validator_index: ValidatorIndex,
-        retry_after: Duration,
-        now: Instant,
-    ) {
+    pub fn record_busy(&mut self, validator_index: NodeIndex, retry_after: Duration, now: Instant) {
         self.scores[usize::from(validator_index)].busy_until =
             Some(now + retry_after.clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER));
     }
 
-    pub fn record_connection_failure(&mut self, validator_index: ValidatorIndex, now: Instant) {
+    pub fn record_connection_failure(&mut self, validator_index: NodeIndex, now: Instant) {
         self.demote_validator(validator_index, ValidatorHealth::Unreachable, now);
     }
 
     /// Records the delay that a validator advertises, which also shows that it is reachable.
     pub fn record_expected_delay(
         &mut self,
-        validator_index: ValidatorIndex,
+        validator_index: NodeIndex,
         delay: Duration,
         now: Instant,
     ) {
@@ -272,7 +264,7 @@ impl Scoreboard {
 
     /// Returns a demoted validator that should get a duplicate now. The caller must report the
     /// result with [`Self::record_probe`].
-    pub fn take_due_probe(&mut self, now: Instant) -> Option<ValidatorIndex> {
+    pub fn take_due_probe(&mut self, now: Instant) -> Option<NodeIndex> {
         if self.earliest_probe_at? > now {
             return None;
         }
@@ -284,10 +276,10 @@ impl Scoreboard {
             self.scores[index].probe_at = None;
         }
         self.earliest_probe_at = self.scores.iter().filter_map(|score| score.probe_at).min();
-        due_index.map(|index| index as ValidatorIndex)
+        due_index.map(|index| index as NodeIndex)
     }
 
-    pub fn record_probe(&mut self, validator_index: ValidatorIndex, is_timely: bool, now: Instant) {
+    pub fn record_probe(&mut self, validator_index: NodeIndex, is_timely: bool, now: Instant) {
         let score = &mut self.scores[usize::from(validator_index)];
         if score.health == ValidatorHealth::Healthy {
             return;
@@ -321,7 +313,7 @@ impl Scoreboard {
         *values.select_nth_unstable_by(median_index, compare).1
     }
 
-    fn schedule_probe(&mut self, validator_index: ValidatorIndex, time: Instant) {
+    fn schedule_probe(&mut self, validator_index: NodeIndex, time: Instant) {
         self.scores[usize::from(validator_index)].probe_at = Some(time);
         self.earliest_probe_at = Some(
             self.earliest_probe_at
@@ -331,7 +323,7 @@ impl Scoreboard {
 
     fn demote_validator(
         &mut self,
-        validator_index: ValidatorIndex,
+        validator_index: NodeIndex,
         health: ValidatorHealth,
         now: Instant,
     ) {

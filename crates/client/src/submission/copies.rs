@@ -6,10 +6,10 @@ use std::{
 };
 
 use tokio::time::Instant;
-use vatrena_types::ValidatorIndex;
 
 use super::{LiveCopy, Submission};
 use crate::{
+    NodeIndex,
     backlog::join_backlog,
     connection::Connection,
     failover::{Hedge, Stage},
@@ -185,7 +185,7 @@ impl Submission {
         }
     }
 
-    pub(super) fn find_copy(&self, validator_index: ValidatorIndex) -> Option<usize> {
+    pub(super) fn find_copy(&self, validator_index: NodeIndex) -> Option<usize> {
         self.copies
             .iter()
             .position(|live| live.copy.get_validator_index() == validator_index)

@@ -18,7 +18,7 @@ use tokio::{
 use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
 
 use crate::{
-    Client, Committed, NodeError, ReadError, Settled, SubmitError,
+    Client, Committed, NodeError, NodeIndex, ReadError, Settled, SubmitError,
     clock::get_unix_time_ms,
     connection::{Event, Inbox, TransactionCopy},
     context::GroupContext,
@@ -50,7 +50,7 @@ pub struct Submission {
     /// Set while the submission waits in the group's backlog.
     backlog_release: Option<oneshot::Receiver<()>>,
     failure_count: u32,
-    last_error: (ValidatorIndex, NodeError),
+    last_error: (NodeIndex, NodeError),
     invalidity: Option<TransactionError>,
     denials: Denials,
     committed: Option<Box<Committed>>,
@@ -67,7 +67,7 @@ pub struct Submission {
 pub struct SubmissionHistory {
     pub started_at: Instant,
     /// The validator that got the first copy.
-    pub first_validator: Option<ValidatorIndex>,
+    pub first_validator: Option<NodeIndex>,
     pub copy_count: u32,
     /// When the copy that was committed first was sent.
     pub committed_copy_sent_at: Option<Instant>,
@@ -145,7 +145,8 @@ impl Submission {
     }
 
     /// Sends a further copy to a member of the committee, unless it has one already.
-    pub fn send_copy_to(&mut self, validator_index: ValidatorIndex) {
+    pub fn send_copy_to(&mut self, validator_index: impl Into<ValidatorIndex>) {
+        let validator_index = NodeIndex::from(validator_index.into());
         if self.invalidity.is_none() && self.find_copy(validator_index).is_none() {
             let now = Instant::now();
             self.send_copy(
@@ -300,7 +301,7 @@ impl Submission {
         Ok(false)
     }
 
-    fn handle_event(&mut self, validator_index: ValidatorIndex, event: Event) {
+    fn handle_event(&mut self, validator_index: NodeIndex, event: Event) {
         let now = Instant::now();
         let Some(copy_index) = self.find_copy(validator_index) else {
             return;

@@ -3,4 +3,5 @@
 mod failover;
 mod mock;
 mod reads;
+mod released_api;
 mod submissions;

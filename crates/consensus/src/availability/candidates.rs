@@ -74,12 +74,12 @@ impl Candidates {
 
     /// Returns whether `tip` is above everything proposed or certified in its lane.
     pub fn needs_tip(&self, tip: &BatchId) -> bool {
-        tip.height > self.lanes[usize::from(tip.lane)].covered_height
+        tip.height > self.lanes[tip.lane].covered_height
     }
 
     pub fn insert_announced_tip(&mut self, tip: BatchId) {
         if self.needs_tip(&tip) {
-            let lane = &mut self.lanes[usize::from(tip.lane)];
+            let lane = &mut self.lanes[tip.lane];
             // An announcement that is not higher withdraws the polled batch.
             lane.polled.take_if(|polled| polled.height >= tip.height);
             lane.announced = Some(tip);
@@ -89,7 +89,7 @@ impl Candidates {
 
     pub fn insert_early_tip(&mut self, batch: BatchId, now: Duration) {
         if self.needs_tip(&batch) {
-            let lane = &mut self.lanes[usize::from(batch.lane)];
+            let lane = &mut self.lanes[batch.lane];
             if lane.early.len() == MAX_EARLY_TIPS_PER_LANE {
                 lane.early.pop_front();
             }
@@ -103,7 +103,7 @@ impl Candidates {
     }
 
     pub fn withdraw_lane(&mut self, lane: ValidatorIndex) {
-        let lane = &mut self.lanes[usize::from(lane)];
+        let lane = &mut self.lanes[lane];
         *lane = Lane {
             covered_height: lane.covered_height,
             ..Lane::default()
@@ -112,7 +112,7 @@ impl Candidates {
 
     /// Drops the candidates of `lane` up to `height`, which is now proposed or certified.
     pub fn cover_lane(&mut self, lane: ValidatorIndex, height: u64) {
-        let lane = &mut self.lanes[usize::from(lane)];
+        let lane = &mut self.lanes[lane];
         lane.covered_height = height;
         lane.announced.take_if(|tip| tip.height <= height);
         lane.polled.take_if(|tip| tip.height <= height);
@@ -120,14 +120,14 @@ impl Candidates {
     }
 
     pub fn cover_block(&mut self, header: &BlockHeader) {
-        for (lane, entry) in (0..).zip(&header.lanes) {
+        for (lane, entry) in ValidatorIndex::enumerate(&header.lanes) {
             self.cover_lane(lane, entry.height);
         }
     }
 
     /// Moves the prediction of `lane` towards the `age` of an early tip that contradicts it.
     pub fn record_outcome(&mut self, lane: ValidatorIndex, age: Duration, has_quorum: bool) {
-        let predicted = &mut self.lanes[usize::from(lane)].predicted_age;
+        let predicted = &mut self.lanes[lane].predicted_age;
         if has_quorum {
             *predicted =
                 predicted.saturating_sub(predicted.saturating_sub(age) / 4 + PREDICTION_STEP);
@@ -143,7 +143,7 @@ impl Candidates {
         now: Duration,
         is_live: impl Fn(ValidatorIndex) -> bool,
     ) -> Selection {
-        for (owner, lane) in (0..).zip(&mut self.lanes) {
+        for (owner, lane) in ValidatorIndex::enumerate(&mut self.lanes) {
             if lane.polled.is_some() && !is_live(owner) {
                 (lane.polled, lane.announced) = (None, None);
             }

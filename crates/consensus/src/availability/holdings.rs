@@ -29,7 +29,7 @@ impl Holdings {
     }
 
     pub fn insert_batch(&mut self, batch: BatchId) {
-        let lane = &mut self.lanes[usize::from(batch.lane)];
+        let lane = &mut self.lanes[batch.lane];
         if batch.height > lane.finalized_height {
             lane.latest = Some(batch);
             lane.unordered.insert(batch);
@@ -47,7 +47,7 @@ impl Holdings {
     }
 
     pub fn get_latest_batch(&self, lane: ValidatorIndex) -> Option<BatchId> {
-        self.lanes[usize::from(lane)].latest
+        self.lanes[lane].latest
     }
 
     pub fn prune_batches(&mut self, finalized: &BlockHeader) {
@@ -101,7 +101,7 @@ impl Acknowledgements {
         batch: BatchId,
         holdings: &Holdings,
     ) {
-        let state = &mut self.validators[usize::from(sender)];
+        let state = &mut self.validators[sender];
         if holdings.holds_batch(&batch) {
             state.confirm_batch(batch);
         } else {
@@ -122,7 +122,7 @@ impl Acknowledgements {
 
     /// Forgets a peer's acknowledgements: it may return without its disk.
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.validators[usize::from(peer)] = Acknowledger::default();
+        self.validators[peer] = Acknowledger::default();
     }
 
     /// Returns the highest batch that `quorum` validators have acknowledged, directly or cumulatively.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatrena_types::{
-    BlockHeader, BlockRef, Digest, Signature, ValidatorIndex, ValidatorSet, VoteSetting,
+    BlockHeader, BlockRef, Digest, Height, Signature, ValidatorIndex, ValidatorSet, VoteSetting,
 };
 
 use super::{Consensus, Verdict, voting::RoundVotes};
@@ -216,7 +216,7 @@ impl Consensus {
 
     /// C1.1: returns whether a block at `round` and `height` is near enough to the certified round
     /// and the committed height. Round 0 always is, so that a new view can commit its ancestors.
-    pub(super) fn is_within_window(&self, round: u64, height: u64) -> bool {
+    pub(super) fn is_within_window(&self, round: u64, height: Height) -> bool {
         let window = self.settings.window_rounds;
         round < self.view.get_uncertified_round() + window
             && (round == 0

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::{BlockHeader, Digest, ValidatorIndex, ValidatorSet};
+use vatrena_types::{BlockHeader, Digest, Height, ValidatorIndex, ValidatorSet};
 
 use super::Consensus;
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 /// A peer's unproven finalized height.
 #[derive(Debug, Clone, Copy, Default)]
 struct HeightClaim {
-    height: u64,
+    height: Height,
     claimed_at: Duration,
     /// Requests since the peer last delivered a certificate. Peers with fewer are asked first.
     unanswered_count: u32,
@@ -43,7 +43,7 @@ impl CatchUp {
 
     pub fn record_delivery(&mut self, peer: ValidatorIndex) {
         self.attempt_count = 0;
-        self.claims[usize::from(peer)].unanswered_count = 0;
+        self.claims[peer].unanswered_count = 0;
     }
 }
 
@@ -80,7 +80,7 @@ impl Consensus {
         &mut self,
         sender: ValidatorIndex,
         view: u64,
-        finalized_height: u64,
+        finalized_height: Height,
         phase: Phase,
     ) {
         self.peers.record_phase(sender, phase);
@@ -96,9 +96,9 @@ impl Consensus {
         }
     }
 
-    pub(super) fn record_peer_height(&mut self, peer: ValidatorIndex, height: u64) {
+    pub(super) fn record_peer_height(&mut self, peer: ValidatorIndex, height: Height) {
         let own_height = self.finality.get_committed_block().height;
-        let claim = &mut self.catch_up.claims[usize::from(peer)];
+        let claim = &mut self.catch_up.claims[peer];
         // An outstanding claim keeps its age, so that a peer who stays ahead is noticed.
         if claim.height <= own_height && height > own_height {
             claim.height = height;
@@ -116,18 +116,18 @@ impl Consensus {
         let catch_up = &mut self.catch_up;
         let mut peers: Vec<_> = (self.peers.get_connected().iter())
             .filter(|&peer| {
-                let claim = catch_up.claims[usize::from(peer)];
+                let claim = catch_up.claims[peer];
                 claim.height > finalized_height && self.clock.has_expired(claim.claimed_at + delay)
             })
             .collect();
         if peers.is_empty() || !self.clock.has_expired(catch_up.next_request_at) {
             return;
         }
-        peers.sort_by_key(|&peer| catch_up.claims[usize::from(peer)].unanswered_count);
+        peers.sort_by_key(|&peer| catch_up.claims[peer].unanswered_count);
         peers.truncate(1 << (2 * catch_up.attempt_count.min(2)));
         for &peer in &peers {
-            let claim = &mut catch_up.claims[usize::from(peer)];
-            claim.height = 0;
+            let claim = &mut catch_up.claims[peer];
+            claim.height = Height(0);
             claim.unanswered_count = claim.unanswered_count.saturating_add(1);
         }
         catch_up.attempt_count = catch_up.attempt_count.saturating_add(1);
@@ -137,7 +137,11 @@ impl Consensus {
         self.multicast_message(ValidatorSet::from_iter(peers), request, Urgency::Urgent);
     }
 
-    pub(super) fn handle_commit_request(&mut self, sender: ValidatorIndex, finalized_height: u64) {
+    pub(super) fn handle_commit_request(
+        &mut self,
+        sender: ValidatorIndex,
+        finalized_height: Height,
+    ) {
         if finalized_height < self.finality.tip.height
             && self.admit_work(sender, Work::CommitRequest)
         {

@@ -195,7 +195,7 @@ impl Consensus {
     ) -> Option<ValidatorIndex> {
         let interval = self.settings.get_complaint_interval();
         let deadlines = self.complaints.monitored.iter().flat_map(|(&lane, entry)| {
-            let (proposed_height, advanced_at) = self.view.proposed_lanes[usize::from(lane)];
+            let (proposed_height, advanced_at) = self.view.proposed_lanes[lane];
             let timeouts = self.timeouts;
             entry.open.iter().map(move |&(height, forwarded_at)| {
                 let mut timeout = timeouts.get_proposal_timeout();

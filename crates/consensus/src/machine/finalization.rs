@@ -7,7 +7,7 @@ use std::{
 };
 
 use vatrena_types::{
-    BlockHeader, BlockRef, CommitCertificate, Committee, FinalizedBlock, ValidatorIndex,
+    BlockHeader, BlockRef, CommitCertificate, Committee, FinalizedBlock, Height, ValidatorIndex,
 };
 
 use super::{Consensus, Verdict};
@@ -33,7 +33,7 @@ pub(super) struct Finality {
     /// The tip's certificate. `None` for the genesis block.
     pub certificate: Option<Arc<CommitCertificate>>,
     /// Verified certificates above the tip, by height.
-    pending: BTreeMap<u64, PendingCertificate>,
+    pending: BTreeMap<Height, PendingCertificate>,
     /// The latest finalized blocks, in ascending order.
     recent_blocks: VecDeque<BlockRef>,
     /// The sender of the latest certificate, who likely has its header.
@@ -86,7 +86,7 @@ impl Finality {
     }
 
     /// Returns the block that is known to be committed at `height`.
-    fn find_block(&self, height: u64) -> Option<BlockRef> {
+    fn find_block(&self, height: Height) -> Option<BlockRef> {
         let index = (self.recent_blocks).binary_search_by_key(&height, |block| block.height);
         let pending = self.pending.get(&height);
         (index.ok().map(|index| self.recent_blocks[index]))
@@ -94,7 +94,7 @@ impl Finality {
     }
 
     pub fn get_lane_height(&self, lane: ValidatorIndex) -> u64 {
-        self.tip.lanes[usize::from(lane)].height
+        self.tip.lanes[lane].height
     }
 }
 
@@ -171,7 +171,7 @@ impl Consensus {
 
     /// Finalizes every pending certificate whose headers are at hand, lowest first.
     pub(super) fn finalize_blocks(&mut self) {
-        let mut next_height = 0;
+        let mut next_height = Height(0);
         while !self.has_forked
             && let Some((&height, pending)) = self.finality.pending.range(next_height..).next()
         {

@@ -177,7 +177,7 @@ impl Consensus {
         let mut lanes: Vec<_> = parent.lanes.iter().map(LaneEntry::repeat_tip).collect();
         let mut availability: Vec<Arc<AvailabilityCertificate>> = Vec::new();
         for (tip, certificate) in leadership.polling.take_certified_tips() {
-            let entry = &mut lanes[usize::from(tip.lane)];
+            let entry = &mut lanes[tip.lane];
             if certificate.poll.get_age_ms(self.clock.wall_ms) <= max_poll_age_ms
                 && let Some(advanced) = entry.advance_tip(&tip)
             {

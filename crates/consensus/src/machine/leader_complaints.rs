@@ -77,7 +77,7 @@ impl Consensus {
             if sender == self.index || complaint.verify_certificate(&self.committee) {
                 leadership.polling.add_complaint(complaint);
                 queue.lanes.remove(&lane);
-                queue.next_verification_times[usize::from(lane)] =
+                queue.next_verification_times[lane] =
                     self.clock.now + self.settings.get_complaint_interval();
             } else {
                 for senders in queue.lanes.values_mut() {

@@ -38,7 +38,7 @@ impl LockPublication {
 
     /// Forgets a peer's lock: it may return without its disk.
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.peer_locks[usize::from(peer)] = None;
+        self.peer_locks[peer] = None;
     }
 }
 
@@ -69,7 +69,7 @@ impl Consensus {
         let block = certificate.get_block();
         let is_current = block.view == self.view.number;
         if is_current {
-            self.view.locks.peer_locks[usize::from(sender)] = Some((certificate.get_rank(), block));
+            self.view.locks.peer_locks[sender] = Some((certificate.get_rank(), block));
         }
         if certificate.supersedes(self.lock.as_ref())
             && (is_current || self.view.activation_sync.is_none())
@@ -130,7 +130,7 @@ impl Consensus {
         });
         let recipients = (self.peers.get_connected().iter())
             .filter(|&peer| {
-                locks.peer_locks[usize::from(peer)]
+                locks.peer_locks[peer]
                     .is_none_or(|(rank, locked)| rank < lock.get_rank() && locked != block)
             })
             .collect();

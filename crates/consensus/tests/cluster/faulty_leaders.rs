@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatrena_consensus::{BlameReason, LeaderStage, Message, Phase};
-use vatrena_types::{BlockFields, BlockHeader, Proposal};
+use vatrena_types::{BlockFields, BlockHeader, Height, Proposal};
 
 use crate::harness::{Cluster, milliseconds};
 
@@ -86,7 +86,7 @@ fn a_leader_that_withholds_its_votes_and_certificates_delays_nothing() {
 fn a_leader_whose_proposals_cannot_be_accepted_is_replaced() {
     let mut cluster = Cluster::start_loaded(5);
     let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
-    let signer = cluster.signers[usize::from(leader)].clone();
+    let signer = cluster.signers[leader].clone();
     cluster.filter = Box::new(move |sender, _, message| {
         match message {
             Message::Proposal { header, signature } if sender == leader => {
@@ -120,7 +120,7 @@ fn a_passive_next_leader_is_skipped_without_a_second_timeout() {
         if passive.contains(&sender) {
             *message = Message::Heartbeat {
                 view,
-                finalized_height: 0,
+                finalized_height: Height(0),
                 phase: Phase::Voting,
             };
         }
@@ -215,7 +215,7 @@ fn an_equivocating_leader_is_replaced() {
     let mut cluster = Cluster::start_loaded(5);
     let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
     let (signer, victims) = (
-        cluster.signers[usize::from(leader)].clone(),
+        cluster.signers[leader].clone(),
         cluster.list_last_leaders(2),
     );
     cluster.filter = Box::new(move |sender, target, message| {

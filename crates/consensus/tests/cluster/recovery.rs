@@ -1,6 +1,7 @@
 //! Start-up, restarts, lost disks and partitions (C7, C8).
 
 use vatrena_consensus::{Input, Phase};
+use vatrena_types::{Height, ValidatorIndex};
 
 use crate::harness::{Cluster, milliseconds};
 
@@ -36,9 +37,9 @@ fn a_rolling_restart_never_stalls_for_long() {
             cluster.active_lanes.clear();
         }
         for index in [0, 1, 2, 3, 3, 2, 1, 0] {
-            cluster.kill_validators(&[index]);
+            cluster.kill_validators(&[ValidatorIndex(index)]);
             cluster.run_for(milliseconds(30));
-            cluster.start_validators(&[index]);
+            cluster.start_validators(&[ValidatorIndex(index)]);
             cluster.run_for(milliseconds(pause_ms));
             cluster.wait_for_new_block(milliseconds(if is_loaded { 400 } else { 1_200 }));
         }
@@ -69,10 +70,8 @@ fn a_validator_with_an_empty_disk_jumps_to_the_newest_certificate() {
     let mut cluster = Cluster::start_loaded(4);
     let voter = cluster.get_leader(1);
     cluster.kill_validators(&[voter]);
-    cluster.validators[usize::from(voter)]
-        .synced_records
-        .clear();
-    cluster.truncate_block_store(voter, 0);
+    cluster.validators[voter].synced_records.clear();
+    cluster.truncate_block_store(voter, Height(0));
     cluster.run_for(milliseconds(5_000));
     cluster.start_validators(&[voter]);
     cluster.wait_for_new_block(milliseconds(200));
@@ -96,14 +95,14 @@ fn a_total_power_loss_at_any_moment_loses_no_finalized_block() {
         let mut cluster = Cluster::start_loaded(3);
         // Nothing is reported as stored above this height, as if the block stores never synced.
         let stored_height = cluster.chain.len() as u64 - 1;
-        cluster.stored_height_limit = stored_height;
+        cluster.stored_height_limit = Height(stored_height);
         cluster.run_for(milliseconds(1_000 + delay_ms));
         let all = cluster.list_validators();
         cluster.kill_validators(&all);
         for &index in &all {
-            cluster.truncate_block_store(index, stored_height);
+            cluster.truncate_block_store(index, Height(stored_height));
         }
-        cluster.stored_height_limit = u64::MAX;
+        cluster.stored_height_limit = Height::MAX;
         cluster.start_validators(&all);
         cluster.wait_for_new_block(milliseconds(500));
         for &index in &all {
@@ -118,7 +117,7 @@ fn a_header_that_only_a_peer_has_is_recovered_by_hash() {
     let mut cluster = Cluster::start_loaded(4);
     let voter = cluster.get_leader(1);
     cluster.kill_validators(&[voter]);
-    cluster.stored_height_limit = cluster.chain.len() as u64;
+    cluster.stored_height_limit = Height(cluster.chain.len() as u64);
     cluster.run_for(milliseconds(5_000));
     cluster.start_validators(&[voter]);
     let hash = cluster.chain[&(cluster.stored_height_limit + 10)];
@@ -138,7 +137,9 @@ fn commits_resume_at_once_after_a_long_loss_of_the_quorum() {
     let all = cluster.list_validators();
     let pairs: Vec<_> = all
         .iter()
-        .flat_map(|&first| (0..first).map(move |second| (first, second)))
+        .flat_map(|&first| {
+            ValidatorIndex::iter_below(first.into()).map(move |second| (first, second))
+        })
         .collect();
     for &(first, second) in &pairs {
         cluster.disconnect_validators(first, second);

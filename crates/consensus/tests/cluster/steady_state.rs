@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatrena_consensus::{Input, Message};
-use vatrena_types::{Signature, VoteSetting};
+use vatrena_types::{Height, Signature, ValidatorIndex, VoteSetting};
 
 use crate::harness::{Cluster, get_batch_id, milliseconds};
 
@@ -57,7 +57,8 @@ fn early_announcements_save_three_message_delays_and_cost_little_when_they_are_w
     let mut cluster = Cluster::start_loaded(7);
     cluster.control_delay = milliseconds(8);
     for first in cluster.list_validators() {
-        (0..first).for_each(|second| cluster.connect_validators(first, second));
+        ValidatorIndex::iter_below(first.into())
+            .for_each(|second| cluster.connect_validators(first, second));
     }
     let get_bound =
         |bulk_ms: u64, delay_count: u64| milliseconds(bulk_ms + 25 + 8 * delay_count + 2);
@@ -84,7 +85,7 @@ fn a_block_is_final_three_message_delays_and_two_syncs_after_its_proposal() {
     cluster.wait_until(milliseconds(1_000), |cluster| {
         cluster.get_status(voter).finalized_height == height
     });
-    let proposed_at_ms = cluster.get_validator(voter).stored_blocks[&height].timestamp_ms;
+    let proposed_at_ms = cluster.get_validator(voter).stored_blocks[&Height(height)].timestamp_ms;
     assert_eq!(cluster.get_time().wall_ms - proposed_at_ms, 3 * 3 + 2);
 }
 
@@ -97,7 +98,7 @@ fn a_forward_step_of_every_clock_neither_stops_ordering_nor_enters_the_log() {
         }
         assert!(cluster.measure_latency(milliseconds(10_000)) < milliseconds(150));
         let tip = cluster
-            .get_validator(0)
+            .get_validator(ValidatorIndex(0))
             .stored_blocks
             .values()
             .next_back()
@@ -191,7 +192,7 @@ fn echoing_to_the_leader_alone_does_not_keep_the_wide_setting() {
         };
         if is_withheld && byzantine.contains(&sender) {
             *message = Message::CommitRequest {
-                finalized_height: u64::MAX,
+                finalized_height: Height::MAX,
             };
         }
         Some(Duration::ZERO)
@@ -224,8 +225,14 @@ fn memory_and_the_write_ahead_log_stay_bounded() {
     let mut cluster = Cluster::start_loaded(4);
     cluster.run_for(milliseconds(20_000));
     assert!(cluster.chain.len() > 750);
-    assert!(cluster.get_status(0).header_count < 140);
-    assert!(cluster.get_validator(0).synced_records.len() < 80);
+    assert!(cluster.get_status(ValidatorIndex(0)).header_count < 140);
+    assert!(
+        cluster
+            .get_validator(ValidatorIndex(0))
+            .synced_records
+            .len()
+            < 80
+    );
 }
 
 #[test]
@@ -238,21 +245,30 @@ fn messages_of_large_committees_fit_the_limit_when_nobody_holds_every_tip() {
         let size = validator_count as u16;
         for lane in 0..size {
             for offset in 0..cluster.committee.get_quorum() as u16 {
-                cluster.apply_input((lane + offset) % size, Input::Held(get_batch_id(lane, 1)));
+                cluster.apply_input(
+                    ValidatorIndex((lane + offset) % size),
+                    Input::Held(get_batch_id(ValidatorIndex(lane), 1)),
+                );
             }
         }
         for (peer, height) in (0..size).flat_map(|lane| [(lane, 2), (lane, 3)]) {
             let (leader, message) = (
                 cluster.get_leader(0),
-                Message::AnnounceEarly(get_batch_id(peer, height)),
+                Message::AnnounceEarly(get_batch_id(ValidatorIndex(peer), height)),
             );
             if peer != leader {
-                cluster.apply_input(leader, Input::Message { peer, message });
+                cluster.apply_input(
+                    leader,
+                    Input::Message {
+                        peer: ValidatorIndex(peer),
+                        message,
+                    },
+                );
             }
         }
         cluster.wait_until(milliseconds(100), |cluster| {
             let tip = cluster
-                .get_validator(0)
+                .get_validator(ValidatorIndex(0))
                 .stored_blocks
                 .values()
                 .next_back()

@@ -7,7 +7,7 @@ use vatrena_consensus::{
     Attestation, Blame, Complaint, Equivocation, Input, Message, MessageError, Phase, Poll,
     SignedAttestation, WalRecord,
 };
-use vatrena_types::{BatchId, CommitVote, Digest};
+use vatrena_types::{BatchId, CommitVote, Digest, Height, ValidatorIndex};
 
 use crate::subject::{Subject, VALIDATOR_COUNT, build_rival};
 
@@ -30,7 +30,7 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
     };
     let attestation = Attestation::attest_all(&poll);
     let signed = SignedAttestation {
-        signer: 0,
+        signer: ValidatorIndex(0),
         held: attestation.held.clone(),
         signature,
     };
@@ -38,7 +38,7 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
     vec![
         Message::Heartbeat {
             view: 1,
-            finalized_height: 1,
+            finalized_height: Height(1),
             phase: Phase::Voting,
         },
         Message::Acknowledge(BatchId {
@@ -68,7 +68,7 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
         },
         Message::Echo {
             proposal,
-            finalized_height: 0,
+            finalized_height: Height(0),
             fast_vote: Some(signature),
         },
         Message::Equivocation(Box::new(Equivocation {
@@ -99,7 +99,7 @@ fn list_sample_messages(subject: &Subject) -> Vec<Message> {
             phase: Phase::Starting,
         },
         Message::CommitRequest {
-            finalized_height: 0,
+            finalized_height: Height(0),
         },
         Message::HeaderRequest(block.hash),
         Message::Header(header),
@@ -153,7 +153,7 @@ fn the_encodings_are_stable() {
 #[test]
 fn oversized_messages_and_other_versions_are_refused() {
     let batch = BatchId {
-        lane: 0,
+        lane: ValidatorIndex(0),
         height: 1,
         digest: Digest::ZERO,
     };

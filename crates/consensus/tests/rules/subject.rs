@@ -7,8 +7,8 @@ use vatrena_consensus::{
     SignedProposal, SyncToken, VoteCertificate, WalRecord,
 };
 use vatrena_types::{
-    BlockFields, BlockHeader, Certificate, CommitVote, Committee, Digest, Proposal, Signature,
-    Signer, Statement, ValidatorIndex, Vote,
+    BlockFields, BlockHeader, Certificate, CommitVote, Committee, Digest, Height, Proposal,
+    Signature, Signer, Statement, ValidatorIndex, Vote,
     testing::{TestNetwork, derive_key, extend_block},
 };
 
@@ -58,13 +58,7 @@ impl Subject {
             wall_ms: WALL_ORIGIN_MS,
         };
         Self {
-            machine: Consensus::new(
-                config,
-                network.signers[usize::from(index)].clone(),
-                [],
-                0,
-                now,
-            ),
+            machine: Consensus::new(config, network.signers[index].clone(), [], 0, now),
             network,
             index,
             records: Vec::new(),
@@ -89,7 +83,7 @@ impl Subject {
 
     /// Replaces the machine by one that replays the log and uses nonce 1.
     pub fn restart_machine(&mut self) {
-        let signer = self.network.signers[usize::from(self.index)].clone();
+        let signer = self.network.signers[self.index].clone();
         self.machine = Consensus::new(
             self.config,
             signer,
@@ -165,7 +159,7 @@ impl Subject {
                     6,
                     &Message::Heartbeat {
                         view,
-                        finalized_height: 0,
+                        finalized_height: Height(0),
                         phase: Phase::Voting,
                     },
                 );
@@ -218,7 +212,7 @@ impl Subject {
     }
 
     pub fn sign_statement<T: Statement>(&self, signer: ValidatorIndex, statement: &T) -> Signature {
-        self.network.signers[usize::from(signer)].sign_statement(statement)
+        self.network.signers[signer].sign_statement(statement)
     }
 
     pub fn sign_proposal(&self, header: &BlockHeader) -> SignedProposal {
@@ -240,7 +234,8 @@ impl Subject {
 
     pub fn fast_certify_block(&self, header: &BlockHeader) -> VoteCertificate {
         let statement = FastVote(header.get_ref());
-        let signatures = (0..6).map(|signer| (signer, self.sign_statement(signer, &statement)));
+        let signatures = ValidatorIndex::iter_below(6)
+            .map(|signer| (signer, self.sign_statement(signer, &statement)));
         VoteCertificate::Fast(Arc::new(Certificate {
             statement,
             signatures: signatures.collect(),
@@ -271,7 +266,7 @@ impl Subject {
             peer_count,
             &Message::Echo {
                 proposal: self.sign_proposal(header),
-                finalized_height: 0,
+                finalized_height: Height(0),
                 fast_vote: None,
             },
         );

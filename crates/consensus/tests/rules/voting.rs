@@ -6,12 +6,14 @@ use vatrena_consensus::{
     Action, Attestation, Complaint, Event, FastVote, Input, Message, Poll, SignedAttestation,
     Violation, VoteCertificate,
 };
-use vatrena_types::{BatchId, BlockHeader, CommitVote, Digest, Signature, Vote, VoteSetting};
+use vatrena_types::{
+    BatchId, BlockHeader, CommitVote, Digest, Height, Signature, ValidatorIndex, Vote, VoteSetting,
+};
 
 use crate::subject::{Subject, build_rival, edit_block};
 
 const BATCH: BatchId = BatchId {
-    lane: 2,
+    lane: ValidatorIndex(2),
     height: 3,
     digest: Digest([9; 32]),
 };
@@ -46,9 +48,9 @@ fn send_availability(
     let statement = Attestation::attest_all(&poll);
     let mut attestations = (0..4)
         .map(|signer| SignedAttestation {
-            signer,
+            signer: ValidatorIndex(signer),
             held: statement.held.clone(),
-            signature: subject.sign_statement(signer, &statement),
+            signature: subject.sign_statement(ValidatorIndex(signer), &statement),
         })
         .collect();
     edit(&mut attestations);
@@ -104,7 +106,7 @@ fn a_fast_certificate_needs_three_quarters_of_the_validators() {
         assert!(!subject.has_commit_voted(&block));
         let message = Message::Echo {
             proposal: subject.sign_proposal(&block),
-            finalized_height: 0,
+            finalized_height: Height(0),
             fast_vote: Some(subject.sign_statement(peer, &FastVote(block.get_ref()))),
         };
         subject.apply_input(Input::Message { peer, message });
@@ -311,7 +313,7 @@ fn a_complaint_that_the_parent_of_round_zero_resolves_gets_the_commit_timeout() 
         &Message::Complaint(Arc::new(Complaint { poll, certificate })),
     );
     let block = edit_block(&subject.build_block(None, 1, 0), |fields| {
-        fields.lanes[usize::from(tip.lane)].height = tip.height;
+        fields.lanes[tip.lane].height = tip.height;
     });
     subject.receive_proposal(&block);
     let has_blamed = |subject: &Subject| {
@@ -346,8 +348,10 @@ fn a_short_repeated_forged_or_expired_availability_certificate_is_refused() {
         (10_001, |_| ()),
         (0, |attestations| attestations.truncate(3)),
         (0, |attestations| attestations[3] = attestations[0].clone()),
-        (0, |attestations| attestations[3].signer = 5),
-        (0, |attestations| attestations[3].signer = 60_000),
+        (0, |attestations| attestations[3].signer = ValidatorIndex(5)),
+        (0, |attestations| {
+            attestations[3].signer = ValidatorIndex(60_000)
+        }),
         (0, |attestations| attestations[3].held.0[0] = 0),
     ];
     for (age_ms, edit) in cases {
@@ -368,7 +372,13 @@ fn only_a_poll_within_the_clock_skew_is_answered() {
     ] {
         let mut subject = Subject::start_in_view_one();
         subject.apply_input(Input::Held(BATCH));
-        let candidates = vec![BatchId { lane: 1, ..BATCH }, BATCH];
+        let candidates = vec![
+            BatchId {
+                lane: ValidatorIndex(1),
+                ..BATCH
+            },
+            BATCH,
+        ];
         let poll = Poll {
             timestamp_ms: subject.get_time().wall_ms.strict_add_signed(offset_ms),
             candidates,
@@ -427,7 +437,10 @@ fn a_commit_certificate_finalizes_the_ancestors_in_order_whenever_the_headers_ar
         Action::Finalized(block) => Some((block.header.height, block.certificate.is_some())),
         _ => None,
     });
-    assert_eq!(finalized.collect::<Vec<_>>(), [(1, false), (2, true)]);
+    assert_eq!(
+        finalized.collect::<Vec<_>>(),
+        [(Height(1), false), (Height(2), true)]
+    );
 }
 
 #[test]

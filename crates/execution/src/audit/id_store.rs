@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use tempfile::TempDir;
 use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_storage::sequence_index::{Entry, Key, Position, SequenceIndex};
-use vatrena_types::{Batch, BlockHeader, Outcome};
+use vatrena_types::{Batch, BlockHeader, Height, Outcome};
 
 pub struct IdStore {
     index: SequenceIndex,
@@ -20,7 +20,7 @@ impl IdStore {
     pub fn create_temporary() -> Result<Self> {
         let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
         Ok(Self {
-            index: SequenceIndex::open(directory.path().to_owned(), 1)?,
+            index: SequenceIndex::open(directory.path().to_owned(), Height(1))?,
             _directory: directory,
             used_ids: UsedIds::default(),
             entries: Vec::new(),
@@ -52,7 +52,7 @@ impl IdStore {
         Ok(outcomes)
     }
 
-    pub fn finish_block(&mut self, height: u64) -> Result<()> {
+    pub fn finish_block(&mut self, height: Height) -> Result<()> {
         self.index
             .insert_block(height, &std::mem::take(&mut self.entries));
         self.used_ids.clear();

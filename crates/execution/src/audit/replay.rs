@@ -6,7 +6,7 @@ use vatrena_ledger::{
     create_state_header,
 };
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Outcome, encode,
+    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Height, Outcome, encode,
 };
 
 use super::{AuditSummary, id_store::IdStore, source::Step};
@@ -23,7 +23,7 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn new(committee: &Committee, ledger: Ledger, finalized_height: u64) -> Result<Self> {
+    pub fn new(committee: &Committee, ledger: Ledger, finalized_height: Height) -> Result<Self> {
         let block = BlockHeader::create_genesis(committee);
         Ok(Self {
             id_store: IdStore::create_temporary()?,

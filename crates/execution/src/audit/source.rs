@@ -8,7 +8,7 @@ use vatrena_ledger::ResultRecord;
 use vatrena_storage::{
     BatchReader, BatchStore, BlockStore, HeightStore, Location, NodeDirectory, read_result_record,
 };
-use vatrena_types::{BatchId, BlockHeader, FinalizedBlock, ValidatorIndex};
+use vatrena_types::{BatchId, BlockHeader, FinalizedBlock, Height, ValidatorIndex};
 
 /// A block is its header and then, if its body is stored, its batches and `EndOfBody`.
 pub enum Step<B> {
@@ -30,10 +30,10 @@ pub struct StoredLog {
     /// Absent if the operator deleted it, since it is derived data.
     results: Option<HeightStore>,
     /// The batch store indexes the bodies up to this height by lane height.
-    indexed_height: u64,
+    indexed_height: Height,
     /// The parent and the location of every later batch.
     unindexed_batches: HashMap<BatchId, (BatchId, Location)>,
-    finalized_height: u64,
+    finalized_height: Height,
 }
 
 impl StoredLog {
@@ -66,7 +66,7 @@ impl StoredLog {
         })
     }
 
-    pub fn get_finalized_height(&self) -> u64 {
+    pub fn get_finalized_height(&self) -> Height {
         self.finalized_height
     }
 
@@ -76,7 +76,7 @@ impl StoredLog {
         mut handle_step: impl FnMut(Step<StoredBatch>) -> Result<()>,
     ) -> Result<()> {
         let mut has_bodies = true;
-        for height in 1..=self.finalized_height {
+        for height in Height::iter_range(Height(1)..=self.finalized_height) {
             let block = read_block(&self.blocks, height)?;
             let header = block.header.clone();
             handle_step(Step::Header(block))?;
@@ -139,7 +139,7 @@ impl StoredLog {
     }
 }
 
-fn read_block(blocks: &BlockStore, height: u64) -> Result<FinalizedBlock> {
+fn read_block(blocks: &BlockStore, height: Height) -> Result<FinalizedBlock> {
     let block = blocks
         .get_block(height)
         .with_context(|| format!("cannot read block {height}"))?;

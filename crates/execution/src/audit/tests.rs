@@ -55,7 +55,7 @@ fn intact_log_passes_with_or_without_its_results() {
             summary.finalized_height,
             summary.transaction_count
         ),
-        (20, 20, 17 * 6)
+        (Height(20), Height(20), 17 * 6)
     );
     assert_eq!(
         (
@@ -97,7 +97,10 @@ fn tail_after_a_crash_is_audited_as_far_as_it_is_stored_and_certified() {
     writer.sync_batches().unwrap();
     drop((writer, block_store));
     let summary = audit_node(&cluster).unwrap();
-    assert_eq!((summary.height, summary.finalized_height), (29, 39));
+    assert_eq!(
+        (summary.height, summary.finalized_height),
+        (Height(29), Height(39))
+    );
 }
 
 #[test]
@@ -206,7 +209,7 @@ fn detects_defects_of_the_results() {
     for (plant_defect, expected) in defects {
         let cluster = create_executed_cluster();
         let store = ResultStore::open(&cluster.get_directory(0).get_results_directory()).unwrap();
-        let mut record = store.read_record(20).unwrap().unwrap();
+        let mut record = store.read_record(Height(20)).unwrap().unwrap();
         plant_defect(&cluster.network, &mut record);
         store
             .write_record(&record.certificates, &record.batches)

@@ -11,13 +11,14 @@ use bytes::Bytes;
 use tempfile::TempDir;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_replica::{
-    Peer, PeerIndex, Role,
+    Peer, Role,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput, PeerEvent},
 };
 use vatrena_runtime::{Gauge, QueueReceiver, QueueSender, Supervisor, watch::create_watch};
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
 use vatrena_types::{
-    Batch, BlockHeader, CommitVote, FinalizedBlock, SecretKey, Signer, Transaction,
+    Batch, BlockHeader, CommitVote, FinalizedBlock, Height, PeerIndex, SecretKey, Signer,
+    Transaction, ValidatorIndex,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
 
@@ -99,8 +100,8 @@ impl Cluster {
         }
     }
 
-    pub fn get_height(&self) -> u64 {
-        self.blocks.len() as u64
+    pub fn get_height(&self) -> Height {
+        Height(self.blocks.len() as u64)
     }
 
     /// Appends a block with one batch per (lane, transactions). Nodes see it when they next start.
@@ -114,7 +115,7 @@ impl Cluster {
             .lanes
             .iter()
             .zip(0..)
-            .map(|(entry, lane)| entry.get_tip_id(lane))
+            .map(|(entry, lane)| entry.get_tip_id(ValidatorIndex(lane)))
             .collect();
         let mut batches = Vec::new();
         for (lane, transactions) in contents {
@@ -155,7 +156,7 @@ impl Cluster {
         )
         .unwrap();
         std::fs::write(directory.get_accounts_path(), &self.accounts_file).unwrap();
-        for (block, batches) in &self.blocks[block_store.get_contiguous_height() as usize..] {
+        for (block, batches) in &self.blocks[block_store.get_contiguous_height().0 as usize..] {
             block_store.put_block(block).unwrap();
             for batch in batches {
                 let location = writer.append_batch(batch).unwrap();
@@ -237,8 +238,14 @@ impl Cluster {
                 chain: chain_receiver,
             });
             for peer in (0..follower).filter(|&peer| peer != index) {
-                self.deliver_input(peer, ExecutionInput::Peer(PeerEvent::Connected(index)));
-                self.deliver_input(index, ExecutionInput::Peer(PeerEvent::Connected(peer)));
+                self.deliver_input(
+                    PeerIndex(peer),
+                    ExecutionInput::Peer(PeerEvent::Connected(PeerIndex(index))),
+                );
+                self.deliver_input(
+                    PeerIndex(index),
+                    ExecutionInput::Peer(PeerEvent::Connected(PeerIndex(peer))),
+                );
             }
         }
     }
@@ -265,7 +272,7 @@ impl Cluster {
                 Instant::now() < deadline,
                 "the condition does not hold after {TIMEOUT:?}"
             );
-            (0..self.nodes.len()).for_each(|sender| self.route_messages(sender));
+            (0..self.nodes.len()).for_each(|sender| self.route_messages(PeerIndex(sender)));
             std::thread::sleep(Duration::from_millis(1));
         }
     }
@@ -298,12 +305,15 @@ impl Cluster {
                 && let Some(payload) = (self.control_filter)(sender, payload)
             {
                 assert!(payload.len() <= 3_000);
-                for receiver in
-                    (0..self.network.signers.len()).filter(|&receiver| receiver != sender)
+                for receiver in (0..self.network.signers.len())
+                    .filter(|&receiver| receiver != usize::from(sender))
                 {
                     self.deliver_input(
-                        receiver,
-                        ExecutionInput::Signatures(sender as u16, payload.clone()),
+                        PeerIndex(receiver),
+                        ExecutionInput::Signatures(
+                            sender.to_validator(self.network.signers.len()).unwrap(),
+                            payload.clone(),
+                        ),
                     );
                 }
             }

@@ -12,8 +12,8 @@ use vatrena_replica::certification::messages::{
 };
 use vatrena_replica::routing::ChainInput;
 use vatrena_types::{
-    AccountProof, Digest, Operation, Outcome, ResultHeader, Signature, Transaction,
-    TransactionBody,
+    AccountProof, Digest, Height, Operation, Outcome, PeerIndex, ResultHeader, Signature,
+    Transaction, TransactionBody,
     testing::{derive_key, get_euro, parse_account},
 };
 
@@ -23,8 +23,8 @@ use super::LookupError;
 /// Appends `block_count` blocks with payments, overdrafts, duplicates and reused sequences.
 pub fn append_payments(cluster: &mut Cluster, block_count: u64) {
     let lane_count = cluster.network.signers.len();
-    let last_height = cluster.get_height() + block_count;
-    for height in cluster.get_height() + 1..=last_height {
+    let first_height = cluster.get_height().0 + 1;
+    for height in first_height..first_height + block_count {
         let sign_payment = |offset: u64, sequence, amount| {
             let payer_index = (height + offset) as usize;
             cluster.network.sign_payment(
@@ -53,14 +53,14 @@ pub fn append_payments(cluster: &mut Cluster, block_count: u64) {
         cluster.append_block(if height % 7 == 3 { Vec::new() } else { batches });
     }
     // Timestamps advance by 25 ms, so every 20th block is a checkpoint.
-    assert_eq!(last_height % 20, 0);
+    assert_eq!(cluster.get_height() % 20, 0);
 }
 
 /// A replay that shares no code with the ledger.
 struct Model {
     balances: BTreeMap<String, i64>,
     /// The (id, outcome, height) that consumed each (payer, sequence).
-    settlements: BTreeMap<(String, u64), (Digest, Outcome, u64)>,
+    settlements: BTreeMap<(String, u64), (Digest, Outcome, Height)>,
 }
 
 fn replay_payments(cluster: &Cluster) -> Model {
@@ -251,21 +251,21 @@ fn byzantine_validators_cannot_prevent_or_forge_a_certificate() {
     let mut cluster = Cluster::new(5);
     cluster.control_filter = Box::new(move |sender, bytes| {
         let mut signatures: Vec<HeaderSignature> = decode_message(&bytes)?;
-        if BYZANTINE.contains(&sender) {
+        if BYZANTINE.contains(&usize::from(sender)) {
             signatures
                 .iter_mut()
                 .for_each(|signed| forge_signature(&mut signed.signature));
-            signatures[0].height = u64::MAX;
+            signatures[0].height = Height::MAX;
         }
         // The honest signatures are lost, so the nodes depend on the bulk plane too.
         BYZANTINE
-            .contains(&sender)
+            .contains(&usize::from(sender))
             .then(|| encode_message(&signatures))
     });
     cluster.bulk_filter = Box::new(
         move |sender, bytes| match (sender, decode_message(&bytes)?) {
             (
-                1,
+                PeerIndex(1),
                 BulkMessage::CertificateResponse {
                     mut certificates,
                     mut signatures,
@@ -283,11 +283,11 @@ fn byzantine_validators_cannot_prevent_or_forge_a_certificate() {
                     signatures,
                 }))
             }
-            (2, BulkMessage::CertificateResponse { .. }) => {
+            (PeerIndex(2), BulkMessage::CertificateResponse { .. }) => {
                 Some(Bytes::from_static(b"\x01\x01\xff\xff\xff\xff"))
             }
-            (2, _) => Some(encode_message(&BulkMessage::CertificateRequest {
-                first_height: u64::MAX,
+            (PeerIndex(2), _) => Some(encode_message(&BulkMessage::CertificateRequest {
+                first_height: Height::MAX,
                 block_count: u16::MAX,
             })),
             _ => Some(bytes),
@@ -316,7 +316,7 @@ fn start_contradicted_follower(block_hash: Option<Digest>) -> Cluster {
     let mut cluster = Cluster::new(3);
     append_payments(&mut cluster, 20);
     let header = ResultHeader {
-        height: 1,
+        height: Height(1),
         block_hash: block_hash.unwrap_or(cluster.blocks[0].0.header.get_hash()),
         timestamp_ms: 25,
         results_root: Digest::ZERO,
@@ -418,7 +418,7 @@ fn corrupt_result_record_is_replaced_from_an_honest_peer() {
         );
     }
     assert!(matches!(
-        cluster.get_node(0).settlements.get_block(20),
+        cluster.get_node(0).settlements.get_block(Height(20)),
         Err(LookupError::Unavailable(_))
     ));
     cluster.run_until_complete();

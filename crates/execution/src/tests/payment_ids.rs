@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use vatrena_types::{Claim, Outcome, PaymentDetails, PaymentId, Transaction};
+use vatrena_types::{
+    Claim, Height, Outcome, PaymentDetails, PaymentId, Transaction, ValidatorIndex,
+};
 
 use super::{
     cluster::{Cluster, OPENING_BALANCE, list_files},
@@ -21,7 +23,8 @@ fn sign_payment(cluster: &Cluster, number: u64, amount: u64) -> Transaction {
 
 /// Appends 20 blocks. Each pays 1 under a new id, and tries to pay 2 under that and every earlier id.
 fn append_blocks(cluster: &mut Cluster) {
-    for height in cluster.get_height() + 1..=cluster.get_height() + 20 {
+    let first_height = cluster.get_height().0 + 1;
+    for height in first_height..first_height + 20 {
         let edited = (1..=height).map(|number| sign_payment(cluster, number, 2));
         let batches = vec![
             (0, vec![sign_payment(cluster, height, 1)]),
@@ -35,7 +38,7 @@ fn append_blocks(cluster: &mut Cluster) {
 fn run_and_check(cluster: &mut Cluster) {
     cluster.start_nodes([0]);
     cluster.run_until_complete();
-    let (height, settlements) = (cluster.get_height(), &cluster.get_node(0).settlements);
+    let (height, settlements) = (cluster.get_height().0, &cluster.get_node(0).settlements);
     let balance = prove_account(cluster, 0, "bob").unwrap().account.balance;
     assert_eq!(balance as u64, OPENING_BALANCE + height);
     for number in 1..=height {
@@ -47,11 +50,11 @@ fn run_and_check(cluster: &mut Cluster) {
         assert_eq!(receipt.transaction, sign_payment(cluster, number, 1));
         assert_eq!(
             (receipt.proof.outcome, receipt.proof.header.height),
-            (Outcome::Settled, number)
+            (Outcome::Settled, Height(number))
         );
     }
     let other_member = Claim::Payment {
-        member: 1,
+        member: ValidatorIndex(1),
         id: PaymentId::Reference("TX-1".parse().unwrap()),
     };
     assert!(

@@ -13,11 +13,11 @@ use std::{
 };
 
 use vatrena_flow::{Outcome, PeerScores, RequestTracker};
-use vatrena_types::{BatchId, ValidatorIndex};
+use vatrena_types::{BatchId, Height, PeerIndex, ValidatorIndex};
 
 use self::{pacing::Pacer, selection::LaneSources};
 use crate::{
-    BatchRange, Demand, Message, PeerIndex,
+    BatchRange, Demand, Message,
     intake::Intake,
     message::MAX_LIST_LENGTH,
     need::{Need, Purpose},
@@ -46,7 +46,7 @@ pub(crate) struct Environment<'a> {
     pub peers: &'a mut PeerScores,
     pub intake: &'a Intake,
     /// For each peer, the assembled height that it reported.
-    pub reported_heights: &'a [Option<u64>],
+    pub reported_heights: &'a [Option<Height>],
 }
 
 #[derive(Debug)]
@@ -86,9 +86,9 @@ pub(crate) struct Fetcher {
     sources: Vec<Source>,
     pub pacer: Pacer,
     /// The blocks up to this height have spread, so any source will do and none is urgent any more.
-    pub spread_height: u64,
+    pub spread_height: Height,
     /// The block that assembly waits for. Its requests go out whatever the window.
-    pub next_block_height: u64,
+    pub next_block_height: Height,
     window_bytes: u64,
     /// The highest median round trip on which a waiting request may have been based.
     peak_round_trip: Duration,
@@ -107,8 +107,8 @@ impl Fetcher {
             lanes: vec![LaneSources::default(); lane_count],
             sources: vec![Source::default(); peer_count],
             pacer: Pacer::new(lane_count, ingress_bytes_per_second),
-            spread_height: 0,
-            next_block_height: 0,
+            spread_height: Height(0),
+            next_block_height: Height(0),
             window_bytes: 0,
             peak_round_trip: Duration::ZERO,
             separates_ancestors: true,
@@ -136,7 +136,7 @@ impl Fetcher {
     }
 
     pub fn is_ancestor_budget_full(&self, lane: ValidatorIndex) -> bool {
-        self.ancestors[usize::from(lane)].len() >= MAX_ANCESTOR_REQUESTS
+        self.ancestors[lane].len() >= MAX_ANCESTOR_REQUESTS
     }
 
     /// Fetches `id` from time `due` on, unless it is already being fetched.
@@ -157,7 +157,7 @@ impl Fetcher {
         request.need = need.merge_with(Some(request.need));
         request.due = request.due.map(|previous_due| previous_due.min(due));
         self.put_request(id, request);
-        let ancestors = &self.ancestors[usize::from(id.lane)];
+        let ancestors = &self.ancestors[id.lane];
         if ancestors.len() > MAX_ANCESTOR_REQUESTS
             && let Some(&highest) = ancestors.last()
         {
@@ -167,7 +167,7 @@ impl Fetcher {
 
     /// Drops the ancestor requests that finality has made unnecessary.
     pub fn cancel_ancestors(&mut self, lane: ValidatorIndex, finalized_height: u64) {
-        while let Some(&id) = self.ancestors[usize::from(lane)].first()
+        while let Some(&id) = self.ancestors[lane].first()
             && id.height <= finalized_height
         {
             self.cancel_request(id);
@@ -181,12 +181,12 @@ impl Fetcher {
             .peers
             .record_outcome(now, peer, Outcome::Answered);
         self.sources[peer].answered_at = now;
-        self.lanes[usize::from(id.lane)].record_answer(now, peer);
+        self.lanes[id.lane].record_answer(now, peer);
     }
 
     /// Notes that `peer` claims to have batches of `lane`.
     pub fn record_holder(&mut self, lane: ValidatorIndex, peer: PeerIndex) {
-        self.lanes[usize::from(lane)].recent_holder = Some(peer);
+        self.lanes[lane].recent_holder = Some(peer);
     }
 
     /// Ends the request for `id`, which `sender` has delivered, and moves it on to `next_id`, the
@@ -234,7 +234,7 @@ impl Fetcher {
         if request.need.is_catch_up() || selection::has_reported(environment, peer, request.need) {
             (environment.peers).record_outcome(environment.now, peer, Outcome::Incomplete);
         }
-        self.lanes[usize::from(id.lane)].record_missing(peer);
+        self.lanes[id.lane].record_missing(peer);
         self.sources[peer].denied_at = environment.now;
         if self.is_lightly_loaded() || !self.is_in_window(request.need) {
             self.ask_sources(environment, id, request);
@@ -302,7 +302,7 @@ impl Fetcher {
         }
 
         let mut messages = Vec::new();
-        for (peer, source) in self.sources.iter_mut().enumerate() {
+        for (peer, source) in PeerIndex::enumerate(&mut self.sources) {
             for (demand, ranges) in std::mem::take(&mut source.outbox) {
                 for ranges in ranges.chunks(MAX_LIST_LENGTH).map(<[_]>::to_vec) {
                     messages.push((peer, Message::Fetch { ranges, demand }));
@@ -459,7 +459,7 @@ impl Fetcher {
     /// Removes a request from every index but `pending`.
     fn take_request(&mut self, id: &BatchId) -> Option<Request> {
         let request = self.requests.remove(id)?;
-        self.ancestors[usize::from(id.lane)].remove(id);
+        self.ancestors[id.lane].remove(id);
         match request.due {
             Some(due) => self.waiting.remove(&(due, *id)),
             None => self.ready.remove(&(request.need.get_rank(), *id)),
@@ -469,7 +469,7 @@ impl Fetcher {
 
     fn put_request(&mut self, id: BatchId, request: Request) {
         if request.need.purpose == Purpose::Ancestor {
-            self.ancestors[usize::from(id.lane)].insert(id);
+            self.ancestors[id.lane].insert(id);
         }
         match request.due {
             Some(due) => _ = self.waiting.insert((due, id)),

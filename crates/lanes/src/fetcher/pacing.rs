@@ -58,12 +58,12 @@ impl Pacer {
     pub fn record_ordered_batch(&mut self, now: Duration, lane: ValidatorIndex, size_bytes: usize) {
         self.fetch_rate.add_bytes(now, size_bytes);
         let size_bytes = size_bytes as f64;
-        let mean = self.mean_batch_bytes[usize::from(lane)].get_or_insert(size_bytes);
+        let mean = self.mean_batch_bytes[lane].get_or_insert(size_bytes);
         *mean += (size_bytes - *mean) / 16.0;
     }
 
     pub fn get_batch_bytes(&self, lane: ValidatorIndex) -> u64 {
-        let mean = self.mean_batch_bytes[usize::from(lane)];
+        let mean = self.mean_batch_bytes[lane];
         (mean.unwrap_or(INITIAL_BATCH_BYTES) as u64).max(MIN_BATCH_BYTES)
     }
 

@@ -3,11 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::BatchId;
+use vatrena_types::{BatchId, PeerIndex};
 
 use super::{Environment, Fetcher, Request};
 use crate::{
-    PeerIndex,
     intake::Sender,
     need::{Need, Purpose},
 };

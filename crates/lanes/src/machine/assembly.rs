@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatrena_types::{BatchId, BlockHeader, SignedBatchHeader};
+use vatrena_types::{BatchId, BlockHeader, Height, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
@@ -42,7 +42,7 @@ impl<L> Default for PartialBody<L> {
 impl<L: Copy> Lanes<L> {
     /// Returns the height that the next [`crate::Input::NextBlock`] must have, or `None` while the
     /// look-ahead is full.
-    pub fn get_next_block_height(&self) -> Option<u64> {
+    pub fn get_next_block_height(&self) -> Option<Height> {
         let has_room = self.blocks.len() < MAX_QUEUED_BLOCKS
             && self.fetcher.get_request_count() < MAX_REQUESTS;
         (has_room || self.blocks.is_empty())
@@ -64,19 +64,19 @@ impl<L: Copy> Lanes<L> {
         if self.config.own_lane.is_some() {
             self.windows.add_block(header);
         }
-        for (index, entry) in (0..).zip(&header.lanes) {
-            let lane = &mut self.lanes[usize::from(index)];
+        for (index, entry) in ValidatorIndex::enumerate(&header.lanes) {
+            let lane = &mut self.lanes[index];
             let previous_height = lane.progress.finalized_height;
             if entry.height > previous_height {
                 lane.raise_finalized_height(entry.height);
                 self.fetcher.cancel_ancestors(index, entry.height);
                 if self.config.own_lane.is_some() {
-                    (self.windows).record_ordered(index.into(), previous_height, entry.height);
+                    (self.windows).record_ordered(index, previous_height, entry.height);
                     for stored in lane.iter_stored(previous_height + 1..=entry.height) {
                         self.windows.record_batch(stored);
                     }
                 }
-                self.hold_batches(now, index.into());
+                self.hold_batches(now, index);
             }
             if self.config.own_lane == Some(index) && entry.height > self.own_entry.height {
                 (self.own_entry, self.own_progress_at) = (*entry, now);
@@ -106,7 +106,7 @@ impl<L: Copy> Lanes<L> {
                 first_height: *entry.get_heights().start(),
             };
             // An owner that sent this node another branch will not send the ordered one.
-            let has_rival = self.lanes[usize::from(lane)]
+            let has_rival = self.lanes[lane]
                 .find_rival(&entry.get_tip_id(lane))
                 .is_some();
             let due = if has_rival {
@@ -125,7 +125,7 @@ impl<L: Copy> Lanes<L> {
             for (lane, entry) in header.iter_advanced_lanes().skip(body.complete_lane_count) {
                 let id = body.next_id.get_or_insert(entry.get_tip_id(lane));
                 while id.height >= *entry.get_heights().start() {
-                    let Some(batch) = self.lanes[usize::from(lane)].get_batch(id) else {
+                    let Some(batch) = self.lanes[lane].get_batch(id) else {
                         return;
                     };
                     *id = batch.0.header.get_parent_id();
@@ -139,7 +139,7 @@ impl<L: Copy> Lanes<L> {
                 .map(|(signed, _)| u64::from(signed.header.size_bytes));
             for (lane, entry) in header.iter_advanced_lanes() {
                 let ordered_bytes = sizes.by_ref().take(entry.get_heights().count()).sum();
-                self.lanes[usize::from(lane)].remove_assembled(now, entry, ordered_bytes);
+                self.lanes[lane].remove_assembled(now, entry, ordered_bytes);
             }
             (self.windows).record_assembled(now, batches.iter().map(|(signed, _)| &signed.header));
             self.assembled_height = header.height;
@@ -162,7 +162,7 @@ impl<L: Copy> Lanes<L> {
         };
         let old_height = self.assembled_height + self.blocks.partition_point(is_old) as u64;
         self.fetcher.spread_height = old_height.min(spread_height);
-        for lane in 0..self.lanes.len() {
+        for lane in ValidatorIndex::iter_below(self.lanes.len()) {
             self.hold_batches(now, lane);
         }
         if self.config.own_lane.is_some()
@@ -179,11 +179,7 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub(super) fn start_repair(&mut self, now: Duration, range: BatchRange) {
-        if range.tip.height
-            <= self.lanes[usize::from(range.tip.lane)]
-                .progress
-                .assembled_height
-        {
+        if range.tip.height <= self.lanes[range.tip.lane].progress.assembled_height {
             self.request_batches(
                 range.tip,
                 Need {

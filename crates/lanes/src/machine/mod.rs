@@ -8,11 +8,13 @@ mod sending;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use vatrena_flow::{PeerScores, RateMeter, ServingBudget};
-use vatrena_types::{BatchId, BlockHeader, Committee, LaneEntry, ValidatorIndex, ValidatorSet};
+use vatrena_types::{
+    BatchId, BlockHeader, Committee, Height, LaneEntry, PeerIndex, ValidatorIndex, ValidatorSet,
+};
 
 use self::{assembly::PartialBody, relaying::Relaying};
 use crate::{
-    Action, Config, Input, LaneProgress, Message, PeerIndex, Priority, Recovered,
+    Action, Config, Input, LaneProgress, Message, Priority, Recovered,
     dissemination::Disseminator,
     fetcher::{Environment, Fetcher},
     intake::Intake,
@@ -47,7 +49,7 @@ pub struct Lanes<L> {
     /// When the windows are next released, and the assembled height is next reported.
     next_window_update: Duration,
     next_report: Duration,
-    reported_height: u64,
+    reported_height: Height,
     relaying: Relaying,
     fetcher: Fetcher,
     server: Server,
@@ -65,7 +67,7 @@ pub struct Lanes<L> {
     blocks: VecDeque<BlockHeader>,
     /// The stored batches of the first of `blocks`.
     partial_body: PartialBody<L>,
-    assembled_height: u64,
+    assembled_height: Height,
     finalized_timestamp_ms: u64,
     removed_rules: Vec<RemovedRule>,
     actions: VecDeque<Action<L>>,
@@ -110,13 +112,13 @@ impl<L: Copy> Lanes<L> {
         };
         for (signed_header, location) in recovered.pending {
             let id = signed_header.header.compute_id();
-            let lane = &mut machine.lanes[usize::from(id.lane)];
+            let lane = &mut machine.lanes[id.lane];
             if lane.get_entry(&id).is_none() {
                 lane.insert_entry(&id, Entry::new_local(signed_header));
                 lane.mark_stored(&id, location);
             }
         }
-        for lane in 0..lane_count {
+        for lane in ValidatorIndex::iter_below(lane_count) {
             machine.hold_batches(Duration::ZERO, lane);
         }
         machine
@@ -187,8 +189,7 @@ impl<L: Copy> Lanes<L> {
         self.resend_stuck_lane(now);
         self.request_absent_parents(now);
         self.report_deliveries(now);
-        let get_gap =
-            |id: BatchId, first_height| self.lanes[usize::from(id.lane)].get_gap(id, first_height);
+        let get_gap = |id: BatchId, first_height| self.lanes[id.lane].get_gap(id, first_height);
         let mut environment = Environment {
             now,
             peers: &mut self.peers,
@@ -224,7 +225,7 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub fn get_lane_progress(&self, lane: ValidatorIndex) -> LaneProgress {
-        self.lanes[usize::from(lane)].progress
+        self.lanes[lane].progress
     }
 
     /// Returns the median round trip of the bulk connections to the sources.
@@ -281,7 +282,11 @@ impl<L: Copy> Lanes<L> {
             _ if self.config.own_lane.is_none() => {}
             Message::Subscribe(lane) => self.add_subscriber(now, peer, lane),
             Message::Delivered(heights) => self.disseminator.record_deliveries(peer, &heights),
-            Message::Tip(tip) => self.handle_own_tip(now, peer as ValidatorIndex, tip.as_deref()),
+            Message::Tip(tip) => {
+                if let Some(validator) = peer.to_validator(self.lanes.len()) {
+                    self.handle_own_tip(now, validator, tip.as_deref());
+                }
+            }
         }
     }
 }

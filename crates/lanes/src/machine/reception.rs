@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatrena_flow::Outcome;
-use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, PeerIndex,
+    Action,
     fetcher::MAX_ANCESTOR_REQUESTS,
     intake::{Delivery, Sender},
     interface::RemovedRule,
@@ -37,12 +37,10 @@ impl<L: Copy> Lanes<L> {
         let Ok(signed_header) = SignedBatchHeader::decode_prefix(&bytes) else {
             return;
         };
-        let (id, lane) = (
-            signed_header.header.compute_id(),
-            usize::from(signed_header.header.lane),
-        );
+        let (id, lane) = (signed_header.header.compute_id(), signed_header.header.lane);
         let need = self.fetcher.get_need(&id);
-        if lane >= self.lanes.len() || !(need.is_some() || self.intake.admit_message(now, peer, 0))
+        if usize::from(lane) >= self.lanes.len()
+            || !(need.is_some() || self.intake.admit_message(now, peer, 0))
         {
             return;
         }
@@ -58,7 +56,7 @@ impl<L: Copy> Lanes<L> {
         };
         if self.lanes[lane].get_entry(&id).is_some() {
             // Another peer's copy, genuine or not, may have overtaken the owner's.
-            if is_pushed && peer == lane {
+            if is_pushed && peer == PeerIndex::from(lane) {
                 self.relay_batch(now, lane, &delivery.targets, &delivery.bytes);
             }
             return self.receive_duplicate(now, id, delivery);
@@ -78,7 +76,7 @@ impl<L: Copy> Lanes<L> {
         } else {
             self.fetcher.pacer.record_live_batch(now, size_bytes);
         }
-        if is_pushed && peer == lane {
+        if is_pushed && peer == PeerIndex::from(lane) {
             self.relay_batch(now, lane, &delivery.targets, &delivery.bytes);
         }
         self.start_verification(id, &delivery, need);
@@ -109,7 +107,7 @@ impl<L: Copy> Lanes<L> {
     /// Keeps a differing copy of a batch in verification, so that a forged one cannot displace it.
     fn receive_duplicate(&mut self, now: Duration, id: BatchId, delivery: Delivery) {
         let is_pushed = delivery.is_pushed;
-        match self.lanes[usize::from(id.lane)].get_state_mut(&id) {
+        match self.lanes[id.lane].get_state_mut(&id) {
             Some(BatchState::Verifying { deliveries, .. }) if !deliveries.is_empty() => {
                 if let Some(equal) = deliveries
                     .iter_mut()
@@ -133,13 +131,13 @@ impl<L: Copy> Lanes<L> {
         if peer != usize::from(id.lane) {
             self.relaying.record_delivery(id);
         }
-        if self.lanes[usize::from(id.lane)].find_rival(&id).is_none() {
+        if self.lanes[id.lane].find_rival(&id).is_none() {
             self.relaying.record_push(id.lane);
         }
     }
 
     fn start_verification(&mut self, id: BatchId, delivery: &Delivery, need: Option<Need>) {
-        let finalized_height = self.lanes[usize::from(id.lane)].progress.finalized_height;
+        let finalized_height = self.lanes[id.lane].progress.finalized_height;
         self.actions.push_back(Action::Verify {
             id,
             sender: delivery.sender.peer,
@@ -150,7 +148,7 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub(super) fn handle_stored(&mut self, now: Duration, id: BatchId, location: L) {
-        let index = usize::from(id.lane);
+        let index = id.lane;
         let Some(BatchState::Verifying { deliveries, need }) = self.lanes[index].get_state_mut(&id)
         else {
             return;
@@ -215,10 +213,10 @@ impl<L: Copy> Lanes<L> {
     }
 
     /// Holds the stored batches of a lane, parents first, as far as its window allows.
-    pub(super) fn hold_batches(&mut self, now: Duration, lane: usize) {
+    pub(super) fn hold_batches(&mut self, now: Duration, lane: ValidatorIndex) {
         // Admission bounds the own lane, and a follower attests nothing.
         let has_window = self.config.own_lane.is_some() && self.has_rule(RemovedRule::SpreadWindow);
-        let is_own_lane = self.config.own_lane == Some(lane as ValidatorIndex);
+        let is_own_lane = self.config.own_lane == Some(lane);
         while let Some(id) = self.lanes[lane].hold_next_batch(|header| {
             if is_own_lane {
                 self.windows.record_batch(header);
@@ -249,7 +247,7 @@ impl<L: Copy> Lanes<L> {
     /// Fetches `tip`, which a verified header names, and its unfinalized ancestors after `delay`.
     /// An answer that the lane would refuse is not requested; the gap scan tries again.
     pub(super) fn request_ancestors(&mut self, now: Duration, tip: BatchId, delay: Duration) {
-        let lane = &self.lanes[usize::from(tip.lane)];
+        let lane = &self.lanes[tip.lane];
         let has_room = self.has_rule(RemovedRule::AuthenticatedAncestors)
             || !self.fetcher.is_ancestor_budget_full(tip.lane);
         if self.config.own_lane.is_some() && has_room && lane.admits_ancestor(now, tip.height) {
@@ -263,7 +261,7 @@ impl<L: Copy> Lanes<L> {
 
     /// Fetches whatever is absent of `tip` and its needed ancestors from time `due` on.
     pub(super) fn request_batches(&mut self, tip: BatchId, need: Need, due: Duration) {
-        if let Some(absent) = self.lanes[usize::from(tip.lane)].find_absent_batch(tip, need) {
+        if let Some(absent) = self.lanes[tip.lane].find_absent_batch(tip, need) {
             self.fetcher.add_need(absent, need, due);
         }
     }
@@ -271,7 +269,7 @@ impl<L: Copy> Lanes<L> {
     /// Bans the sender, and continues with the next copy. Without one, the batch is requested only if
     /// it was needed: nothing has authenticated the header of an invalid copy.
     pub(super) fn handle_invalid(&mut self, now: Duration, id: BatchId) {
-        let lane = &mut self.lanes[usize::from(id.lane)];
+        let lane = &mut self.lanes[id.lane];
         let Some(BatchState::Verifying { deliveries, need }) = lane.get_state_mut(&id) else {
             return;
         };

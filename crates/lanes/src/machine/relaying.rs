@@ -5,12 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::{BatchId, ValidatorIndex, ValidatorSet};
+use vatrena_types::{BatchId, PeerIndex, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
 use crate::{
-    Action, BatchRange, Demand, Message, PeerIndex, Priority,
-    dissemination::DELIVERY_REPORT_INTERVAL,
+    Action, BatchRange, Demand, Message, Priority, dissemination::DELIVERY_REPORT_INTERVAL,
 };
 
 /// The share of the uplink that all owners together can make this validator spend on relaying.
@@ -73,7 +72,7 @@ impl Relaying {
 
     /// Notes that a relay delivered a batch that is verified.
     pub fn record_delivery(&mut self, id: BatchId) {
-        let heights = &mut self.lanes[usize::from(id.lane)].delivered_heights;
+        let heights = &mut self.lanes[id.lane].delivered_heights;
         if heights.len() < crate::message::MAX_LIST_LENGTH && !heights.contains(&id.height) {
             heights.push(id.height);
         }
@@ -81,11 +80,11 @@ impl Relaying {
 
     /// Notes that the lane's owner delivers, directly or through a relay.
     pub fn record_push(&mut self, lane: ValidatorIndex) {
-        self.lanes[usize::from(lane)].undelivered_count = 0;
+        self.lanes[lane].undelivered_count = 0;
     }
 
     pub fn is_undelivered(&self, lane: ValidatorIndex) -> bool {
-        self.lanes[usize::from(lane)].undelivered_count > 0
+        self.lanes[lane].undelivered_count > 0
     }
 }
 
@@ -95,7 +94,7 @@ impl<L: Copy> Lanes<L> {
     pub(super) fn relay_batch(
         &mut self,
         now: Duration,
-        lane: usize,
+        lane: ValidatorIndex,
         relay_targets: &[ValidatorIndex],
         bytes: &Bytes,
     ) {
@@ -134,11 +133,14 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.relaying.next_delivery_report = now + DELIVERY_REPORT_INTERVAL;
-        for (owner, lane) in self.relaying.lanes.iter_mut().enumerate() {
+        for (owner, lane) in ValidatorIndex::enumerate(&mut self.relaying.lanes) {
             if !lane.delivered_heights.is_empty() {
                 let message = Message::Delivered(std::mem::take(&mut lane.delivered_heights));
-                self.actions
-                    .push_back(Action::Send(owner, Priority::Live, message));
+                self.actions.push_back(Action::Send(
+                    PeerIndex::from(owner),
+                    Priority::Live,
+                    message,
+                ));
             }
         }
     }
@@ -152,14 +154,14 @@ impl<L: Copy> Lanes<L> {
         id: BatchId,
         was_requested: bool,
     ) {
-        let lane = &mut self.relaying.lanes[usize::from(id.lane)];
+        let lane = &mut self.relaying.lanes[id.lane];
         if let Some((_, is_effective)) = &mut lane.subscription {
             *is_effective |= !was_requested;
         }
         lane.undelivered_count = lane.undelivered_count.saturating_add(1);
         if lane.undelivered_count >= MIN_UNDELIVERED_COUNT
             && now >= lane.next_subscription
-            && peer != usize::from(id.lane)
+            && peer != PeerIndex::from(id.lane)
             && self
                 .config
                 .own_lane
@@ -184,7 +186,7 @@ impl<L: Copy> Lanes<L> {
 
     /// Serves a newly held or ordered batch as if each subscriber had asked for it, so within the same budget.
     pub(super) fn serve_subscribers(&mut self, now: Duration, id: BatchId) {
-        let subscribers = &mut self.relaying.lanes[usize::from(id.lane)].subscribers;
+        let subscribers = &mut self.relaying.lanes[id.lane].subscribers;
         subscribers.retain(|_, until| now < *until);
         for &peer in subscribers.keys() {
             (self.server).add_range(now, peer, BatchRange::from(id), Demand::Subscription);
@@ -198,15 +200,16 @@ impl<L: Copy> Lanes<L> {
         id: BatchId,
         waiting_peers: &[ValidatorIndex],
     ) {
-        let finalized_height = self.lanes[usize::from(id.lane)].progress.finalized_height;
+        let finalized_height = self.lanes[id.lane].progress.finalized_height;
         let demand = if id.height <= finalized_height {
             Demand::Urgent
         } else {
             Demand::Subscription
         };
-        for peer in waiting_peers.iter().map(|&peer| usize::from(peer)) {
+        for &validator in waiting_peers {
+            let peer = PeerIndex::from(validator);
             if self.config.own_lane.is_some()
-                && peer < self.lanes.len()
+                && usize::from(validator) < self.lanes.len()
                 && self.peers.is_source(peer)
             {
                 self.server

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
-use crate::{
-    Action, Demand, Message, PeerIndex, Priority, ReadRequest, lane::Entry, resumption::Step,
-};
+use crate::{Action, Demand, Message, Priority, ReadRequest, lane::Entry, resumption::Step};
 
 /// Added to four median round trips to give the time after which an unfinalized tip is sent again.
 const RESEND_MARGIN: Duration = Duration::from_secs(1);
@@ -21,7 +19,7 @@ impl<L: Copy> Lanes<L> {
         bytes: &Bytes,
     ) {
         let id = signed_header.header.compute_id();
-        let lane = &mut self.lanes[usize::from(id.lane)];
+        let lane = &mut self.lanes[id.lane];
         if id.height <= lane.progress.finalized_height || lane.get_entry(&id).is_some() {
             return;
         }
@@ -82,9 +80,7 @@ impl<L: Copy> Lanes<L> {
         if let Some(held_tip) = self.get_own_tip() {
             // After a lost disk the tip may have a rival, and acknowledged heights do not tell which
             // of the two a peer holds.
-            let is_forked = self.lanes[usize::from(held_tip.lane)]
-                .find_rival(&held_tip)
-                .is_some();
+            let is_forked = self.lanes[held_tip.lane].find_rival(&held_tip).is_some();
             let tip = (self.last_sealed)
                 .filter(|id| id.height == held_tip.height)
                 .unwrap_or(held_tip);
@@ -115,7 +111,7 @@ impl<L: Copy> Lanes<L> {
             }
         } else if let Some(tip) = tip
             && tip.header.lane == own_lane
-            && tip.header.height > self.lanes[usize::from(own_lane)].progress.held_height
+            && tip.header.height > self.lanes[own_lane].progress.held_height
             && self.late_tip_senders.insert(peer)
             && tip.verify_signature(&self.committee)
         {
@@ -129,7 +125,7 @@ impl<L: Copy> Lanes<L> {
         else {
             return;
         };
-        let progress = self.lanes[usize::from(own_lane)].progress;
+        let progress = self.lanes[own_lane].progress;
         match resumption.get_next_step(
             now,
             &self.committee,
@@ -153,7 +149,7 @@ impl<L: Copy> Lanes<L> {
                 Demand::CatchUp => Priority::CatchUp,
                 Demand::Urgent | Demand::Ancestor | Demand::Subscription => Priority::Repair,
             };
-            let lane = &self.lanes[usize::from(range.tip.lane)];
+            let lane = &self.lanes[range.tip.lane];
             let request = ReadRequest {
                 peer,
                 range,
@@ -212,7 +208,8 @@ impl<L: Copy> Lanes<L> {
             && is_validator(peer)
             && self.budget.is_contended(now)
         {
-            (self.server).delegate_batch(now, range.tip, header.get_parent_id(), is_validator)
+            let is_eligible = |validator: ValidatorIndex| is_validator(validator.into());
+            (self.server).delegate_batch(now, range.tip, header.get_parent_id(), is_eligible)
         } else {
             Vec::new()
         };

@@ -7,6 +7,7 @@ use std::{
 };
 
 use vatrena_lanes::{Input, Message, Priority};
+use vatrena_types::PeerIndex;
 
 use super::{LINK_DELAY, TICK};
 
@@ -106,14 +107,18 @@ impl Links {
                     queue[0].0 -= sent_bytes;
                     if let Some((_, message)) = queue.pop_front_if(|frame| frame.0 == 0) {
                         link.last_arrival = link.last_arrival.max(now + link.delay);
-                        inputs.push((link.last_arrival, receiver, Input::Message(sender, message)));
+                        inputs.push((
+                            link.last_arrival,
+                            receiver,
+                            Input::Message(PeerIndex(sender), message),
+                        ));
                     }
                     if !queue.is_empty() {
                         turns.push_back(receiver);
                     }
                     if link.is_congested != (link.queued_bytes >= CONGESTED_BYTES) {
                         link.is_congested = !link.is_congested;
-                        let input = Input::Congested(receiver, link.is_congested);
+                        let input = Input::Congested(PeerIndex(receiver), link.is_congested);
                         inputs.push((now + TICK, sender, input));
                     }
                 }

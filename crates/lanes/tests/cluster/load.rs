@@ -7,7 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use vatrena_lanes::{Input, Message};
-use vatrena_types::{BatchHeader, BatchId, Digest, Signature, SignedBatchHeader, encode};
+use vatrena_types::{
+    BatchHeader, BatchId, Digest, PeerIndex, Signature, SignedBatchHeader, ValidatorIndex, encode,
+};
 
 use super::Cluster;
 
@@ -54,7 +56,7 @@ impl Cluster {
         size_bytes: usize,
     ) -> (SignedBatchHeader, Bytes) {
         let header = BatchHeader {
-            lane: lane as u16,
+            lane: ValidatorIndex::from_usize(lane),
             height: parent.map_or(1, |parent| parent.height + 1),
             parent: parent.map_or(Digest::ZERO, |parent| parent.digest),
             transactions_root: Digest::hash_value("serial", &(self.padded_batches.len() as u64)),
@@ -79,7 +81,7 @@ impl Cluster {
             relay_targets,
             bytes,
         };
-        self.deliver_input(receiver, Input::Message(sender, message));
+        self.deliver_input(receiver, Input::Message(PeerIndex(sender), message));
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered};
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Digest, Transaction,
+    Batch, BatchId, BlockHeader, Digest, Height, PeerIndex, Transaction, ValidatorIndex,
     testing::{TestNetwork, extend_block},
 };
 
@@ -28,12 +28,12 @@ type Filter = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
 pub struct Node {
     pub machine: Lanes<usize>,
     pub disk: Vec<Bytes>,
-    pub ordered: BTreeMap<(u16, u64), usize>,
+    pub ordered: BTreeMap<(ValidatorIndex, u64), usize>,
     /// With the time at which each became held.
     pub held: BTreeMap<BatchId, Duration>,
     /// For each block from height 1, when it was assembled.
     pub assembly_times: Vec<Duration>,
-    pub assembled_height: u64,
+    pub assembled_height: Height,
     pub own_tip: Option<BatchId>,
     pub fork_count: usize,
     pub sent_bytes: usize,
@@ -86,12 +86,12 @@ impl Cluster {
     fn create_node(&self, index: usize) -> Node {
         let size = self.network.committee.get_size();
         let config = Config {
-            own_lane: Some(index as u16),
+            own_lane: Some(ValidatorIndex::from_usize(index)),
             sources: (0..size).map(|peer| peer != index).collect(),
             link_bytes_per_second: self.link_bytes_per_second,
         };
         let recovered = Recovered {
-            assembled_height: 0,
+            assembled_height: Height(0),
             lane_heights: vec![0; size],
             pending: Vec::new(),
         };
@@ -101,7 +101,7 @@ impl Cluster {
             ordered: BTreeMap::new(),
             held: BTreeMap::new(),
             assembly_times: Vec::new(),
-            assembled_height: 0,
+            assembled_height: Height(0),
             own_tip: None,
             fork_count: 0,
             sent_bytes: 0,
@@ -110,10 +110,10 @@ impl Cluster {
 
     pub fn connect_node(&mut self, index: usize, peers: impl Iterator<Item = usize>) {
         for (node, peer) in peers.flat_map(|peer| [(index, peer), (peer, index)]) {
-            self.deliver_input(node, Input::Connected(peer));
+            self.deliver_input(node, Input::Connected(PeerIndex(peer)));
             self.deliver_input(
                 node,
-                Input::RoundTrip(peer, 2 * self.links.get_delay(node, peer)),
+                Input::RoundTrip(PeerIndex(peer), 2 * self.links.get_delay(node, peer)),
             );
         }
     }
@@ -231,7 +231,7 @@ impl Cluster {
         while let Some(header) = self.nodes[index]
             .machine
             .get_next_block_height()
-            .and_then(|height| self.chain.get(height as usize))
+            .and_then(|height| self.chain.get(height.0 as usize))
         {
             self.deliver_input(index, Input::NextBlock(header.clone()));
         }
@@ -251,9 +251,9 @@ impl Cluster {
                 if size_bytes == head.len() {
                     assert_eq!(Message::decode(head.into()).unwrap(), message);
                 }
-                if let Some(message) = (self.filter)(index, peer, message) {
+                if let Some(message) = (self.filter)(index, usize::from(peer), message) {
                     self.links
-                        .send_frame(index, peer, priority, size_bytes, message);
+                        .send_frame(index, usize::from(peer), priority, size_bytes, message);
                 }
             }
             Action::Verify {
@@ -276,8 +276,10 @@ impl Cluster {
             },
             Action::Held(id) => {
                 node.held.insert(id, self.now);
-                let acknowledgement =
-                    (id.lane.into(), Input::Acknowledged(index as u16, id.height));
+                let acknowledgement = (
+                    id.lane.into(),
+                    Input::Acknowledged(ValidatorIndex::from_usize(index), id.height),
+                );
                 self.in_flight
                     .entry(self.now + TICK)
                     .or_default()
@@ -316,7 +318,7 @@ impl Cluster {
     }
 
     /// Returns the bytes that a validator has as ordered at a position.
-    pub fn read_ordered(&self, index: usize, lane: u16, height: u64) -> &Bytes {
+    pub fn read_ordered(&self, index: usize, lane: ValidatorIndex, height: u64) -> &Bytes {
         let node = &self.nodes[index];
         &node.disk[node.ordered[&(lane, height)]]
     }

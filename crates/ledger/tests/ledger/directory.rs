@@ -7,7 +7,7 @@ use vatrena_types::Outcome::*;
 use vatrena_types::testing::{TestNetwork, get_euro, parse_account};
 use vatrena_types::{
     AccountStatus, DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, Operation, Outcome,
-    PaymentDetails, Transaction, decode, encode,
+    PaymentDetails, Transaction, ValidatorIndex, decode, encode,
 };
 
 use crate::{
@@ -254,8 +254,11 @@ fn a_member_revokes_a_bounded_number_of_its_own_credentials() {
         );
     }
     network.restore_snapshot();
-    let revoked = [(1, 0), (1, max_count), (0, 0)]
-        .map(|(member, serial)| network.ledger.is_credential_revoked(member, serial));
+    let revoked = [(1, 0), (1, max_count), (0, 0)].map(|(member, serial)| {
+        network
+            .ledger
+            .is_credential_revoked(ValidatorIndex(member), serial)
+    });
     assert_eq!(revoked, [true, false, false]);
     assert_eq!(network.ledger.get_directory(), None);
 }

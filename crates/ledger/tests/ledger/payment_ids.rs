@@ -7,7 +7,9 @@ use proptest::sample::select;
 use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_types::Outcome::*;
 use vatrena_types::testing::parse_account;
-use vatrena_types::{Operation, Outcome, PaymentDetails, Transaction, TransactionBody, Uetr};
+use vatrena_types::{
+    Operation, Outcome, PaymentDetails, Transaction, TransactionBody, Uetr, ValidatorIndex,
+};
 
 use crate::{
     SIGNING_KEY, create_body, create_ledger, derive_public_key, get_account, parse_currency,
@@ -24,7 +26,7 @@ fn create_payment(payer: &str, payee: &str, amount: u64) -> TransactionBody {
 
 fn create_details(member: u16, uetr: Option<u8>, reference: Option<&str>) -> PaymentDetails {
     PaymentDetails {
-        member,
+        member: ValidatorIndex(member),
         uetr: uetr.map(|byte| Uetr([byte; 16])),
         reference: reference.map(|text| text.parse().unwrap()),
         ..PaymentDetails::default()

@@ -20,7 +20,7 @@ use vatrena_runtime::{
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
 use vatrena_storage::{BatchWriter, Location};
-use vatrena_types::{BlockHeader, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{BlockHeader, PeerIndex, SignedBatchHeader};
 
 use super::{
     BulkContext, BulkQueues, BulkWatches, ReceivedBytes, SentBytes,
@@ -72,7 +72,7 @@ pub(crate) fn start_threads(
     context
         .status
         .assembled_height
-        .set(recovered.assembled_height);
+        .set(u64::from(recovered.assembled_height));
     let config = Config {
         own_lane,
         sources: context.peers.iter().map(|peer| peer.is_source).collect(),
@@ -164,8 +164,9 @@ impl Driver {
                 self.next_maintenance = now + MAINTENANCE_INTERVAL;
                 self.run_maintenance(now);
             }
-            self.plane
-                .handle_timers(now, &self.headers, |peer| self.mesh.get_queued_bytes(peer));
+            self.plane.handle_timers(now, &self.headers, |peer| {
+                self.mesh.get_queued_bytes(usize::from(peer))
+            });
             while let Some(action) = self.plane.poll_action() {
                 self.perform_action(now, action)?;
             }
@@ -177,11 +178,11 @@ impl Driver {
 
     fn handle_event(&mut self, now: Duration, event: Event) {
         let event = match event {
-            Event::Connected(peer) => PeerEvent::Connected(peer),
-            Event::Disconnected(peer) => PeerEvent::Disconnected(peer),
+            Event::Connected(peer) => PeerEvent::Connected(PeerIndex(peer)),
+            Event::Disconnected(peer) => PeerEvent::Disconnected(PeerIndex(peer)),
             Event::Message(peer, frame) => {
                 self.received_bytes += frame.len() as u64;
-                PeerEvent::Message(peer, frame)
+                PeerEvent::Message(PeerIndex(peer), frame)
             }
             // Only consensus depends on the completeness of its input.
             Event::BarrierPassed(_) | Event::InputInterrupted => return,
@@ -213,7 +214,9 @@ impl Driver {
                     vatrena_lanes::Priority::CatchUp => Priority::CatchUp,
                 };
                 // The receiver requests whatever is lost here again.
-                _ = self.mesh.send_frame(peer, priority, Frame { head, body });
+                _ = self
+                    .mesh
+                    .send_frame(usize::from(peer), priority, Frame { head, body });
             }
             Action::PauseReception(is_paused) => {
                 for peer in 0..self.mesh.get_peer_count() {
@@ -242,10 +245,10 @@ impl Driver {
                 .try_push(WriteJob::Repaired(id, location), 0)?,
             Action::LaneForked { headers, is_first } => {
                 let (lane, height) = (headers[0].header.lane, headers[0].header.height);
-                context.status.lanes[usize::from(lane)].fork_count.add(1);
+                context.status.lanes[lane].fork_count.add(1);
                 if is_first {
                     tracing::warn!(
-                        lane,
+                        lane = lane.0,
                         height,
                         "the owner of a lane signed two batches for one height"
                     );
@@ -282,7 +285,7 @@ impl Driver {
             .iter()
             .map(|(signed, _)| u64::from(signed.header.transaction_count));
         (status.throughput).record_block(header.timestamp_ms, counts.sum());
-        status.assembled_height.set(header.height);
+        status.assembled_height.set(u64::from(header.height));
         status.assembled_timestamp_ms.set(header.timestamp_ms);
         status
             .stages
@@ -310,13 +313,11 @@ impl Driver {
             let round_trip = self.mesh.get_round_trip(peer);
             if let Some(round_trip) = round_trip {
                 self.plane
-                    .handle_input(now, Input::RoundTrip(peer, round_trip));
+                    .handle_input(now, Input::RoundTrip(PeerIndex(peer), round_trip));
             }
-            if let Some(lane_status) = status.lanes.get(peer) {
-                let progress = self
-                    .plane
-                    .get_lanes()
-                    .get_lane_progress(peer as ValidatorIndex);
+            if let Some(lane) = PeerIndex(peer).to_validator(status.lanes.len()) {
+                let lane_status = &status.lanes[lane];
+                let progress = self.plane.get_lanes().get_lane_progress(lane);
                 lane_status
                     .is_connected
                     .store(self.mesh.is_connected(peer), Ordering::Relaxed);

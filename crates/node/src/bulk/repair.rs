@@ -13,7 +13,7 @@ use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_storage::{FinalizedLog, LanePosition};
-use vatrena_types::{LaneEntry, ValidatorIndex};
+use vatrena_types::{Height, LaneEntry, ValidatorIndex};
 
 use super::BulkContext;
 
@@ -30,7 +30,7 @@ const ARCHIVE_WINDOW_BLOCKS: u64 = 128;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Scan {
-    next_height: u64,
+    next_height: Height,
     intact_count: usize,
 }
 
@@ -78,7 +78,7 @@ impl Repairer<'_> {
         }
     }
 
-    fn request_archive_window(&mut self, center_height: u64) {
+    fn request_archive_window(&mut self, center_height: Height) {
         let log = &self.context.log;
         let heights = (0..=ARCHIVE_WINDOW_BLOCKS).flat_map(|distance| {
             [
@@ -167,11 +167,11 @@ fn is_unreadable(log: &FinalizedLog, (lane, height): LanePosition) -> bool {
 fn find_ordering_block(
     log: &FinalizedLog,
     (lane, lane_height): LanePosition,
-) -> Option<(u64, LaneEntry)> {
-    let (mut low, mut high) = (1, log.get_assembled_height());
+) -> Option<(Height, LaneEntry)> {
+    let (mut low, mut high) = (Height(1), log.get_assembled_height());
     while low <= high {
-        let middle = low.midpoint(high);
-        let entry = log.get_block(middle).ok()??.header.lanes[usize::from(lane)];
+        let middle = low + (high - low) / 2;
+        let entry = log.get_block(middle).ok()??.header.lanes[lane];
         if entry.get_heights().contains(&lane_height) {
             return Some((middle, entry));
         } else if entry.height < lane_height {

@@ -11,13 +11,12 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use vatrena_flow::FairScheduler;
-use vatrena_replica::{
-    PeerIndex,
-    bulk_plane::{Input, Verdict, VerificationJob, authenticate_batches, check_transactions},
+use vatrena_replica::bulk_plane::{
+    Input, Verdict, VerificationJob, authenticate_batches, check_transactions,
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_storage::Location;
-use vatrena_types::Batch;
+use vatrena_types::{Batch, PeerIndex};
 
 use super::{BulkContext, pipeline::Completion, writer::WriteJob};
 

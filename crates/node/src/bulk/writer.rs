@@ -9,7 +9,7 @@ use anyhow::Result;
 use vatrena_replica::bulk_plane::{BatchToken, Input};
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_storage::{BatchWriter, Location};
-use vatrena_types::{Batch, BatchId, SignedBatchHeader};
+use vatrena_types::{Batch, BatchId, Height, SignedBatchHeader};
 
 use super::{BulkContext, pipeline::Completion};
 
@@ -29,7 +29,7 @@ pub(super) enum WriteJob {
 
 /// The last block whose batches are all in the ordered index.
 pub(super) struct IndexedBlock {
-    pub height: u64,
+    pub height: Height,
     pub lane_heights: Vec<u64>,
 }
 
@@ -61,7 +61,7 @@ pub(super) fn run_writer(
                 }
                 WriteJob::Repaired(id, location) => {
                     tracing::info!(
-                        lane = id.lane,
+                        lane = id.lane.0,
                         height = id.height,
                         "stored a corrupt batch again"
                     );

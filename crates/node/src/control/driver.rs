@@ -202,7 +202,7 @@ impl Host {
             Event::RecoveryFinished => info!("the peers have answered; voting again"),
             Event::ViewEntered { view, leader } => {
                 self.context.status.view.set(view);
-                info!(view, leader, "entered a view");
+                info!(view, leader = leader.0, "entered a view");
             }
             Event::ViewActivated { view } => info!(view, "the view is active"),
             Event::Blamed { view, reason } => {
@@ -257,9 +257,13 @@ impl ControlIo for Host {
         events.extend(inputs.take(MAX_INPUTS_PER_POLL).map(ControlEvent::Input));
         self.has_pending_inputs = events.len() - first_input == MAX_INPUTS_PER_POLL;
         events.extend(self.mesh_events.drain(..).map(|event| match event {
-            MeshEvent::Message(peer, frame) => ControlEvent::Frame(peer as ValidatorIndex, frame),
-            MeshEvent::Connected(peer) => ControlEvent::Connected(peer as ValidatorIndex),
-            MeshEvent::Disconnected(peer) => ControlEvent::Disconnected(peer as ValidatorIndex),
+            MeshEvent::Message(peer, frame) => {
+                ControlEvent::Frame(ValidatorIndex::from_usize(peer), frame)
+            }
+            MeshEvent::Connected(peer) => ControlEvent::Connected(ValidatorIndex::from_usize(peer)),
+            MeshEvent::Disconnected(peer) => {
+                ControlEvent::Disconnected(ValidatorIndex::from_usize(peer))
+            }
             MeshEvent::BarrierPassed(id) => ControlEvent::BarrierPassed(id),
             MeshEvent::InputInterrupted => ControlEvent::InputInterrupted,
         }));
@@ -341,7 +345,7 @@ impl ControlIo for Host {
             Action::Equivocation(evidence) => {
                 let view = evidence.get_view();
                 let leader = self.context.committee.get_leader(view);
-                error!(view, leader, "the leader equivocated");
+                error!(view, leader = leader.0, "the leader equivocated");
                 self.wal.push_command(WalCommand::StoreEvidence(evidence));
             }
             Action::SafetyViolation {

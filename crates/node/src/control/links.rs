@@ -124,8 +124,9 @@ impl Links {
                 .map(|time| time.as_micros() as u64);
             let silence = now - self.last_message_times[peer].unwrap_or(self.created_at);
             report.silence_ms = self.own_stalls.subtract_stalls(silence, now).as_millis() as u64;
-            report.is_live = status.live_peers.contains(peer as ValidatorIndex);
-            report.is_abstaining = status.abstaining_peers.contains(peer as ValidatorIndex);
+            let validator = ValidatorIndex::from_usize(peer);
+            report.is_live = status.live_peers.contains(validator);
+            report.is_abstaining = status.abstaining_peers.contains(validator);
             report.clock_offset_ms = self.mesh.get_clock_offset_ms(peer);
             report.duplicate_connection_count = statistics.duplicate_count;
             report.last_error = statistics.last_error;

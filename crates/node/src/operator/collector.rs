@@ -11,7 +11,7 @@ use vatrena_api::OwnLane;
 use vatrena_replica::{Peer, Role};
 use vatrena_runtime::{Supervisor, get_unix_time_ms};
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, Genesis};
+use vatrena_types::{Committee, Genesis, Height};
 
 use super::{
     archive_check::ArchiveCheck,
@@ -87,7 +87,7 @@ impl StatusCollector {
         let context = &*self.context;
         let (status, parameters) = (&context.status, context.genesis.parameters);
         let get_position = |height: &Gauge, timestamp_ms: &Gauge| LogPosition {
-            height: height.get(),
+            height: Height(height.get()),
             timestamp_ms: timestamp_ms.get(),
         };
         let control = status.control.lock().clone();
@@ -107,8 +107,8 @@ impl StatusCollector {
             finalized: get_position(&status.finalized_height, &status.finalized_timestamp_ms),
             assembled: get_position(&status.assembled_height, &status.assembled_timestamp_ms),
             executed: get_position(&status.executed_height, &status.executed_timestamp_ms),
-            certified_height: status.certified_height.get(),
-            snapshot_height: status.snapshot_height.get(),
+            certified_height: Height(status.certified_height.get()),
+            snapshot_height: Height(status.snapshot_height.get()),
             assembled_transaction_count: status.assembled_transaction_count.get(),
             assembled_bytes: status.assembled_bytes.get(),
             throughput_history: (status.throughput)
@@ -228,8 +228,8 @@ impl StatusCollector {
             .collect()
     }
 
-    fn list_recent_blocks(&self, finalized_height: u64) -> Result<Vec<BlockReport>> {
-        let heights = (1..=finalized_height).rev();
+    fn list_recent_blocks(&self, finalized_height: Height) -> Result<Vec<BlockReport>> {
+        let heights = Height::iter_range(Height(1)..=finalized_height).rev();
         let mut blocks = Vec::new();
         for height in heights.take(RECENT_BLOCK_COUNT) {
             let Some(block) = self.context.log.get_block(height)? else {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vatrena_api::ApiReport;
 use vatrena_runtime::QueueStatistics;
-use vatrena_types::{Digest, ValidatorIndex};
+use vatrena_types::{Digest, Height, ValidatorIndex};
 
 use super::finding::{Finding, FindingCode, MemberState, Party, Verdict};
 use crate::{
@@ -47,9 +47,9 @@ pub struct StatusReport {
     pub assembled: LogPosition,
     pub executed: LogPosition,
     /// The height up to which the results of every block have a certificate.
-    pub certified_height: u64,
+    pub certified_height: Height,
     /// The height after which execution would resume on a restart.
-    pub snapshot_height: u64,
+    pub snapshot_height: Height,
     /// Whether the node has learned of a finalized block since it started.
     pub has_finalized: bool,
     /// The time since the finalized height last rose, or since the node started.
@@ -148,7 +148,7 @@ impl StatusReport {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {
-    pub height: u64,
+    pub height: Height,
     /// The block's timestamp; 0 until the node has processed a block.
     pub timestamp_ms: u64,
 }
@@ -228,7 +228,7 @@ pub struct MemberReport {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockReport {
-    pub height: u64,
+    pub height: Height,
     pub hash: Digest,
     pub view: u64,
     pub timestamp_ms: u64,

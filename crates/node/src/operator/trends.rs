@@ -5,6 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use vatrena_types::Height;
+
 use super::report::{RECENT_SECONDS, StatusReport};
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -15,14 +17,14 @@ pub(super) const VIEW_CHANGE_WINDOW: Duration = Duration::from_secs(60);
 /// Bounds a [`Backlog`] that does not drain.
 const MAX_BACKLOG_ENTRIES: usize = 256;
 
-/// Measures how long the oldest height has waited between two stages.
+/// Measures how long the oldest height, of a block or in a lane, has waited between two stages.
 #[derive(Default)]
-struct Backlog(VecDeque<(u64, Instant)>);
+struct Backlog<H>(VecDeque<(H, Instant)>);
 
-impl Backlog {
-    fn measure_wait_ms(&mut self, head: u64, position: u64, now: Instant) -> u64 {
+impl<H: Copy + Ord> Backlog<H> {
+    fn measure_wait_ms(&mut self, head: H, position: H, now: Instant) -> u64 {
         let is_new =
-            |&(height, time): &(u64, Instant)| head > height && now >= time + SAMPLE_INTERVAL;
+            |&(height, time): &(H, Instant)| head > height && now >= time + SAMPLE_INTERVAL;
         if self.0.back().is_none_or(is_new) && self.0.len() < MAX_BACKLOG_ENTRIES {
             self.0.push_back((head, now));
         }
@@ -71,7 +73,7 @@ impl Unchanged {
 
 #[derive(Default)]
 struct MemberTrends {
-    unordered_batches: Backlog,
+    unordered_batches: Backlog<u64>,
     duplicate_connections: RecentCount,
     invalid_messages: RecentCount,
 }
@@ -84,9 +86,9 @@ pub(super) struct Trends {
     finality: Unchanged,
     ordered_batches: Unchanged,
     control_report: Unchanged,
-    assembly: Backlog,
-    execution: Backlog,
-    certification: Backlog,
+    assembly: Backlog<Height>,
+    execution: Backlog<Height>,
+    certification: Backlog<Height>,
     /// The view of the last sample in which a block was finalized, and how often that has changed.
     productive_view: Option<u64>,
     view_change_count: u64,
@@ -122,7 +124,9 @@ impl Trends {
             report.assembled.height,
             report.executed.height,
         );
-        report.finality_age_ms = self.finality.measure_duration_ms(finalized, elapsed);
+        report.finality_age_ms = self
+            .finality
+            .measure_duration_ms(u64::from(finalized), elapsed);
         let lane_heights = report
             .members
             .iter()

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{DirectReader, LanePosition};
-use vatrena_types::BlockHeader;
+use vatrena_types::{BlockHeader, Height};
 
 use super::{DataKind, PositionFile, ScanContext};
 
@@ -38,14 +38,14 @@ struct LogScan<'a> {
     context: &'a ScanContext,
     reader: DirectReader,
     /// By block height.
-    unrepaired: BTreeSet<(u64, Record)>,
+    unrepaired: BTreeSet<(Height, Record)>,
     /// The members of `unrepaired`, in the order in which they are checked again.
-    rechecks: VecDeque<(u64, Record)>,
+    rechecks: VecDeque<(Height, Record)>,
     rechecked_at: Instant,
 }
 
 pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
-    let (mut file, mut height) = PositionFile::open::<u64>(context, "log");
+    let (mut file, mut height) = PositionFile::open::<Height>(context, "log");
     if height > 0 {
         tracing::info!("the scan of the log resumes after height {height}");
     }
@@ -66,7 +66,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
             (report.height, report.end_height) = (height.min(end_height), end_height);
             if height >= end_height {
                 report.pass_count += 1;
-                height = 0;
+                height = Height(0);
                 break;
             }
             drop(report);
@@ -93,11 +93,11 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
 
 impl LogScan<'_> {
     /// A restart forgets the unrepaired records, so the pass resumes below them.
-    fn get_resume_height(&self, height: u64) -> u64 {
-        (self.unrepaired.first()).map_or(height, |(lowest, _)| height.min(lowest - 1))
+    fn get_resume_height(&self, height: Height) -> Height {
+        (self.unrepaired.first()).map_or(height, |(lowest, _)| height.min(*lowest - 1))
     }
 
-    fn verify_height(&mut self, height: u64) {
+    fn verify_height(&mut self, height: Height) {
         let (results, _) = self.context.settlements.get_stores();
         if !results
             .get_height_store()
@@ -142,10 +142,10 @@ impl LogScan<'_> {
         }
     }
 
-    fn report_damage(&mut self, height: u64, record: Record) {
+    fn report_damage(&mut self, height: Height, record: Record) {
         if self.unrepaired.is_empty() {
             tracing::warn!(
-                height,
+                height = height.0,
                 ?record,
                 "the scan found damage, and has it repaired"
             );

@@ -25,7 +25,7 @@ use vatrena_storage::{
     DirectReader, FinalizedLog, NodeDirectory, create_directory, lower_io_priority,
     read_checksummed, write_checksummed,
 };
-use vatrena_types::Digest;
+use vatrena_types::{Digest, Height};
 
 use crate::{config::NodeConfig, status::Status};
 
@@ -64,9 +64,9 @@ pub struct DamageCounts {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanReport {
     /// The height up to which the current or the last pass has verified the log.
-    pub height: u64,
+    pub height: Height,
     /// The height at which that pass ends.
-    pub end_height: u64,
+    pub end_height: Height,
     /// The completed passes over the log.
     pub pass_count: u64,
     /// As charged to `scan_mib_s`.
@@ -81,8 +81,8 @@ impl Default for ScanReport {
         use DataKind::*;
         let kinds = [Batch, Header, Results, SequenceIndex, Snapshot, Metadata];
         Self {
-            height: 0,
-            end_height: 0,
+            height: Height(0),
+            end_height: Height(0),
             pass_count: 0,
             read_bytes: 0,
             unavailable_batch_count: 0,

@@ -10,7 +10,7 @@ use vatrena_storage::{
     snapshot_store::{SnapshotFaults, verify_snapshots},
     write_checksummed,
 };
-use vatrena_types::Digest;
+use vatrena_types::{Digest, Height};
 
 use super::{DataKind, PositionFile, ScanContext};
 use crate::node::CHAIN_ID_FILE_VERSION;
@@ -21,7 +21,7 @@ struct StateScan<'a> {
     unrepaired_run_count: u64,
     unrepaired_snapshot_count: u64,
     /// The height of the newest snapshot when one was last found damaged.
-    damaged_snapshot_height: u64,
+    damaged_snapshot_height: Height,
 }
 
 pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
@@ -32,7 +32,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
         reader,
         unrepaired_run_count: 0,
         unrepaired_snapshot_count: 0,
-        damaged_snapshot_height: 0,
+        damaged_snapshot_height: Height(0),
     };
     while !context.supervisor.is_stopping() {
         scan.repair_metadata()?;
@@ -95,7 +95,7 @@ impl StateScan<'_> {
         if faults != SnapshotFaults::default() {
             let count = faults.corrupt_count + u64::from(faults.lacks_current);
             self.unrepaired_snapshot_count += count;
-            self.damaged_snapshot_height = context.status.snapshot_height.get();
+            self.damaged_snapshot_height = Height(context.status.snapshot_height.get());
             context.record_damage(DataKind::Snapshot, count);
             context.settlements.request_snapshot();
         }

@@ -17,7 +17,7 @@ use vatrena_client::{
 use vatrena_node::Hooks;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
-    Digest, Operation, Outcome, Transaction, TransactionBody,
+    Digest, Height, Operation, Outcome, Transaction, TransactionBody,
     testing::{derive_key, parse_account},
 };
 
@@ -164,7 +164,7 @@ async fn start_with_two_banks() -> Cluster {
 }
 
 /// Returns the payer and sequence of every transaction in the log that `client` can read.
-async fn list_visible_transactions(client: &Client, last_height: u64) -> Vec<String> {
+async fn list_visible_transactions(client: &Client, last_height: Height) -> Vec<String> {
     let (mut reader, mut names) = (client.read_scoped_log(1, LogContent::Outcomes), Vec::new());
     while reader.get_next_height() <= last_height {
         let block = reader.read_block().await.unwrap();
@@ -204,11 +204,11 @@ async fn a_scoped_reader_sees_its_own_member_and_learns_nothing_of_others() {
     assert!(client.get_settlement(carol, 1).await.unwrap().is_none());
     let last_height = client.get_head_height().await.unwrap();
     assert_eq!(
-        list_visible_transactions(&client, last_height).await,
+        list_visible_transactions(&client, Height(last_height)).await,
         ["member-1 1", "alice 2"]
     );
     assert_eq!(
-        list_visible_transactions(&cluster.client, last_height)
+        list_visible_transactions(&cluster.client, Height(last_height))
             .await
             .len(),
         7

@@ -13,7 +13,7 @@ use vatrena_client::{
 };
 use vatrena_node::config::NodeConfig;
 use vatrena_types::{
-    MAX_TRANSACTION_BYTES, Outcome, Transaction, TransactionBody, TransactionError,
+    Height, MAX_TRANSACTION_BYTES, Outcome, Transaction, TransactionBody, TransactionError,
     testing::{TestNetwork, derive_key, parse_account},
 };
 
@@ -174,7 +174,7 @@ async fn stripes_of_the_log_partition_its_batches() {
             .iter()
             .enumerate()
         {
-            let stripe_index = request.get_batch_stripe(height, position) as usize;
+            let stripe_index = request.get_batch_stripe(Height(height), position) as usize;
             loop {
                 match stripes[stripe_index]
                     .message()

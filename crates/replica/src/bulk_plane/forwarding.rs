@@ -5,8 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter, ServingBudget};
+use vatrena_types::PeerIndex;
 
-use crate::{PeerIndex, certification, header_sync, routing::Channel};
+use crate::{certification, header_sync, routing::Channel};
 
 /// Without this limit per peer, half a million tiny frames would queue in front of finalized blocks
 /// and result signatures.

@@ -4,12 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatrena_lanes::{Priority, ReadRequest};
-use vatrena_types::{Batch, BatchId, BlockHeader, SignedBatchHeader};
+use vatrena_types::{Batch, BatchId, BlockHeader, PeerIndex, SignedBatchHeader};
 
-use crate::{
-    PeerIndex,
-    routing::{BulkInput, ControlInput, PeerEvent},
-};
+use crate::routing::{BulkInput, ControlInput, PeerEvent};
 
 /// Identifies one copy of a batch from its arrival until it is held or rejected.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use vatrena_lanes::{self as lanes, Config, Lanes, Message, Priority, Recovered};
 use vatrena_types::{
-    BlockHeader, Committee, Digest, SignedBatchHeader, ValidatorIndex, ValidatorSet,
+    BlockHeader, Committee, Digest, PeerIndex, SignedBatchHeader, ValidatorIndex, ValidatorSet,
 };
 
 use self::{
@@ -30,7 +30,6 @@ pub use self::{
     verification::{authenticate_batches, check_transactions},
 };
 use crate::{
-    PeerIndex,
     header_sync::HeaderStore,
     routing::{BulkInput, Channel, ControlInput, PeerEvent},
 };
@@ -82,7 +81,7 @@ impl<L: Copy> BulkPlane<L> {
             .retain(|(SignedBatchHeader { header, .. }, location)| {
                 let entry = newest_block
                     .as_ref()
-                    .map(|block| block.header.lanes[usize::from(header.lane)]);
+                    .map(|block| block.header.lanes[header.lane]);
                 config.own_lane == Some(header.lane)
                     || entry.is_some_and(|entry| header.height <= entry.height)
                     || has_valid_transactions(*location)
@@ -223,7 +222,9 @@ impl<L: Copy> BulkPlane<L> {
         match frame.first().copied().and_then(Channel::from_tag) {
             Some(Channel::Lanes) => {
                 return Message::decode(frame.slice(1..))
-                    .inspect_err(|error| tracing::debug!(peer, %error, "ignoring a bulk frame"))
+                    .inspect_err(
+                        |error| tracing::debug!(peer = peer.0, %error, "ignoring a bulk frame"),
+                    )
                     .ok()
                     .map(|message| lanes::Input::Message(peer, message));
             }
@@ -233,7 +234,10 @@ impl<L: Copy> BulkPlane<L> {
                     .admit_frame(now, peer, channel, frame.slice(1..))?;
                 self.forward_message(peer, channel, payload);
             }
-            None => tracing::debug!(peer, "ignoring a bulk frame with an unknown channel"),
+            None => tracing::debug!(
+                peer = peer.0,
+                "ignoring a bulk frame with an unknown channel"
+            ),
         }
         None
     }
@@ -250,9 +254,8 @@ impl<L: Copy> BulkPlane<L> {
         match input {
             BulkInput::Finalized(header) => {
                 if let Some(own_lane) = self.own_lane {
-                    self.actions.push_back(Action::OwnFinalized(
-                        header.lanes[usize::from(own_lane)].height,
-                    ));
+                    self.actions
+                        .push_back(Action::OwnFinalized(header.lanes[own_lane].height));
                 }
                 if self.recent_headers.len() == MAX_RECENT_HEADERS {
                     self.recent_headers.pop_front();

@@ -1,5 +1,5 @@
 use vatrena_types::{
-    Batch, BatchId, FinalizedBlock,
+    Batch, BatchId, FinalizedBlock, Height, PeerIndex,
     testing::{TestNetwork, extend_block},
 };
 
@@ -29,12 +29,12 @@ impl Fixture {
     ) -> Self {
         let network = TestNetwork::new(3);
         let config = Config {
-            own_lane: Some(0),
+            own_lane: Some(ValidatorIndex(0)),
             sources: vec![false, true, true],
             link_bytes_per_second: 1e9,
         };
         let recovered = Recovered {
-            assembled_height: 0,
+            assembled_height: Height(0),
             lane_heights: vec![0; 3],
             pending: batches
                 .iter()
@@ -73,7 +73,7 @@ impl Fixture {
             .collect()
     }
 
-    fn list_assembled(&mut self, input: BulkInput) -> Vec<u64> {
+    fn list_assembled(&mut self, input: BulkInput) -> Vec<Height> {
         let select_assembled = |action| match action {
             Action::Assembled(header, _) => Some(header.height),
             _ => None,
@@ -121,7 +121,7 @@ fn finalize_header(header: &BlockHeader) -> FinalizedBlock {
 fn batch_is_held_only_after_both_its_verdict_and_its_sync_in_either_order() {
     for is_synced_first in [false, true] {
         let (mut fixture, batch) = (Fixture::new(), seal_batch(1, 0));
-        let job = fixture.receive_batch(1, &batch);
+        let job = fixture.receive_batch(PeerIndex(1), &batch);
         assert!(job.stores_early && job.checks_transactions);
         let mut inputs = [
             Input::Verified(job.token, Verdict::Valid),
@@ -140,7 +140,7 @@ fn batch_is_held_only_after_both_its_verdict_and_its_sync_in_either_order() {
 fn stored_batch_with_an_invalid_transaction_is_not_held_and_ends_early_storing_of_its_lane() {
     for is_synced_first in [false, true] {
         let mut fixture = Fixture::new();
-        let token = fixture.receive_batch(1, &seal_batch(1, 0)).token;
+        let token = fixture.receive_batch(PeerIndex(1), &seal_batch(1, 0)).token;
         let mut inputs = [
             Input::Verified(token, Verdict::InvalidTransaction),
             Input::Synced(token, 0),
@@ -148,8 +148,16 @@ fn stored_batch_with_an_invalid_transaction_is_not_held_and_ends_early_storing_o
         inputs.rotate_left(usize::from(is_synced_first));
         assert_eq!(inputs.map(|input| fixture.list_held(input)), [[], []]);
         assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
-        assert!(!fixture.receive_batch(2, &seal_batch(1, 1)).stores_early);
-        assert!(fixture.receive_batch(2, &seal_batch(2, 1)).stores_early);
+        assert!(
+            !fixture
+                .receive_batch(PeerIndex(2), &seal_batch(1, 1))
+                .stores_early
+        );
+        assert!(
+            fixture
+                .receive_batch(PeerIndex(2), &seal_batch(2, 1))
+                .stores_early
+        );
     }
 }
 
@@ -189,9 +197,10 @@ fn finalized_header_is_assembled_before_it_is_stored_only_if_it_extends_its_pred
     assert_eq!(fixture.list_assembled(BulkInput::Finalized(second)), [1, 2]);
 
     let rival_second = extend_block(&first, &[seal_batch(1, 0).get_id()]);
-    assert_eq!(
-        fixture.list_assembled(BulkInput::Finalized(extend_block(&rival_second, &[]))),
-        []
+    assert!(
+        fixture
+            .list_assembled(BulkInput::Finalized(extend_block(&rival_second, &[])))
+            .is_empty()
     );
 }
 
@@ -209,7 +218,7 @@ fn frames_for_other_machines_are_limited_per_peer() {
             .count()
     };
     for peer in [1, 2] {
-        assert!((1..=burst_count as usize).contains(&count_forwarded(peer)));
+        assert!((1..=burst_count as usize).contains(&count_forwarded(PeerIndex(peer))));
     }
 }
 
@@ -220,10 +229,12 @@ fn requests_of_every_channel_share_one_serving_budget() {
         certification::messages::BulkMessage,
         header_sync::message::{Message, Query, Request},
     };
-    let query = Query::Tail { after_height: 0 };
+    let query = Query::Tail {
+        after_height: Height(0),
+    };
     let requests = [
-        Message::Request(Request { id: 1, query }).address_to(1),
-        BulkMessage::RecordRequest { height: 1 }.address_to(2),
+        Message::Request(Request { id: 1, query }).address_to(PeerIndex(1)),
+        BulkMessage::RecordRequest { height: Height(1) }.address_to(PeerIndex(2)),
     ];
     let Fixture {
         mut plane, store, ..
@@ -275,7 +286,10 @@ fn an_outcome_of_one_machine_reaches_the_others() {
     } = Fixture::new();
     plane.handle_input(
         NOW,
-        Input::Local(BulkInput::Outcome(1, vatrena_flow::Outcome::Invalid)),
+        Input::Local(BulkInput::Outcome(
+            PeerIndex(1),
+            vatrena_flow::Outcome::Invalid,
+        )),
     );
     plane.handle_timers(NOW, &store, |_| 0);
     let (mut sources, later) = (
@@ -288,5 +302,5 @@ fn an_outcome_of_one_machine_reaches_the_others() {
         }
     }
     let scores = sources.get_scores();
-    assert!(scores.get_cost(later, 1) > 1_000.0 * scores.get_cost(later, 2));
+    assert!(scores.get_cost(later, PeerIndex(1)) > 1_000.0 * scores.get_cost(later, PeerIndex(2)));
 }

@@ -79,7 +79,7 @@ fn verify_groups<'a>(
 
 #[cfg(test)]
 mod tests {
-    use vatrena_types::{Digest, Transaction, testing::TestNetwork};
+    use vatrena_types::{Digest, PeerIndex, Transaction, testing::TestNetwork};
 
     use super::*;
     use crate::bulk_plane::BatchToken;
@@ -97,7 +97,7 @@ mod tests {
             bytes: bytes.into(),
             checks_transactions: true,
             token: BatchToken(0),
-            sender: 1,
+            sender: PeerIndex(1),
             stores_early: true,
             is_catch_up: false,
         }

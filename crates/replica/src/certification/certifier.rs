@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatrena_flow::{Outcome, RateLimit, RateLimiter};
 use vatrena_ledger::{BlockResults, Certificates, SettledBlock, create_result_header};
 use vatrena_types::{
-    Certificate, Committee, ResultHeader, Signature, StateHeader, Statement, ValidatorIndex,
+    Certificate, Committee, Height, PeerIndex, ResultHeader, Signature, StateHeader, Statement,
 };
 
 use super::{
@@ -19,10 +19,7 @@ use super::{
     },
     rounds::Rounds,
 };
-use crate::{
-    PeerIndex,
-    routing::{ControlInput, ExecutionInput, PeerEvent},
-};
+use crate::routing::{ControlInput, ExecutionInput, PeerEvent};
 
 /// Signatures and certificates are kept for this many heights above the complete height: at most
 /// 17 MB with 64 validators.
@@ -51,7 +48,7 @@ pub struct Certifier {
     fetcher: Fetcher,
     result_rounds: Rounds<ResultHeader>,
     state_rounds: Rounds<StateHeader>,
-    complete_height: u64,
+    complete_height: Height,
     /// The blocks that follow `complete_height`.
     certified_blocks: VecDeque<PendingBlock<Arc<SettledBlock>>>,
     /// The blocks that follow `certified_blocks`.
@@ -65,7 +62,7 @@ pub struct Certifier {
 
 impl Certifier {
     /// Creates the certifier of a node that resumes execution after `complete_height`.
-    pub fn new(config: Config, complete_height: u64) -> Self {
+    pub fn new(config: Config, complete_height: Height) -> Self {
         let (rotation, retry_delay) = match config.role.get_validator_index() {
             Some(index) => (index.into(), VALIDATOR_RETRY_DELAY),
             None => (0, FOLLOWER_RETRY_DELAY),
@@ -195,7 +192,7 @@ impl Certifier {
             .map(|(_, certificate)| certificate.clone())
     }
 
-    fn queue_signature(&mut self, subject: Subject, height: u64, signature: Option<Signature>) {
+    fn queue_signature(&mut self, subject: Subject, height: Height, signature: Option<Signature>) {
         self.unsent_signatures
             .extend(signature.map(|signature| HeaderSignature {
                 subject,
@@ -262,7 +259,7 @@ impl Certifier {
                 .actions
                 .push_back(Action::Serve(peer, Request::Record { height })),
             _ => tracing::debug!(
-                peer,
+                peer = peer.0,
                 size_bytes = bytes.len(),
                 "malformed execution message"
             ),
@@ -270,14 +267,14 @@ impl Certifier {
         Ok(())
     }
 
-    fn is_in_window(&self, height: u64) -> bool {
+    fn is_in_window(&self, height: Height) -> bool {
         height > self.complete_height && height <= self.complete_height + WINDOW_BLOCKS
     }
 
     fn add_signatures(&mut self, sender: PeerIndex, signatures: &[HeaderSignature]) {
-        if sender >= self.config.committee.get_size() {
+        let Some(validator) = sender.to_validator(self.config.committee.get_size()) else {
             return;
-        }
+        };
         for &HeaderSignature {
             subject,
             height,
@@ -286,14 +283,12 @@ impl Certifier {
         {
             match subject {
                 _ if !self.is_in_window(height) => {}
-                Subject::Results => {
-                    self.result_rounds
-                        .add_signature(height, sender as ValidatorIndex, signature)
-                }
-                Subject::State => {
-                    self.state_rounds
-                        .add_signature(height, sender as ValidatorIndex, signature)
-                }
+                Subject::Results => self
+                    .result_rounds
+                    .add_signature(height, validator, signature),
+                Subject::State => self
+                    .state_rounds
+                    .add_signature(height, validator, signature),
             }
         }
     }
@@ -321,14 +316,18 @@ impl Certifier {
                     None => true,
                 };
             if !is_valid {
-                tracing::debug!(peer, height, "peer sent an invalid execution certificate");
+                tracing::debug!(
+                    peer = peer.0,
+                    height = height.0,
+                    "peer sent an invalid execution certificate"
+                );
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    fn list_own_signatures(&self, first_height: u64) -> Vec<HeaderSignature> {
+    fn list_own_signatures(&self, first_height: Height) -> Vec<HeaderSignature> {
         let tag_signature = |subject| {
             move |(height, signature)| HeaderSignature {
                 subject,
@@ -439,19 +438,20 @@ impl Certifier {
     fn find_missing_height(
         &self,
         progress: LogProgress,
-        stored_height: u64,
+        stored_height: Height,
     ) -> Option<MissingHeight> {
         let assembled_height = progress.assembled_height;
         let executed_count = self.certified_blocks.len() + self.executed_blocks.len();
         let window_height = self.complete_height + WINDOW_BLOCKS - u64::from(MAX_RESPONSE_BLOCKS);
         let last_height = assembled_height.min(window_height);
-        let height = (self.complete_height + 1..=last_height).find(|&height| {
-            // During a replay, the certificates are read from the result store when the block is executed.
-            let expects_stored =
-                height <= stored_height && height > self.complete_height + executed_count as u64;
-            (self.result_rounds.lacks_quorum(height) && !expects_stored)
-                || self.state_rounds.awaits_signatures(height)
-        })?;
+        let height =
+            Height::iter_range(self.complete_height + 1..=last_height).find(|&height| {
+                // During a replay, the certificates are read from the result store when the block is executed.
+                let expects_stored = height <= stored_height
+                    && height > self.complete_height + executed_count as u64;
+                (self.result_rounds.lacks_quorum(height) && !expects_stored)
+                    || self.state_rounds.awaits_signatures(height)
+            })?;
         let newest_height = assembled_height.max(progress.finalized_height);
         let expects_signatures =
             self.config.role.is_validator() && height + CATCH_UP_DISTANCE_BLOCKS > newest_height;
@@ -465,7 +465,7 @@ impl Certifier {
             prefetch_height: if height > stored_height {
                 prefetch_height
             } else {
-                0
+                Height(0)
             },
             initial_delay: if expects_signatures {
                 signature_timeout
@@ -480,7 +480,7 @@ impl Certifier {
 fn verify_and_add<T: Statement + Clone + PartialEq + Debug>(
     rounds: &mut Rounds<T>,
     committee: &Committee,
-    height: u64,
+    height: Height,
     certificate: Arc<Certificate<T>>,
 ) -> Result<bool, Divergence> {
     if !rounds.has_certificate(height) {

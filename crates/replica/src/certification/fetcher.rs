@@ -8,9 +8,10 @@
 use std::time::Duration;
 
 use vatrena_flow::{Outcome, RequestTracker};
+use vatrena_types::{Height, PeerIndex};
 
 use super::messages::MAX_RESPONSE_BLOCKS;
-use crate::{PeerIndex, routing::PeerEvent, sources::Sources};
+use crate::{routing::PeerEvent, sources::Sources};
 
 /// Added to the median round trip, twice, to give the time after which more peers are asked.
 const HEDGE_MARGIN: Duration = Duration::from_millis(100);
@@ -24,27 +25,27 @@ const MAX_COST_RATIO: f64 = 4.0;
 /// The lowest height whose certificates are missing.
 #[derive(Debug, Clone, Copy)]
 pub struct MissingHeight {
-    pub height: u64,
+    pub height: Height,
     /// How long to wait for signatures on the control plane before the first attempt.
     pub initial_delay: Duration,
     /// The certificates up to this height are missing too, and old enough for peers to have them.
-    pub prefetch_height: u64,
+    pub prefetch_height: Height,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HeightRange {
-    pub first_height: u64,
+    pub first_height: Height,
     pub block_count: u16,
 }
 
 impl HeightRange {
-    pub fn get_end_height(&self) -> u64 {
+    pub fn get_end_height(&self) -> Height {
         self.first_height + u64::from(self.block_count)
     }
 }
 
 struct Target {
-    height: u64,
+    height: Height,
     missing_since: Duration,
     /// `None` before the first attempt.
     next_attempt_at: Option<Duration>,
@@ -60,7 +61,7 @@ pub struct Fetcher {
     retry_delay: Duration,
     target: Option<Target>,
     /// The lowest height that has never been requested.
-    next_prefetch_height: u64,
+    next_prefetch_height: Height,
 }
 
 impl Fetcher {
@@ -69,10 +70,10 @@ impl Fetcher {
         Self {
             table: Sources::new(sources),
             requests: RequestTracker::new(sources.len()),
-            last_peer: rotation,
+            last_peer: PeerIndex(rotation),
             retry_delay,
             target: None,
-            next_prefetch_height: 0,
+            next_prefetch_height: Height(0),
         }
     }
 
@@ -210,12 +211,12 @@ mod tests {
     fn create_fetcher(source_count: usize) -> Fetcher {
         let mut fetcher = Fetcher::new(&vec![true; source_count], 0, RETRY_DELAY);
         for peer in 0..source_count {
-            fetcher.handle_event(Duration::ZERO, &PeerEvent::Connected(peer));
+            fetcher.handle_event(Duration::ZERO, &PeerEvent::Connected(PeerIndex(peer)));
         }
         fetcher
     }
 
-    fn create_missing(height: u64, prefetch_height: u64) -> MissingHeight {
+    fn create_missing(height: Height, prefetch_height: Height) -> MissingHeight {
         MissingHeight {
             height,
             initial_delay: Duration::ZERO,
@@ -223,8 +224,8 @@ mod tests {
         }
     }
 
-    fn poll_peers(fetcher: &mut Fetcher, height: u64, now: Duration) -> Vec<PeerIndex> {
-        let requests = fetcher.poll_requests(Some(create_missing(height, 0)), now);
+    fn poll_peers(fetcher: &mut Fetcher, height: Height, now: Duration) -> Vec<PeerIndex> {
+        let requests = fetcher.poll_requests(Some(create_missing(height, Height(0))), now);
         requests.into_iter().map(|(peer, _)| peer).collect()
     }
 
@@ -235,14 +236,19 @@ mod tests {
             let initial_delay = Duration::from_millis(200);
             let missing = MissingHeight {
                 initial_delay,
-                ..create_missing(height, 0)
+                ..create_missing(height, Height(0))
             };
             !fetcher
                 .poll_requests(Some(missing), Duration::from_millis(elapsed_ms))
                 .is_empty()
         };
         assert_eq!(
-            [is_due(1, 0), is_due(2, 150), is_due(2, 300), is_due(2, 350)],
+            [
+                is_due(Height(1), 0),
+                is_due(Height(2), 150),
+                is_due(Height(2), 300),
+                is_due(Height(2), 350)
+            ],
             [false, false, false, true]
         );
     }
@@ -250,14 +256,28 @@ mod tests {
     #[test]
     fn widens_without_progress_and_narrows_with_it() {
         let mut fetcher = create_fetcher(10);
-        fetcher.handle_event(Duration::ZERO, &PeerEvent::Disconnected(2));
-        assert_eq!(poll_peers(&mut fetcher, 1, Duration::ZERO), [1]);
-        assert!(poll_peers(&mut fetcher, 1, RETRY_DELAY).is_empty());
-        assert_eq!(poll_peers(&mut fetcher, 1, HEDGE_DELAY), [3, 4, 5, 6]);
-        assert_eq!(poll_peers(&mut fetcher, 1, 2 * HEDGE_DELAY), [7, 8, 9, 0]);
-        assert!(fetcher.accept_response(8, 2 * HEDGE_DELAY).is_some());
-        assert!(fetcher.accept_response(8, 2 * HEDGE_DELAY).is_none());
-        assert_eq!(poll_peers(&mut fetcher, 129, 2 * HEDGE_DELAY), [8]);
+        fetcher.handle_event(Duration::ZERO, &PeerEvent::Disconnected(PeerIndex(2)));
+        assert_eq!(poll_peers(&mut fetcher, Height(1), Duration::ZERO), [1]);
+        assert!(poll_peers(&mut fetcher, Height(1), RETRY_DELAY).is_empty());
+        assert_eq!(
+            poll_peers(&mut fetcher, Height(1), HEDGE_DELAY),
+            [3, 4, 5, 6]
+        );
+        assert_eq!(
+            poll_peers(&mut fetcher, Height(1), 2 * HEDGE_DELAY),
+            [7, 8, 9, 0]
+        );
+        assert!(
+            fetcher
+                .accept_response(PeerIndex(8), 2 * HEDGE_DELAY)
+                .is_some()
+        );
+        assert!(
+            fetcher
+                .accept_response(PeerIndex(8), 2 * HEDGE_DELAY)
+                .is_none()
+        );
+        assert_eq!(poll_peers(&mut fetcher, Height(129), 2 * HEDGE_DELAY), [8]);
     }
 
     #[test]
@@ -265,16 +285,24 @@ mod tests {
         let mut fetcher = create_fetcher(10);
         fetcher
             .table
-            .record_outcome(Duration::ZERO, 2, Outcome::Invalid);
-        let requests = fetcher.poll_requests(Some(create_missing(1, 300)), Duration::ZERO);
+            .record_outcome(Duration::ZERO, PeerIndex(2), Outcome::Invalid);
+        let requests =
+            fetcher.poll_requests(Some(create_missing(Height(1), Height(300))), Duration::ZERO);
         let starts: Vec<_> = requests
             .iter()
             .map(|(peer, range)| (*peer, range.first_height))
             .collect();
-        assert_eq!(starts, [(1, 1), (3, 129), (4, 257)]);
-        fetcher.accept_response(1, RETRY_DELAY);
         assert_eq!(
-            fetcher.poll_requests(Some(create_missing(129, 300)), RETRY_DELAY),
+            starts,
+            [
+                (PeerIndex(1), Height(1)),
+                (PeerIndex(3), Height(129)),
+                (PeerIndex(4), Height(257))
+            ]
+        );
+        fetcher.accept_response(PeerIndex(1), RETRY_DELAY);
+        assert_eq!(
+            fetcher.poll_requests(Some(create_missing(Height(129), Height(300))), RETRY_DELAY),
             []
         );
     }

@@ -3,12 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_ledger::{Certificates, ResultRecord};
-use vatrena_types::{Signature, decode, encode};
+use vatrena_types::{Height, PeerIndex, Signature, decode, encode};
 
-use crate::{
-    PeerIndex,
-    routing::{BulkInput, Channel},
-};
+use crate::routing::{BulkInput, Channel};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -31,7 +28,7 @@ pub enum Subject {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeaderSignature {
     pub subject: Subject,
-    pub height: u64,
+    pub height: Height,
     pub signature: Signature,
 }
 
@@ -39,7 +36,7 @@ pub struct HeaderSignature {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum BulkMessage {
     CertificateRequest {
-        first_height: u64,
+        first_height: Height,
         block_count: u16,
     },
     /// The certificates of consecutive complete blocks, and the sender's own signatures for the blocks
@@ -50,7 +47,7 @@ pub enum BulkMessage {
     },
     /// Asks for a replacement of a corrupt record.
     RecordRequest {
-        height: u64,
+        height: Height,
     },
     RecordResponse(ResultRecord),
 }

@@ -14,7 +14,8 @@ use std::{sync::Arc, time::Duration};
 
 use vatrena_ledger::{BatchResults, BlockResults, Certificates, ResultRecord, SettledBlock};
 use vatrena_types::{
-    Batch, BlockHeader, Committee, Parameters, StateCertificate, StateHeader, ValidatorIndex,
+    Batch, BlockHeader, Committee, Height, Parameters, PeerIndex, StateCertificate, StateHeader,
+    ValidatorIndex,
 };
 
 pub use self::{
@@ -23,7 +24,7 @@ pub use self::{
     server::{Request, ResultServer},
 };
 use crate::{
-    Peer, PeerIndex, Role,
+    Peer, Role,
     routing::{BulkInput, ControlInput, ExecutionInput},
 };
 
@@ -40,7 +41,7 @@ pub struct Config {
 
 impl Config {
     fn iter_sources(&self) -> impl Iterator<Item = PeerIndex> {
-        (0..self.peers.len()).filter(|&peer| self.peers[peer].is_source)
+        PeerIndex::iter_below(self.peers.len()).filter(|&peer| self.peers[peer].is_source)
     }
 
     fn get_delta(&self) -> Duration {
@@ -53,7 +54,7 @@ pub trait RecordStore {
     type Error;
 
     /// Returns `None` if the record is missing or corrupt.
-    fn read_record(&self, height: u64) -> Result<Option<ResultRecord>, Self::Error>;
+    fn read_record(&self, height: Height) -> Result<Option<ResultRecord>, Self::Error>;
 
     /// The record is readable at once. The driver syncs it before it takes a snapshot above it.
     fn write_record(
@@ -63,15 +64,15 @@ pub trait RecordStore {
     ) -> Result<(), Self::Error>;
 
     /// Returns the height up to which every record was stored.
-    fn get_stored_height(&self) -> u64;
+    fn get_stored_height(&self) -> Height;
 
     /// Returns the lowest height at which a read found a corrupt record.
-    fn find_corrupt_height(&self) -> Option<u64>;
+    fn find_corrupt_height(&self) -> Option<Height>;
 }
 
 /// The assembled blocks, against which a record from a peer is checked. `None` means unreadable.
 pub trait OrderedLog {
-    fn get_header(&self, height: u64) -> Option<BlockHeader>;
+    fn get_header(&self, height: Height) -> Option<BlockHeader>;
     fn read_batch(&self, lane: ValidatorIndex, lane_height: u64) -> Option<Arc<Batch>>;
 }
 
@@ -90,8 +91,8 @@ pub enum Input {
 /// How far the node's log has advanced.
 #[derive(Debug, Clone, Copy)]
 pub struct LogProgress {
-    pub assembled_height: u64,
-    pub finalized_height: u64,
+    pub assembled_height: Height,
+    pub finalized_height: Height,
 }
 
 #[derive(Debug)]
@@ -103,7 +104,7 @@ pub enum Action {
     /// The next block is certified. Those up to `complete_height` are in the store.
     Certified {
         block: Arc<SettledBlock>,
-        complete_height: u64,
+        complete_height: Height,
     },
     /// The next block is complete. A checkpoint has the certificate of its state.
     Complete(Option<Arc<StateCertificate>>),

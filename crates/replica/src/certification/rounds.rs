@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fmt::Debug, sync::Arc};
 
 use vatrena_types::{
-    Certificate, Committee, Signature, SignatureCollector, Signer, Statement, ValidatorIndex,
+    Certificate, Committee, Height, Signature, SignatureCollector, Signer, Statement,
+    ValidatorIndex,
 };
 
 /// A quorum signed another header than this node computed. Either more than f validators are Byzantine, or this
@@ -76,7 +77,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Round<T> {
 /// The caller bounds the range of heights.
 pub struct Rounds<T> {
     committee: Arc<Committee>,
-    rounds: BTreeMap<u64, Round<T>>,
+    rounds: BTreeMap<Height, Round<T>>,
 }
 
 impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
@@ -91,7 +92,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
     /// it, which they do not if a certificate was fetched or stored earlier.
     pub fn set_own_header(
         &mut self,
-        height: u64,
+        height: Height,
         header: T,
         signer: Option<&Signer>,
     ) -> Result<Option<Signature>, Divergence> {
@@ -111,7 +112,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
     }
 
     /// Adds a signature from the authenticated `sender`. Only its first one for `height` counts.
-    pub fn add_signature(&mut self, height: u64, sender: ValidatorIndex, signature: Signature) {
+    pub fn add_signature(&mut self, height: Height, sender: ValidatorIndex, signature: Signature) {
         self.rounds
             .entry(height)
             .or_default()
@@ -121,7 +122,7 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
     /// Adds a certificate that the caller has verified.
     pub fn add_certificate(
         &mut self,
-        height: u64,
+        height: Height,
         certificate: Arc<Certificate<T>>,
     ) -> Result<(), Divergence> {
         let round = self.rounds.entry(height).or_default();
@@ -130,14 +131,14 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
         round.check_agreement()
     }
 
-    pub fn has_certificate(&self, height: u64) -> bool {
+    pub fn has_certificate(&self, height: Height) -> bool {
         self.rounds
             .get(&height)
             .is_some_and(|round| round.certificate.is_some())
     }
 
     /// Returns the certificate once it is known to be on this node's own header.
-    pub fn get_agreed_certificate(&self, height: u64) -> Option<&Arc<Certificate<T>>> {
+    pub fn get_agreed_certificate(&self, height: Height) -> Option<&Arc<Certificate<T>>> {
         self.rounds
             .get(&height)
             .filter(|round| round.collector.is_some())?
@@ -156,27 +157,30 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
     }
 
     /// Returns whether the own header is known, but not certified.
-    pub fn awaits_signatures(&self, height: u64) -> bool {
+    pub fn awaits_signatures(&self, height: Height) -> bool {
         self.rounds
             .get(&height)
             .is_some_and(|round| round.collector.is_some() && round.certificate.is_none())
     }
 
     /// Returns whether there is neither a certificate nor a quorum of signatures that awaits the own header.
-    pub fn lacks_quorum(&self, height: u64) -> bool {
+    pub fn lacks_quorum(&self, height: Height) -> bool {
         let quorum = self.committee.get_quorum();
         self.rounds.get(&height).is_none_or(|round| {
             round.certificate.is_none() && round.early_signatures.len() < quorum
         })
     }
 
-    pub fn iter_own_signatures(&self, first_height: u64) -> impl Iterator<Item = (u64, Signature)> {
+    pub fn iter_own_signatures(
+        &self,
+        first_height: Height,
+    ) -> impl Iterator<Item = (Height, Signature)> {
         self.rounds
             .range(first_height..)
             .filter_map(|(&height, round)| Some((height, round.own_signature?)))
     }
 
-    pub fn remove_round(&mut self, height: u64) {
+    pub fn remove_round(&mut self, height: Height) {
         self.rounds.remove(&height);
     }
 }
@@ -189,7 +193,7 @@ mod tests {
 
     fn create_header(root_byte: u8) -> ResultHeader {
         ResultHeader {
-            height: 1,
+            height: Height(1),
             block_hash: Digest::ZERO,
             timestamp_ms: 1,
             results_root: Digest([root_byte; 32]),
@@ -203,21 +207,21 @@ mod tests {
             network.signers[index].sign_statement(&create_header(root_byte))
         };
         let mut rounds = Rounds::new(network.committee.clone());
-        rounds.add_signature(1, 1, sign_header(1, 9));
-        rounds.add_signature(1, 1, sign_header(1, 0));
-        rounds.add_signature(1, 2, sign_header(2, 0));
-        assert!(rounds.lacks_quorum(1) && !rounds.awaits_signatures(1));
+        rounds.add_signature(Height(1), ValidatorIndex(1), sign_header(1, 9));
+        rounds.add_signature(Height(1), ValidatorIndex(1), sign_header(1, 0));
+        rounds.add_signature(Height(1), ValidatorIndex(2), sign_header(2, 0));
+        assert!(rounds.lacks_quorum(Height(1)) && !rounds.awaits_signatures(Height(1)));
 
         let own_signature = rounds
-            .set_own_header(1, create_header(0), Some(&network.signers[0]))
+            .set_own_header(Height(1), create_header(0), Some(&network.signers[0]))
             .unwrap();
         assert_eq!(own_signature, Some(sign_header(0, 0)));
-        rounds.add_signature(1, 3, sign_header(4, 0));
-        assert!(rounds.awaits_signatures(1));
+        rounds.add_signature(Height(1), ValidatorIndex(3), sign_header(4, 0));
+        assert!(rounds.awaits_signatures(Height(1)));
 
-        rounds.add_signature(1, 4, sign_header(4, 0));
+        rounds.add_signature(Height(1), ValidatorIndex(4), sign_header(4, 0));
         rounds
-            .get_agreed_certificate(1)
+            .get_agreed_certificate(Height(1))
             .unwrap()
             .verify_quorum(&network.committee)
             .unwrap();
@@ -228,12 +232,20 @@ mod tests {
         let network = TestNetwork::new(3);
         let certificate = Arc::new(network.certify_statement(create_header(9)));
         let mut rounds = Rounds::new(network.committee.clone());
-        rounds.add_certificate(1, certificate.clone()).unwrap();
-        assert!(rounds.get_agreed_certificate(1).is_none());
-        assert!(rounds.set_own_header(1, create_header(0), None).is_err());
+        rounds
+            .add_certificate(Height(1), certificate.clone())
+            .unwrap();
+        assert!(rounds.get_agreed_certificate(Height(1)).is_none());
+        assert!(
+            rounds
+                .set_own_header(Height(1), create_header(0), None)
+                .is_err()
+        );
 
         let mut rounds = Rounds::new(network.committee.clone());
-        rounds.set_own_header(1, create_header(0), None).unwrap();
-        assert!(rounds.add_certificate(1, certificate).is_err());
+        rounds
+            .set_own_header(Height(1), create_header(0), None)
+            .unwrap();
+        assert!(rounds.add_certificate(Height(1), certificate).is_err());
     }
 }

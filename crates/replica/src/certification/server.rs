@@ -8,6 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use vatrena_ledger::{Certificates, ResultRecord};
+use vatrena_types::{Height, PeerIndex};
 
 use super::{
     Config, OrderedLog, RecordStore,
@@ -15,10 +16,7 @@ use super::{
         BulkMessage, HeaderSignature, MAX_RESPONSE_BLOCKS, MAX_RESPONSE_BYTES, decode_message,
     },
 };
-use crate::{
-    PeerIndex,
-    routing::{BulkInput, HeapSize},
-};
+use crate::routing::{BulkInput, HeapSize};
 
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the store is examined for corrupt records while no request waits.
@@ -27,12 +25,12 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub enum Request {
     Certificates {
-        first_height: u64,
+        first_height: Height,
         block_count: u16,
         signatures: Vec<HeaderSignature>,
     },
     Record {
-        height: u64,
+        height: Height,
     },
     /// An encoded [`BulkMessage::RecordResponse`].
     Repair(Bytes),
@@ -53,7 +51,7 @@ pub struct ResultServer {
     requests: VecDeque<(PeerIndex, Request)>,
     next_repair_at: Duration,
     /// For each peer, the height of the record that it was asked for and has not sent.
-    repair_requests: Vec<Option<u64>>,
+    repair_requests: Vec<Option<Height>>,
     random: StdRng,
     actions: VecDeque<BulkInput>,
 }
@@ -184,7 +182,7 @@ impl ResultServer {
                     .is_some_and(|batch| block.create_prover(&batch).is_some())
             });
         if is_valid {
-            tracing::info!(height, "repaired a result record from a peer");
+            tracing::info!(height = height.0, "repaired a result record from a peer");
             store.write_record(&certificates, block.get_batches())?;
             self.next_repair_at = Duration::ZERO;
         }
@@ -194,11 +192,13 @@ impl ResultServer {
 
 fn read_certificates<S: RecordStore>(
     store: &S,
-    first_height: u64,
+    first_height: Height,
     block_count: u16,
 ) -> Result<Vec<Certificates>, S::Error> {
     let (mut certificates, mut size_bytes) = (Vec::new(), 0);
-    for height in (first_height..u64::MAX).take(block_count.min(MAX_RESPONSE_BLOCKS).into()) {
+    for height in Height::iter_range(first_height..Height::MAX)
+        .take(block_count.min(MAX_RESPONSE_BLOCKS).into())
+    {
         let Some(record) = store.read_record(height)? else {
             break;
         };

@@ -14,7 +14,7 @@ use vatrena_consensus::{
     Action, BarrierToken, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, Urgency,
     WalRecord,
 };
-use vatrena_types::{FinalizedBlock, Parameters, Signer, ValidatorIndex, ValidatorSet};
+use vatrena_types::{FinalizedBlock, Height, Parameters, Signer, ValidatorIndex, ValidatorSet};
 
 pub use self::{
     envelope::{ControlChannel, ControlFrame, ENVELOPE_BYTES},
@@ -50,7 +50,7 @@ pub struct ControlPlane {
     links_checked_at: Duration,
     round_trips_passed_at: Duration,
     /// Spans the finalized blocks that the block store's queue refused and the store still lacks.
-    dropped_heights: Option<RangeInclusive<u64>>,
+    dropped_heights: Option<RangeInclusive<Height>>,
 }
 
 impl ControlPlane {
@@ -61,12 +61,12 @@ impl ControlPlane {
         signer: Signer,
         records: Vec<WalRecord>,
         nonce: u64,
-        contiguous_height: u64,
+        contiguous_height: Height,
         now: Now,
     ) -> Self {
         let stored = ControlInput::LogStored {
             contiguous_height,
-            received_height: 0,
+            received_height: Height(0),
         };
         Self {
             parameters: config.parameters,
@@ -194,8 +194,8 @@ impl ControlPlane {
                 received_height,
             } => {
                 (self.dropped_heights).take_if(|heights| *heights.end() <= contiguous_height);
-                let last_undropped =
-                    (self.dropped_heights.as_ref()).map_or(u64::MAX, |heights| heights.start() - 1);
+                let last_undropped = (self.dropped_heights.as_ref())
+                    .map_or(Height::MAX, |heights| *heights.start() - 1);
                 Some(Input::LogStored {
                     contiguous_height,
                     emitted_height: received_height.min(last_undropped),
@@ -205,7 +205,7 @@ impl ControlPlane {
     }
 
     fn list_peers(&self) -> ValidatorSet {
-        let validators = 0..self.validator_count as ValidatorIndex;
+        let validators = ValidatorIndex::iter_below(self.validator_count);
         validators.filter(|&peer| peer != self.own_index).collect()
     }
 

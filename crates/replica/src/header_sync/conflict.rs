@@ -1,13 +1,13 @@
 //! Comparison of finalized blocks with the stored chain.
 
-use vatrena_types::{BlockHeader, Digest, FinalizedBlock};
+use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Height};
 
 use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
 /// Returns the hash at `height`, from the stored block or else from its stored child.
 pub(super) fn find_finalized_hash(
-    height: u64,
-    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+    height: Height,
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
 ) -> Option<Digest> {
     get_stored(height)
         .map(|block| block.header.get_hash())
@@ -17,8 +17,8 @@ pub(super) fn find_finalized_hash(
 /// Returns the height at which `header` or its parent differs from the stored chain.
 pub(super) fn find_conflict(
     header: &BlockHeader,
-    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
-) -> Option<u64> {
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
+) -> Option<Height> {
     if let Some(hash) = find_finalized_hash(header.height, &get_stored)
         && hash != header.get_hash()
     {
@@ -30,9 +30,9 @@ pub(super) fn find_conflict(
 
 /// Pairs `conflicting` with the proof of the stored chain at `height`.
 pub(super) fn create_evidence(
-    height: u64,
+    height: Height,
     conflicting: ConflictingProof,
-    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
 ) -> Box<ForkEvidence> {
     let own = FinalityProof::collect_blocks(height, &get_stored)
         .or_else(|| FinalityProof::collect_blocks(height.checked_add(1)?, &get_stored));

@@ -8,10 +8,10 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use vatrena_flow::{Outcome, RequestTracker};
-use vatrena_types::HeightSet;
+use vatrena_types::{Height, HeightSet, PeerIndex};
 
 use super::message::{Query, Request};
-use crate::{PeerIndex, routing::PeerEvent, sources::Sources};
+use crate::{routing::PeerEvent, sources::Sources};
 
 /// Chunks that are being fetched at one time, not counting hedged duplicates.
 const WINDOW_CHUNK_COUNT: usize = 8;
@@ -47,11 +47,11 @@ pub struct Fetcher {
     pub(super) table: Sources,
     sources: Vec<Source>,
     /// The heights that a peer is still expected to deliver in time.
-    expected_ranges: RequestTracker<(u64, u64)>,
+    expected_ranges: RequestTracker<(Height, Height)>,
     chunk_length: u64,
     /// A follower has no consensus, so it keeps a tail request outstanding at every source.
     is_follower: bool,
-    highest_height: u64,
+    highest_height: Height,
     stall_deadline: Duration,
     random: StdRng,
 }
@@ -71,7 +71,7 @@ impl Fetcher {
             expected_ranges: RequestTracker::new(sources.len()),
             chunk_length,
             is_follower,
-            highest_height: 0,
+            highest_height: Height(0),
             stall_deadline: now + STALL_TIMEOUT,
             random: StdRng::seed_from_u64(seed),
         }
@@ -135,14 +135,14 @@ impl Fetcher {
         &mut self,
         now: Duration,
         stored: &HeightSet,
-        corrupt: &BTreeSet<u64>,
+        corrupt: &BTreeSet<Height>,
     ) -> Vec<(PeerIndex, Request)> {
         self.expire_requests(now);
         let mut requests = self.request_tails(now, stored.get_highest_height());
         for chunk in self.list_chunks(stored, corrupt) {
             let (first_height, last_height) = chunk.into_inner();
-            let mut expected =
-                (0..self.sources.len()).flat_map(|peer| self.expected_ranges.iter_keys(peer));
+            let mut expected = PeerIndex::iter_below(self.sources.len())
+                .flat_map(|peer| self.expected_ranges.iter_keys(peer));
             if expected.any(|(first, last)| (first..=last).contains(&last_height)) {
                 continue;
             }
@@ -179,7 +179,7 @@ impl Fetcher {
         while let Some((peer, _)) = self.expected_ranges.pop_expired(now) {
             self.table.record_outcome(now, peer, Outcome::TimedOut);
         }
-        for (peer, source) in self.sources.iter_mut().enumerate() {
+        for (peer, source) in PeerIndex::enumerate(&mut self.sources) {
             let timeout = self.table.get_scores().get_response_timeout(peer) + EXPIRY_MARGIN;
             let is_expired = |outstanding: &mut Outstanding| outstanding.sent_at + timeout <= now;
             source.tail.take_if(is_expired);
@@ -187,7 +187,11 @@ impl Fetcher {
         }
     }
 
-    fn request_tails(&mut self, now: Duration, highest_height: u64) -> Vec<(PeerIndex, Request)> {
+    fn request_tails(
+        &mut self,
+        now: Duration,
+        highest_height: Height,
+    ) -> Vec<(PeerIndex, Request)> {
         if highest_height > self.highest_height {
             (self.highest_height, self.stall_deadline) = (highest_height, now + STALL_TIMEOUT);
         }
@@ -211,22 +215,28 @@ impl Fetcher {
 
     /// Returns the window of chunks to fetch. Chunks are aligned, so that they stay the same while
     /// their neighbors arrive.
-    fn list_chunks(&self, stored: &HeightSet, corrupt: &BTreeSet<u64>) -> Vec<RangeInclusive<u64>> {
+    fn list_chunks(
+        &self,
+        stored: &HeightSet,
+        corrupt: &BTreeSet<Height>,
+    ) -> Vec<RangeInclusive<Height>> {
         let (length, highest_height) = (self.chunk_length, stored.get_highest_height());
-        let clip_chunk = |index: u64, bounds: &RangeInclusive<u64>| {
-            (index * length).max(*bounds.start())..=(index * length + length - 1).min(*bounds.end())
+        let clip_chunk = |index: u64, bounds: &RangeInclusive<Height>| {
+            let first_height = Height(index * length);
+            first_height.max(*bounds.start())..=(first_height + length - 1).min(*bounds.end())
         };
         // Damage rarely ends at one record, so a repair fetches the whole chunk around it.
-        let corrupt_indexes: BTreeSet<u64> = corrupt.iter().map(|height| height / length).collect();
+        let corrupt_indexes: BTreeSet<u64> =
+            corrupt.iter().map(|height| height.0 / length).collect();
         let repairs = corrupt_indexes
             .into_iter()
             .rev()
-            .map(|index| clip_chunk(index, &(1..=highest_height)));
+            .map(|index| clip_chunk(index, &(Height(1)..=highest_height)));
         let gaps = stored.iter_gaps(highest_height).flat_map(|gap| {
             // The top chunk has a stored child, so it can be proven even if it has no certificate.
-            let top_index = gap.end() / length;
+            let top_index = gap.end().0 / length;
             std::iter::once(top_index)
-                .chain(gap.start() / length..top_index)
+                .chain(gap.start().0 / length..top_index)
                 .map(move |index| clip_chunk(index, &gap))
         });
         repairs

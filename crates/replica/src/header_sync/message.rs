@@ -6,12 +6,11 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_types::{Committee, DecodeError, LaneEntry, Signature, ValidatorIndex, decode, encode};
-
-use crate::{
-    PeerIndex,
-    routing::{BulkInput, Channel},
+use vatrena_types::{
+    Committee, DecodeError, Height, LaneEntry, PeerIndex, Signature, ValidatorIndex, decode, encode,
 };
+
+use crate::routing::{BulkInput, Channel};
 
 const PROTOCOL_VERSION: u8 = 1;
 
@@ -27,21 +26,24 @@ const BLOCK_OVERHEAD_BYTES: usize = 256;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     /// The stored blocks from `first_height` to `last_height`. Answered at once.
-    Range { first_height: u64, last_height: u64 },
+    Range {
+        first_height: Height,
+        last_height: Height,
+    },
     /// The newest blocks above `after_height` whose bodies the peer stores, ending with a certified
     /// one. The peer delays its answer until there is such a block, or a timeout passes.
-    Tail { after_height: u64 },
+    Tail { after_height: Height },
 }
 
 impl Query {
     /// Returns the heights that an answer may contain.
-    pub fn get_heights(&self) -> RangeInclusive<u64> {
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
         match *self {
             Self::Range {
                 first_height,
                 last_height,
-            } => first_height.max(1)..=last_height,
-            Self::Tail { after_height } => after_height.saturating_add(1)..=u64::MAX,
+            } => first_height.max(Height(1))..=last_height,
+            Self::Tail { after_height } => after_height.saturating_add(1)..=Height::MAX,
         }
     }
 }

@@ -21,7 +21,9 @@ use std::{
 };
 
 use vatrena_flow::Outcome;
-use vatrena_types::{BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, HeightSet};
+use vatrena_types::{
+    BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, Height, HeightSet, PeerIndex,
+};
 
 pub use self::server::Server;
 use self::{
@@ -31,7 +33,7 @@ use self::{
     verify::{ResponseError, verify_response},
 };
 use crate::{
-    Peer, PeerIndex, Role,
+    Peer, Role,
     fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence},
     routing::{BulkInput, ChainInput, ControlInput, PeerEvent},
 };
@@ -50,16 +52,16 @@ pub trait HeaderStore {
     type Error;
 
     /// Returns `None` if the block is absent or unreadable.
-    fn get_block(&self, height: u64) -> Option<FinalizedBlock>;
+    fn get_block(&self, height: Height) -> Option<FinalizedBlock>;
 
     /// Returns every stored height, including the corrupt ones.
     fn get_heights(&self) -> HeightSet;
 
     /// Returns the greatest `h` for which all of `1..=h` are stored.
-    fn get_contiguous_height(&self) -> u64;
+    fn get_contiguous_height(&self) -> Height;
 
     /// Returns the heights at which a read found a corrupt record.
-    fn get_corrupt_heights(&self) -> BTreeSet<u64>;
+    fn get_corrupt_heights(&self) -> BTreeSet<Height>;
 
     /// Stores `block` if its height is empty or corrupt, or if it adds a certificate, and returns
     /// whether it did. It is readable at once, and durable after the next [`Action::SyncStore`].
@@ -85,19 +87,19 @@ pub struct HeaderSync {
     is_validator: bool,
     fetcher: Fetcher,
     /// The first and last height of the lowest gap, and when to request its last header.
-    stalled_gap: Option<((u64, u64), Duration)>,
+    stalled_gap: Option<((Height, Height), Duration)>,
     /// A write-ahead log just supplied a header, so its parent is requested without delay.
     is_walking_back: bool,
     /// The last block from consensus that was stored.
-    received_height: u64,
+    received_height: Height,
     /// The contiguous height of which the bulk plane was last told.
-    announced_height: u64,
+    announced_height: Height,
     next_sync_at: Duration,
     /// Valid certificates for heights at which nothing is stored yet.
-    unchecked_certificates: BTreeMap<(u64, Digest), Arc<CommitCertificate>>,
+    unchecked_certificates: BTreeMap<(Height, Digest), Arc<CommitCertificate>>,
     /// The height at which consensus contradicts the store, and the headers that it has finalized
     /// since. The certificate that proves them follows.
-    conflicting_run: Option<(u64, Vec<BlockHeader>)>,
+    conflicting_run: Option<(Height, Vec<BlockHeader>)>,
     is_halted: bool,
     actions: VecDeque<Action>,
 }
@@ -133,8 +135,8 @@ impl HeaderSync {
             fetcher,
             stalled_gap: None,
             is_walking_back: false,
-            received_height: 0,
-            announced_height: 0,
+            received_height: Height(0),
+            announced_height: Height(0),
             next_sync_at: now + SYNC_INTERVAL,
             unchecked_certificates: BTreeMap::new(),
             conflicting_run: None,
@@ -173,7 +175,9 @@ impl HeaderSync {
                     Ok(Message::Response { request_id, blocks }) => {
                         self.handle_response(now, peer, request_id, &blocks, store)?
                     }
-                    Err(error) => tracing::debug!(peer, %error, "dropping a chain message"),
+                    Err(error) => {
+                        tracing::debug!(peer = peer.0, %error, "dropping a chain message")
+                    }
                 }
             }
             ChainInput::Peer(event) => self.fetcher.handle_event(now, &event),
@@ -350,14 +354,14 @@ impl HeaderSync {
                 return Ok(());
             }
             Err(error) => {
-                tracing::warn!(peer, %error, "a peer sent invalid blocks");
+                tracing::warn!(peer = peer.0, %error, "a peer sent invalid blocks");
                 self.fetcher
                     .record_outcome(now, peer, answered, Outcome::Invalid);
                 return Ok(());
             }
         };
         let is_complete = match query {
-            Query::Range { .. } => blocks.len() == query.get_heights().count(),
+            Query::Range { .. } => blocks.len() == Height::iter_range(query.get_heights()).count(),
             Query::Tail { .. } => !blocks.is_empty(),
         };
         let outcome = if is_complete {
@@ -410,7 +414,7 @@ impl HeaderSync {
         })
     }
 
-    fn report_conflict(&mut self, height: u64, proof: FinalityProof, store: &impl HeaderStore) {
+    fn report_conflict(&mut self, height: Height, proof: FinalityProof, store: &impl HeaderStore) {
         self.halt_with(create_evidence(
             height,
             ConflictingProof::Commit(proof),

@@ -4,10 +4,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatrena_types::{FinalizedBlock, encode};
+use vatrena_types::{FinalizedBlock, Height, PeerIndex, encode};
 
 use super::message::{Message, Query, Request};
-use crate::PeerIndex;
 
 /// How soon a waiting request notices a new block.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -60,8 +59,8 @@ impl Server {
     pub fn poll_responses(
         &mut self,
         now: Duration,
-        assembled_height: u64,
-        get_block: impl Fn(u64) -> Option<FinalizedBlock>,
+        assembled_height: Height,
+        get_block: impl Fn(Height) -> Option<FinalizedBlock>,
     ) -> Vec<(PeerIndex, Message)> {
         let mut responses = Vec::new();
         for (&peer, client) in &mut self.clients {
@@ -73,7 +72,8 @@ impl Server {
                 let lowest_height = assembled_height.saturating_sub(self.chunk_length - 1);
                 let heights =
                     lowest_height.max(*request.query.get_heights().start())..=assembled_height;
-                let mut blocks: Vec<_> = heights.filter_map(&get_block).collect();
+                let mut blocks: Vec<_> =
+                    Height::iter_range(heights).filter_map(&get_block).collect();
                 while blocks.pop_if(|block| block.certificate.is_none()).is_some() {}
                 if !blocks.is_empty() || expires_at <= now {
                     client.tail = None;
@@ -81,7 +81,8 @@ impl Server {
                 }
             }
             if let Some(request) = client.range.take() {
-                let heights = request.query.get_heights().take(self.chunk_length as usize);
+                let heights = Height::iter_range(request.query.get_heights())
+                    .take(self.chunk_length as usize);
                 send_blocks(request, heights.filter_map(&get_block).collect());
             }
         }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use vatrena_types::{CertificateError, Committee, DecodeError, FinalizedBlock, decode};
+use vatrena_types::{CertificateError, Committee, DecodeError, FinalizedBlock, Height, decode};
 
 use super::{
     conflict::{create_evidence, find_conflict, find_finalized_hash},
@@ -22,16 +22,16 @@ pub enum ResponseError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
     #[error("block {0} is out of order or outside the requested range")]
-    UnexpectedHeight(u64),
+    UnexpectedHeight(Height),
     #[error("block {0} contradicts the finalized chain")]
-    WrongHeader(u64),
+    WrongHeader(Height),
     #[error("a commit certificate contradicts the finalized block at height {}", .0.height)]
     Fork(Box<ForkEvidence>),
     #[error("block {0} carries the certificate of another block")]
-    ForeignCertificate(u64),
+    ForeignCertificate(Height),
     #[error("block {height}: {cause}")]
     InvalidCertificate {
-        height: u64,
+        height: Height,
         cause: CertificateError,
     },
 }
@@ -43,9 +43,9 @@ pub enum ResponseError {
 /// child. Blocks with neither are dropped: a later response may supply the child.
 pub fn verify_response(
     committee: &Committee,
-    requested: RangeInclusive<u64>,
+    requested: RangeInclusive<Height>,
     encoded_blocks: &[u8],
-    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
 ) -> Result<Vec<FinalizedBlock>, ResponseError> {
     let mut proven = Vec::<FinalizedBlock>::new();
     let mut uncertified_run = 0;
@@ -92,7 +92,7 @@ pub fn verify_response(
 fn check_conflicts(
     committee: &Committee,
     blocks: &[FinalizedBlock],
-    get_stored: impl Fn(u64) -> Option<FinalizedBlock>,
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
 ) -> Result<(), ResponseError> {
     let mut conflicts = blocks.iter().rev().filter_map(|block| {
         Some((
@@ -125,7 +125,7 @@ fn check_conflicts(
 
 fn decode_blocks(
     committee: &Committee,
-    requested: RangeInclusive<u64>,
+    requested: RangeInclusive<Height>,
     encoded_blocks: &[u8],
 ) -> Result<Vec<FinalizedBlock>, ResponseError> {
     let block_count = encoded_blocks
@@ -137,7 +137,7 @@ fn decode_blocks(
         return Err(ResponseError::TooLarge(encoded_blocks.len()));
     }
     let blocks: Vec<FinalizedBlock> = decode(encoded_blocks)?;
-    let mut previous_height = 0;
+    let mut previous_height = Height(0);
     for height in blocks.iter().map(|block| block.header.height) {
         if height <= previous_height || !requested.contains(&height) {
             return Err(ResponseError::UnexpectedHeight(height));

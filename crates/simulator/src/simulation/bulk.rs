@@ -11,7 +11,7 @@ use vatrena_replica::{
     },
     routing::{ChainInput, Channel, ExecutionInput},
 };
-use vatrena_types::{Batch, BatchId, ValidatorIndex};
+use vatrena_types::{Batch, BatchId, Height, ValidatorIndex};
 
 use super::{
     Mark, Scenario, World,
@@ -35,7 +35,7 @@ impl BulkThread {
         host.disk.batches.sync_all();
         let (disk, committee) = (&host.disk, host.signer.get_committee());
         let mut recovered = Recovered {
-            assembled_height: 0,
+            assembled_height: Height(0),
             lane_heights: vec![0; scenario.validator_count],
             pending: Vec::new(),
         };
@@ -50,7 +50,7 @@ impl BulkThread {
         }
         for (location, batch) in disk.batches.iter_entries().enumerate() {
             let id = batch.get_id();
-            if id.height > recovered.lane_heights[usize::from(id.lane)] {
+            if id.height > recovered.lane_heights[id.lane] {
                 recovered
                     .pending
                     .push((*batch.get_signed_header(), location));
@@ -116,7 +116,8 @@ impl World {
                 body,
             } => self.send_bulk_frame(
                 host,
-                peer as ValidatorIndex,
+                (peer.to_validator(self.scenario.validator_count))
+                    .expect("the simulator has no followers"),
                 priority,
                 [head, body].concat().into(),
             ),

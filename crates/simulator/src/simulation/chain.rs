@@ -10,7 +10,7 @@ use vatrena_replica::{
     header_sync::{Action, HeaderStore, HeaderSync, Server, message::get_chunk_length},
     routing::{ChainInput, ControlInput},
 };
-use vatrena_types::{FinalizedBlock, HeightSet};
+use vatrena_types::{FinalizedBlock, Height, HeightSet};
 
 use super::{
     Failure, Mark, World,
@@ -21,7 +21,7 @@ use super::{
 /// The readable content of the block store.
 #[derive(Default)]
 pub(super) struct BlockIndex {
-    blocks: BTreeMap<u64, FinalizedBlock>,
+    blocks: BTreeMap<Height, FinalizedBlock>,
     heights: HeightSet,
     /// Stored, and yet to be appended to the simulated file.
     unwritten: Vec<FinalizedBlock>,
@@ -30,7 +30,7 @@ pub(super) struct BlockIndex {
 impl HeaderStore for BlockIndex {
     type Error = Infallible;
 
-    fn get_block(&self, height: u64) -> Option<FinalizedBlock> {
+    fn get_block(&self, height: Height) -> Option<FinalizedBlock> {
         self.blocks.get(&height).cloned()
     }
 
@@ -38,11 +38,11 @@ impl HeaderStore for BlockIndex {
         self.heights.clone()
     }
 
-    fn get_contiguous_height(&self) -> u64 {
+    fn get_contiguous_height(&self) -> Height {
         self.heights.get_contiguous_height()
     }
 
-    fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+    fn get_corrupt_heights(&self) -> BTreeSet<Height> {
         BTreeSet::new()
     }
 
@@ -113,7 +113,7 @@ impl World {
         }
         let assembled_height = self.hosts[host].disk.assembled.get_length() as u64;
         let chain = &mut self.get_process(host).chain;
-        let responses = (chain.server).poll_responses(now, assembled_height, |height| {
+        let responses = (chain.server).poll_responses(now, Height(assembled_height), |height| {
             chain.blocks.get_block(height)
         });
         let server_deadline = chain.server.get_next_deadline(now).unwrap_or(Duration::MAX);

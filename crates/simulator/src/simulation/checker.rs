@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatrena_consensus::{Equivocation, Event, Message};
 use vatrena_types::{
-    BlockHeader, BlockRef, CommitCertificate, FinalizedBlock, ResultCertificate, Signature,
+    BlockHeader, BlockRef, CommitCertificate, FinalizedBlock, Height, ResultCertificate, Signature,
     ValidatorIndex,
 };
 
@@ -58,12 +58,12 @@ impl Checker {
         }
     }
 
-    pub fn get_committed_height(&self) -> u64 {
-        self.chain.len() as u64 - 1
+    pub fn get_committed_height(&self) -> Height {
+        Height(self.chain.len() as u64 - 1)
     }
 
-    fn find_committed_block(&self, height: u64) -> Option<BlockRef> {
-        self.chain.get(height as usize).map(BlockHeader::get_ref)
+    fn find_committed_block(&self, height: Height) -> Option<BlockRef> {
+        self.chain.get(height.0 as usize).map(BlockHeader::get_ref)
     }
 }
 
@@ -106,7 +106,7 @@ impl World {
             }
             Message::Blame { view, signature } => self.record_blame(sender, view, signature),
             Message::Status { view, .. } => {
-                let status_view = &mut self.checker.status_views[usize::from(sender)];
+                let status_view = &mut self.checker.status_views[sender];
                 *status_view = view.max(*status_view);
             }
             _ => {}
@@ -126,7 +126,7 @@ impl World {
                     blocks: [earlier, block],
                 });
             }
-            None if block.view < self.checker.status_views[usize::from(signer)] => {
+            None if block.view < self.checker.status_views[signer] => {
                 self.report_failure(Failure::SignatureInEndedView {
                     signer,
                     kind,
@@ -221,7 +221,7 @@ impl World {
             let parent = self.transcript.headers[&header.parent].clone();
             new_headers.push(std::mem::replace(&mut header, parent));
         }
-        let committed = self.checker.chain[header.height as usize].get_ref();
+        let committed = self.checker.chain[header.height.0 as usize].get_ref();
         if committed != header.get_ref() {
             return self.report_failure(Failure::Fork(committed, header.get_ref()));
         }

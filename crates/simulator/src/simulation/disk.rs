@@ -127,7 +127,7 @@ impl Disk {
         let mut heights = HeightSet::default();
         (self.blocks.iter_synced_entries())
             .for_each(|block| heights.insert_height(block.header.height));
-        (heights.get_contiguous_height() as usize).min(self.assembled.synced_length)
+        (heights.get_contiguous_height().0 as usize).min(self.assembled.synced_length)
     }
 
     pub fn lose_power(&mut self, random: &mut Random) {

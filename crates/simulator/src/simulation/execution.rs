@@ -8,7 +8,7 @@ use vatrena_replica::certification::{
     Action, Certifier, Config, Input, LogProgress, MAX_BACKLOG_BLOCKS, OrderedLog, RecordStore,
     ResultServer,
 };
-use vatrena_types::{Batch, BlockHeader, Digest, Outcome, ValidatorIndex};
+use vatrena_types::{Batch, BlockHeader, Digest, Height, Outcome, ValidatorIndex};
 
 use super::{
     Failure, PaymentStage, Scenario, World,
@@ -29,14 +29,16 @@ struct Records<'a> {
 impl RecordStore for Records<'_> {
     type Error = Infallible;
 
-    fn read_record(&self, height: u64) -> Result<Option<ResultRecord>, Infallible> {
-        Ok((1..=self.get_stored_height()).contains(&height).then(|| {
-            let (certificates, batches) = self.file.get_entry(height as usize - 1).clone();
-            ResultRecord {
-                certificates,
-                batches,
-            }
-        }))
+    fn read_record(&self, height: Height) -> Result<Option<ResultRecord>, Infallible> {
+        Ok((Height(1)..=self.get_stored_height())
+            .contains(&height)
+            .then(|| {
+                let (certificates, batches) = self.file.get_entry(height.0 as usize - 1).clone();
+                ResultRecord {
+                    certificates,
+                    batches,
+                }
+            }))
     }
 
     fn write_record(
@@ -53,11 +55,11 @@ impl RecordStore for Records<'_> {
         Ok(())
     }
 
-    fn get_stored_height(&self) -> u64 {
-        self.file.get_length() as u64
+    fn get_stored_height(&self) -> Height {
+        Height(self.file.get_length() as u64)
     }
 
-    fn find_corrupt_height(&self) -> Option<u64> {
+    fn find_corrupt_height(&self) -> Option<Height> {
         None
     }
 }
@@ -66,7 +68,7 @@ impl RecordStore for Records<'_> {
 struct UnreadLog;
 
 impl OrderedLog for UnreadLog {
-    fn get_header(&self, _: u64) -> Option<BlockHeader> {
+    fn get_header(&self, _: Height) -> Option<BlockHeader> {
         unreachable!("the simulator corrupts no record")
     }
 
@@ -78,9 +80,9 @@ impl OrderedLog for UnreadLog {
 pub(super) struct ExecutionThread {
     certifier: Certifier,
     server: ResultServer,
-    executed_height: u64,
-    pub certified_height: u64,
-    complete_height: u64,
+    executed_height: Height,
+    pub certified_height: Height,
+    complete_height: Height,
 }
 
 impl ExecutionThread {
@@ -94,7 +96,7 @@ impl ExecutionThread {
         };
         let stored_height =
             (host.disk.results.get_length()).min(host.disk.assembled.get_length()) as u64;
-        let height = stored_height - stored_height % CHECKPOINT_PERIOD;
+        let height = Height(stored_height - stored_height % CHECKPOINT_PERIOD);
         Self {
             certifier: Certifier::new(config.clone(), height),
             server: ResultServer::new(config, seed),
@@ -128,12 +130,12 @@ impl World {
     }
 
     fn execute_blocks(&mut self, host: HostIndex) {
-        let assembled_height = self.hosts[host].disk.assembled.get_length() as u64;
+        let assembled_height = Height(self.hosts[host].disk.assembled.get_length() as u64);
         while let thread = &mut self.get_process(host).execution
             && thread.executed_height
                 < assembled_height.min(thread.complete_height + MAX_BACKLOG_BLOCKS as u64)
         {
-            let index = thread.executed_height as usize;
+            let index = thread.executed_height.0 as usize;
             thread.executed_height += 1;
             let disk = &self.hosts[host].disk;
             let (block, locations) = disk.assembled.get_entry(index);
@@ -162,7 +164,7 @@ impl World {
         self.execute_blocks(host);
         let now = self.read_monotonic_time(host);
         let progress = LogProgress {
-            assembled_height: self.hosts[host].disk.assembled.get_length() as u64,
+            assembled_height: Height(self.hosts[host].disk.assembled.get_length() as u64),
             finalized_height: self.get_process(host).status.finalized_height,
         };
         let (thread, mut records) = self.borrow_execution(host);
@@ -199,7 +201,7 @@ impl World {
                     let (header, _) = self.hosts[host]
                         .disk
                         .assembled
-                        .get_entry(height as usize - 1);
+                        .get_entry(height.0 as usize - 1);
                     (self.payments).record_block(PaymentStage::Settlement, host, header, self.now);
                 }
             }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use vatrena_consensus::{Blame, Message, Phase};
-use vatrena_types::{Certificate, ValidatorIndex, ValidatorSet};
+use vatrena_types::{Certificate, Height, ValidatorIndex, ValidatorSet};
 
 use super::{
     FaultKind, FaultModel, Mark, World,
@@ -36,7 +36,7 @@ enum DiskRecovery {
     /// Availability certificates that the lost disk signed are valid until this time.
     AwaitingExpiry(Duration),
     /// The validator must store every body up to this block height.
-    AwaitingBodies(u64),
+    AwaitingBodies(Height),
 }
 
 /// The faults of one host.
@@ -306,7 +306,7 @@ impl World {
             FaultKind::ClockStep => {
                 let sign = self.random.choose_item(&[-1, 1]);
                 self.step_clocks(
-                    ValidatorSet::from_iter([host as ValidatorIndex]),
+                    ValidatorSet::from_iter([ValidatorIndex::from_usize(host)]),
                     sign,
                     duration,
                 );
@@ -410,8 +410,8 @@ impl World {
             statement,
             signatures,
         }));
-        let sender = ((host + 1) % self.scenario.validator_count) as ValidatorIndex;
-        let target = ValidatorSet::from_iter([host as ValidatorIndex]);
+        let sender = ValidatorIndex::from_usize((host + 1) % self.scenario.validator_count);
+        let target = ValidatorSet::from_iter([ValidatorIndex::from_usize(host)]);
         self.inject_message(sender, target, Duration::ZERO, &message);
     }
 

@@ -8,7 +8,7 @@ use vatrena_replica::{
     control_plane::{ControlEvent, ControlPlane},
     header_sync::HeaderStore,
 };
-use vatrena_types::{Signer, ValidatorIndex};
+use vatrena_types::{Height, Signer, ValidatorIndex};
 
 use super::{
     World,
@@ -104,8 +104,8 @@ impl Host {
         self.signer.get_index()
     }
 
-    pub fn get_settled_height(&self) -> u64 {
-        (self.process.as_ref()).map_or(0, |process| process.execution.certified_height)
+    pub fn get_settled_height(&self) -> Height {
+        (self.process.as_ref()).map_or(Height(0), |process| process.execution.certified_height)
     }
 
     pub fn get_role(&self) -> Role {
@@ -171,7 +171,7 @@ impl World {
 
     /// Returns the consensus status of a validator, if it is running.
     pub fn find_status(&self, validator: ValidatorIndex) -> Option<&ConsensusStatus> {
-        Some(&self.hosts[usize::from(validator)].process.as_ref()?.status)
+        Some(&self.hosts[validator].process.as_ref()?.status)
     }
 
     pub fn read_monotonic_time(&self, host: HostIndex) -> Duration {

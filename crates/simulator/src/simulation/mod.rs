@@ -218,7 +218,7 @@ impl World {
             simulated_time: self.now,
             event_count,
             committed_height,
-            committed_hash: self.checker.chain[committed_height as usize].get_hash(),
+            committed_hash: self.checker.chain[committed_height.0 as usize].get_hash(),
             coverage: self.coverage,
         }
     }

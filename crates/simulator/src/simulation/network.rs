@@ -94,7 +94,7 @@ impl World {
         plane: Plane,
         peer: ValidatorIndex,
     ) -> Option<Connection> {
-        self.hosts[host].process.as_ref()?.connections[plane as usize][usize::from(peer)]
+        self.hosts[host].process.as_ref()?.connections[plane as usize][peer]
     }
 
     /// Returns whether `host` has seen the current connection to `peer_host` open.
@@ -326,7 +326,7 @@ impl World {
         peer: ValidatorIndex,
         connection: Option<Connection>,
     ) {
-        self.get_process(host).connections[plane as usize][usize::from(peer)] = connection;
+        self.get_process(host).connections[plane as usize][peer] = connection;
         match (plane, connection) {
             (Plane::Control, Some(connection)) => {
                 self.record_reconnection(host, connection.peer_host);

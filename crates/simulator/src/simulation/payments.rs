@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatrena_types::BlockHeader;
+use vatrena_types::{BlockHeader, ValidatorIndex};
 
 use super::{Failure, World, host::HostIndex};
 
@@ -166,7 +166,7 @@ impl World {
                 let height = batch.height;
                 self.report_failure(Failure::LatePayment {
                     stage,
-                    lane,
+                    lane: ValidatorIndex(lane),
                     height,
                     bound,
                 });

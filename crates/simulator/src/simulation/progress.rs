@@ -4,6 +4,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use vatrena_consensus::{BlameReason, IDLE_BLOCK_INTERVAL};
+use vatrena_types::{Height, ValidatorIndex};
 
 use super::{
     Failure, Mark, World,
@@ -27,7 +28,7 @@ pub(super) struct Progress {
     /// The end of the last fault so far.
     disturbed_until: Duration,
     /// The committed height when the last disturbance was over, which everyone must have settled.
-    catch_up_height: Option<u64>,
+    catch_up_height: Option<Height>,
     /// The batches that validators lacked at `fault_end`, summed over the validators.
     missing_copy_count: Option<usize>,
     /// Per validator, the lane height of a batch that it sealed after `fault_end`.
@@ -167,17 +168,17 @@ impl World {
     }
 
     /// Returns an honest validator and an honest lane whose final batch it has not settled.
-    fn find_unsettled_lane(&self) -> Option<(u16, u16)> {
+    fn find_unsettled_lane(&self) -> Option<(ValidatorIndex, ValidatorIndex)> {
         self.honest.iter().find_map(|validator| {
             let host = &self.hosts[usize::from(validator)];
-            let tip_index = (host.get_settled_height() as usize).checked_sub(1);
+            let tip_index = (host.get_settled_height().0 as usize).checked_sub(1);
             let tip = tip_index.map(|index| host.disk.assembled.get_entry(index));
             let lane = self.honest.iter().map(usize::from).find(|&lane| {
                 let height = tip.map_or(0, |(header, _)| header.lanes[lane].height);
                 self.progress.final_batch_heights[lane]
                     .is_none_or(|final_height| height < final_height)
             })?;
-            Some((validator, lane as u16))
+            Some((validator, ValidatorIndex::from_usize(lane)))
         })
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use vatrena_consensus::BlameReason;
-use vatrena_types::{BatchId, BlockRef, Digest, ValidatorIndex};
+use vatrena_types::{BatchId, BlockRef, Digest, Height, ValidatorIndex};
 
 use super::{FaultKind, LeaderStrategy, PaymentDelays, PaymentStage, RoundStatement};
 
@@ -53,11 +53,11 @@ pub enum Failure {
     #[error("the equivocation evidence for {0:?} is invalid or names an honest leader")]
     FalseEvidence(BlockRef),
     #[error("validator {0} halted with evidence of a fork at height {1}")]
-    Halted(ValidatorIndex, u64),
+    Halted(ValidatorIndex, Height),
     #[error("validator {0} stopped executing: {1}")]
     Divergence(ValidatorIndex, String),
     #[error("validator {0} settled block {1} without a valid certificate of its results")]
-    UnprovenSettlement(ValidatorIndex, u64),
+    UnprovenSettlement(ValidatorIndex, Height),
     #[error("validator {validator} rejected a message of validator {peer}: {error}")]
     HonestPeerRejected {
         validator: ValidatorIndex,
@@ -173,7 +173,7 @@ pub struct Report {
     pub max_control_cpu_time: Duration,
     pub simulated_time: Duration,
     pub event_count: u64,
-    pub committed_height: u64,
+    pub committed_height: Height,
     /// The hash of the last committed block. Through its timestamps, it depends on the whole run.
     pub committed_hash: Digest,
     pub coverage: Coverage,

@@ -27,7 +27,7 @@ use std::{fs, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
-use vatrena_types::{IdDigest, Transaction};
+use vatrena_types::{Height, IdDigest, Transaction};
 
 use self::run::{RUN_EXTENSION, Run, RunCursor, RunWriter};
 pub(crate) use self::scan::read_covered_height;
@@ -92,7 +92,7 @@ impl Key {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
-    pub height: u64,
+    pub height: Height,
     /// The transaction's index among all transactions of the block, in execution order.
     pub ordinal: u32,
 }
@@ -130,13 +130,13 @@ impl IndexError {
 
 /// The entries of heights `first_height..next_height`.
 struct Table {
-    first_height: u64,
-    next_height: u64,
+    first_height: Height,
+    next_height: Height,
     positions: HashMap<Key, Position>,
 }
 
 impl Table {
-    fn new(first_height: u64) -> Self {
+    fn new(first_height: Height) -> Self {
         Self {
             first_height,
             next_height: first_height,
@@ -158,7 +158,7 @@ struct Contents {
 }
 
 impl Contents {
-    fn find_gap(&self) -> Option<RangeInclusive<u64>> {
+    fn find_gap(&self) -> Option<RangeInclusive<Height>> {
         let mut first_covered = self.frozen.as_deref().unwrap_or(&self.active).first_height;
         for run in self.runs.iter().rev() {
             let (first_height, last_height) = run.get_heights().into_inner();
@@ -167,7 +167,7 @@ impl Contents {
             }
             first_covered = first_height;
         }
-        (first_covered > 1).then(|| 1..=first_covered - 1)
+        (first_covered > 1).then(|| Height(1)..=first_covered - 1)
     }
 
     fn find_in_tables(&self, key: Key) -> Option<Position> {
@@ -195,7 +195,7 @@ pub struct SequenceIndex {
 
 impl SequenceIndex {
     /// Opens the runs in `directory`. Execution resumes at `next_height`.
-    pub fn open(directory: PathBuf, next_height: u64) -> Result<Self, IndexError> {
+    pub fn open(directory: PathBuf, next_height: Height) -> Result<Self, IndexError> {
         fs::create_dir_all(&directory).map_err(IndexError::wrap_io(&directory))?;
         let mut candidates = Vec::new();
         for entry in fs::read_dir(&directory).map_err(IndexError::wrap_io(&directory))? {
@@ -222,7 +222,7 @@ impl SequenceIndex {
             )
         });
         let mut runs = Vec::new();
-        let mut covered_height = 0;
+        let mut covered_height = Height(0);
         for run in candidates {
             if *run.get_heights().start() > covered_height {
                 covered_height = *run.get_heights().end();
@@ -251,7 +251,7 @@ impl SequenceIndex {
 
     /// Inserts the entries of the block at `height`. Heights must be consecutive; a replayed block
     /// that precedes the active table is ignored.
-    pub fn insert_block(&self, height: u64, entries: &[Entry]) {
+    pub fn insert_block(&self, height: Height, entries: &[Entry]) {
         let mut contents = self.contents.lock();
         let Contents { active, frozen, .. } = &mut *contents;
         if height < active.first_height {
@@ -321,7 +321,7 @@ impl SequenceIndex {
     /// Writes `entries`, all those of `heights`, as a run of the lowest tier.
     pub fn add_run(
         &self,
-        heights: RangeInclusive<u64>,
+        heights: RangeInclusive<Height>,
         mut entries: Vec<Entry>,
     ) -> Result<(), IndexError> {
         entries.sort_unstable_by_key(|entry| entry.key);
@@ -336,7 +336,7 @@ impl SequenceIndex {
     }
 
     /// Returns the highest range of heights that neither a run nor a table covers.
-    pub fn find_gap(&self) -> Option<RangeInclusive<u64>> {
+    pub fn find_gap(&self) -> Option<RangeInclusive<Height>> {
         self.contents.lock().find_gap()
     }
 
@@ -366,7 +366,7 @@ impl SequenceIndex {
     fn select_merge_inputs(&self) -> Option<Vec<Arc<Run>>> {
         let can_merge = |left: &Run, right: &Run| {
             left.get_tier() == right.get_tier()
-                && left.get_heights().end() + 1 == *right.get_heights().start()
+                && *left.get_heights().end() + 1 == *right.get_heights().start()
         };
         let contents = self.contents.lock();
         let mut groups = contents.runs.chunk_by(|left, right| can_merge(left, right));

@@ -5,6 +5,8 @@
 
 use crc_fast::crc32_iscsi;
 
+use vatrena_types::Height;
+
 use super::{Entry, Key, Position};
 
 pub const PAGE_BYTES: usize = 4096;
@@ -46,7 +48,10 @@ impl PageEncoder {
         } else {
             0
         };
-        let height_delta = position.height.wrapping_sub(self.previous.position.height) as i64;
+        let height_delta = position
+            .height
+            .0
+            .wrapping_sub(self.previous.position.height.0) as i64;
         self.write_integer(high_delta);
         self.write_integer(key.low - low_base);
         self.write_integer(((height_delta << 1) ^ (height_delta >> 63)) as u64);
@@ -100,7 +105,7 @@ pub fn decode_page(page: &[u8; PAGE_BYTES]) -> Option<Vec<Entry>> {
                 low,
             },
             position: Position {
-                height: previous.position.height.wrapping_add(height_delta),
+                height: Height(previous.position.height.0.wrapping_add(height_delta)),
                 ordinal: u32::try_from(read_integer(&mut input)?).ok()?,
             },
         };

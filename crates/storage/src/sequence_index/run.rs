@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
-use vatrena_types::IdDigest;
+use vatrena_types::{Height, IdDigest};
 
 use super::filter::{self, BLOCK_BYTES, Block, FilterEncoder};
 use super::page::{PAGE_BYTES, PageEncoder, decode_page};
@@ -34,8 +34,8 @@ const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Footer<Fence = Key, Count = u64> {
-    first_height: u64,
-    last_height: u64,
+    first_height: Height,
+    last_height: Height,
     tier: u8,
     page_count: u64,
     fence_stride: u64,
@@ -114,7 +114,7 @@ impl Run {
         &self.path
     }
 
-    pub fn get_heights(&self) -> RangeInclusive<u64> {
+    pub fn get_heights(&self) -> RangeInclusive<Height> {
         self.footer.first_height..=self.footer.last_height
     }
 
@@ -144,7 +144,7 @@ impl Run {
     pub fn find_used_ids(
         &self,
         digests: &[IdDigest],
-        height: u64,
+        height: Height,
     ) -> Result<Vec<IdDigest>, IndexError> {
         let mut used_ids = Vec::new();
         for group in digests.chunks(PREFETCH_ID_COUNT) {
@@ -337,7 +337,7 @@ impl RunWriter {
     /// `id_count` of the entries will have a payment id as their key.
     pub fn create(
         directory: &Path,
-        heights: RangeInclusive<u64>,
+        heights: RangeInclusive<Height>,
         tier: u8,
         id_count: u64,
     ) -> Result<Self, IndexError> {

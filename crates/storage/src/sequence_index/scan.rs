@@ -4,6 +4,8 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use vatrena_types::Height;
+
 use super::page::PAGE_BYTES;
 use super::run::RUN_EXTENSION;
 use super::{IndexError, SequenceIndex};
@@ -15,7 +17,7 @@ const STEP_PAGE_COUNT: u64 = (WINDOW_BYTES / PAGE_BYTES) as u64;
 /// A page of the run that starts at `first_height`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ScanPosition {
-    first_height: u64,
+    first_height: Height,
     page_index: u64,
 }
 
@@ -37,7 +39,7 @@ impl SequenceIndex {
     ) -> Result<ScanStep, IndexError> {
         let runs = self.contents.lock().runs.clone();
         // A merge that swallows the position has verified its inputs.
-        let is_next = |first_height: &u64| *first_height >= position.first_height;
+        let is_next = |first_height: &Height| *first_height >= position.first_height;
         let Some(run) = runs.iter().find(|run| is_next(run.get_heights().start())) else {
             return Ok(ScanStep::Finished);
         };
@@ -78,8 +80,8 @@ impl SequenceIndex {
 }
 
 /// Returns the height up to which the run files in `directory` have no gap, judging by their names.
-pub(crate) fn read_covered_height(directory: &Path) -> u64 {
-    let parse_heights = |name: &str| -> Option<(u64, u64)> {
+pub(crate) fn read_covered_height(directory: &Path) -> Height {
+    let parse_heights = |name: &str| -> Option<(Height, Height)> {
         let stem = name.strip_suffix(RUN_EXTENSION)?.strip_suffix('.')?;
         let (first, last) = stem.split_once('-')?;
         first.parse().ok().zip(last.parse().ok())
@@ -89,11 +91,13 @@ pub(crate) fn read_covered_height(directory: &Path) -> u64 {
         .filter_map(|entry| parse_heights(entry.file_name().to_str()?))
         .collect();
     ranges.sort_unstable();
-    ranges.into_iter().fold(0, |covered, (first, last)| {
-        if first <= covered + 1 {
-            covered.max(last)
-        } else {
-            covered
-        }
-    })
+    ranges
+        .into_iter()
+        .fold(Height(0), |covered, (first, last)| {
+            if first <= covered + 1 {
+                covered.max(last)
+            } else {
+                covered
+            }
+        })
 }

@@ -2,15 +2,17 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 
-use vatrena_types::{PaymentDetails, PaymentId, Uetr, testing::TestNetwork};
+use vatrena_types::{
+    Height, PaymentDetails, PaymentId, Uetr, ValidatorIndex, testing::TestNetwork,
+};
 
 use super::{page::PAGE_BYTES, *};
 
 const ENTRIES_PER_BLOCK: u32 = 500;
 
-fn create_entries(height: u64) -> Vec<Entry> {
+fn create_entries(height: Height) -> Vec<Entry> {
     let create_entry = |ordinal| Entry {
-        key: Key::from_sequence(ordinal % 97, height * 1000 + u64::from(ordinal)),
+        key: Key::from_sequence(ordinal % 97, height.0 * 1000 + u64::from(ordinal)),
         position: Position { height, ordinal },
     };
     (0..ENTRIES_PER_BLOCK).map(create_entry).collect()
@@ -18,17 +20,23 @@ fn create_entries(height: u64) -> Vec<Entry> {
 
 /// Opens an index with one run for each of the heights `1..=run_count`.
 fn create_index(directory: &Path, run_count: u64) -> SequenceIndex {
-    let index = SequenceIndex::open(directory.to_owned(), run_count + 1).unwrap();
+    let index = SequenceIndex::open(directory.to_owned(), Height(run_count + 1)).unwrap();
     for height in 1..=run_count {
         index
-            .add_run(height..=height, create_entries(height))
+            .add_run(
+                Height(height)..=Height(height),
+                create_entries(Height(height)),
+            )
             .unwrap();
     }
     index
 }
 
-fn assert_indexed(index: &SequenceIndex, heights: RangeInclusive<u64>) {
-    for entry in heights.flat_map(create_entries).step_by(7) {
+fn assert_indexed(index: &SequenceIndex, heights: RangeInclusive<Height>) {
+    for entry in Height::iter_range(heights)
+        .flat_map(create_entries)
+        .step_by(7)
+    {
         assert_eq!(
             index.find_position(entry.key).unwrap(),
             Lookup::Found(entry.position)
@@ -60,28 +68,35 @@ fn merges_runs_by_tier() {
     assert_eq!(tiers, [2, 1, 0, 0]);
     assert_eq!(list_paths(directory.path()).len(), 4);
     assert_eq!(index.find_gap(), None);
-    assert_indexed(&index, 1..=74);
+    assert_indexed(&index, Height(1)..=Height(74));
 }
 
 #[test]
 fn finds_entries_in_active_and_frozen_tables() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SequenceIndex::open(directory.path().to_owned(), 1).unwrap();
+    let index = SequenceIndex::open(directory.path().to_owned(), Height(1)).unwrap();
     let table_block_count = TABLE_ENTRY_COUNT as u64 / u64::from(ENTRIES_PER_BLOCK);
     for height in 1..=2 * table_block_count {
         assert!(!index.is_full());
-        index.insert_block(height, &create_entries(height));
+        index.insert_block(Height(height), &create_entries(Height(height)));
     }
     assert!(index.is_full());
-    assert_indexed(&index, table_block_count - 1..=table_block_count + 1);
+    assert_indexed(
+        &index,
+        Height(table_block_count - 1)..=Height(table_block_count + 1),
+    );
     index.flush_frozen_table(Duration::ZERO).unwrap();
     assert!(!index.is_full());
-    assert_indexed(&index, table_block_count - 1..=table_block_count + 1);
+    assert_indexed(
+        &index,
+        Height(table_block_count - 1)..=Height(table_block_count + 1),
+    );
 
-    let reopened = SequenceIndex::open(directory.path().to_owned(), table_block_count + 5).unwrap();
+    let reopened =
+        SequenceIndex::open(directory.path().to_owned(), Height(table_block_count + 5)).unwrap();
     assert_eq!(
         reopened.find_gap(),
-        Some(table_block_count + 1..=table_block_count + 4)
+        Some(Height(table_block_count + 1)..=Height(table_block_count + 4))
     );
 }
 
@@ -89,10 +104,10 @@ fn finds_entries_in_active_and_frozen_tables() {
 fn ignores_replayed_blocks() {
     let directory = tempfile::tempdir().unwrap();
     drop(create_index(directory.path(), 3));
-    let index = SequenceIndex::open(directory.path().to_owned(), 2).unwrap();
-    (2..=5).for_each(|height| index.insert_block(height, &create_entries(height)));
+    let index = SequenceIndex::open(directory.path().to_owned(), Height(2)).unwrap();
+    (2..=5).for_each(|height| index.insert_block(Height(height), &create_entries(Height(height))));
     assert_eq!(index.contents.lock().active.first_height, 4);
-    assert_indexed(&index, 1..=5);
+    assert_indexed(&index, Height(1)..=Height(5));
 }
 
 #[test]
@@ -110,9 +125,9 @@ fn removes_the_files_of_an_interrupted_merge() {
             .is_none()
     );
 
-    let reopened = SequenceIndex::open(directory.path().to_owned(), 17).unwrap();
+    let reopened = SequenceIndex::open(directory.path().to_owned(), Height(17)).unwrap();
     assert_eq!(list_paths(directory.path()).len(), 9);
-    assert_indexed(&reopened, 1..=16);
+    assert_indexed(&reopened, Height(1)..=Height(16));
 }
 
 #[test]
@@ -126,15 +141,19 @@ fn corrupt_page_or_footer_becomes_a_gap() {
         bytes[offset] ^= 1;
         fs::write(path, bytes).unwrap();
 
-        let index = SequenceIndex::open(directory.path().to_owned(), 4).unwrap();
+        let index = SequenceIndex::open(directory.path().to_owned(), Height(4)).unwrap();
         assert_eq!(
-            index.find_position(create_entries(2)[0].key).unwrap(),
+            index
+                .find_position(create_entries(Height(2))[0].key)
+                .unwrap(),
             Lookup::Unknown
         );
-        assert_eq!(index.find_gap(), Some(2..=2));
-        index.add_run(2..=2, create_entries(2)).unwrap();
+        assert_eq!(index.find_gap(), Some(Height(2)..=Height(2)));
+        index
+            .add_run(Height(2)..=Height(2), create_entries(Height(2)))
+            .unwrap();
         assert_eq!(index.find_gap(), None);
-        assert_indexed(&index, 1..=3);
+        assert_indexed(&index, Height(1)..=Height(3));
     }
 }
 
@@ -143,16 +162,16 @@ fn create_uetr(number: u32) -> Uetr {
 }
 
 /// Returns the entries of the UETRs `numbers`.
-fn create_id_entries(height: u64, numbers: std::ops::Range<u32>) -> Vec<Entry> {
+fn create_id_entries(height: Height, numbers: std::ops::Range<u32>) -> Vec<Entry> {
     let create_entry = |ordinal| Entry {
-        key: Key::from_id(PaymentId::Uetr(create_uetr(ordinal)).compute_digest(0)),
+        key: Key::from_id(PaymentId::Uetr(create_uetr(ordinal)).compute_digest(ValidatorIndex(0))),
         position: Position { height, ordinal },
     };
     numbers.map(create_entry).collect()
 }
 
 /// Returns whether the UETR `number` was used below `height`.
-fn is_id_used(index: &SequenceIndex, number: u32, height: u64) -> Option<bool> {
+fn is_id_used(index: &SequenceIndex, number: u32, height: Height) -> Option<bool> {
     let details = PaymentDetails {
         uetr: Some(create_uetr(number)),
         ..PaymentDetails::default()
@@ -165,28 +184,29 @@ fn is_id_used(index: &SequenceIndex, number: u32, height: u64) -> Option<bool> {
 #[test]
 fn finds_ids_through_resident_and_stored_filters() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SequenceIndex::open(directory.path().to_owned(), 10).unwrap();
-    let create_block =
-        |height: u64| create_id_entries(height, 400 * height as u32..400 * (height as u32 + 1));
+    let index = SequenceIndex::open(directory.path().to_owned(), Height(10)).unwrap();
+    let create_block = |height: Height| {
+        create_id_entries(height, 400 * height.0 as u32..400 * (height.0 as u32 + 1))
+    };
     for height in 1..=9 {
         index
             .add_run(
-                height..=height,
-                [create_block(height), create_entries(height)].concat(),
+                Height(height)..=Height(height),
+                [create_block(Height(height)), create_entries(Height(height))].concat(),
             )
             .unwrap();
     }
     assert!(index.merge_runs(|| false).unwrap());
-    index.insert_block(10, &create_block(10));
-    assert_indexed(&index, 1..=9);
-    for entry in (1..=10).flat_map(create_block) {
+    index.insert_block(Height(10), &create_block(Height(10)));
+    assert_indexed(&index, Height(1)..=Height(9));
+    for entry in (1..=10).map(Height).flat_map(create_block) {
         assert_eq!(
             index.find_position(entry.key).unwrap(),
             Lookup::Found(entry.position)
         );
     }
     let runs = index.contents.lock().runs.clone();
-    let absent_entries = create_id_entries(0, 10_000..30_000);
+    let absent_entries = create_id_entries(Height(0), 10_000..30_000);
     for run in &runs {
         let passed = absent_entries
             .iter()
@@ -200,11 +220,11 @@ fn finds_ids_through_resident_and_stored_filters() {
     }
     // A replay of block 5 must not see the ids of that block or of later ones.
     assert_eq!(
-        [1999, 2000, 3600].map(|number| is_id_used(&index, number, 5)),
+        [1999, 2000, 3600].map(|number| is_id_used(&index, number, Height(5))),
         [true, false, false].map(Some)
     );
     assert_eq!(
-        [3600, 4000, 4400].map(|number| is_id_used(&index, number, 11)),
+        [3600, 4000, 4400].map(|number| is_id_used(&index, number, Height(11))),
         [true, true, false].map(Some)
     );
 }
@@ -213,9 +233,12 @@ fn finds_ids_through_resident_and_stored_filters() {
 fn a_lost_filter_bit_never_makes_a_used_id_look_unused() {
     for id_count in [100, 1000] {
         let directory = tempfile::tempdir().unwrap();
-        let open_index = || SequenceIndex::open(directory.path().to_owned(), 2).unwrap();
+        let open_index = || SequenceIndex::open(directory.path().to_owned(), Height(2)).unwrap();
         open_index()
-            .add_run(1..=1, create_id_entries(1, 0..id_count))
+            .add_run(
+                Height(1)..=Height(1),
+                create_id_entries(Height(1), 0..id_count),
+            )
             .unwrap();
         let path = &list_paths(directory.path())[0];
         let mut bytes = fs::read(path).unwrap();
@@ -223,28 +246,33 @@ fn a_lost_filter_bit_never_makes_a_used_id_look_unused() {
         fs::write(path, bytes).unwrap();
 
         let index = open_index();
-        assert_eq!(is_id_used(&index, 7, 2), None);
-        assert_eq!(index.find_gap(), Some(1..=1));
+        assert_eq!(is_id_used(&index, 7, Height(2)), None);
+        assert_eq!(index.find_gap(), Some(Height(1)..=Height(1)));
         index
-            .add_run(1..=1, create_id_entries(1, 0..id_count))
+            .add_run(
+                Height(1)..=Height(1),
+                create_id_entries(Height(1), 0..id_count),
+            )
             .unwrap();
-        assert_eq!(is_id_used(&index, 7, 2), Some(true));
+        assert_eq!(is_id_used(&index, 7, Height(2)), Some(true));
     }
 }
 
 #[test]
 fn a_gap_around_the_replayed_height_shrinks_to_the_executed_blocks() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SequenceIndex::open(directory.path().to_owned(), 10).unwrap();
-    index.add_run(1..=2, Vec::new()).unwrap();
-    index.add_run(8..=9, create_id_entries(8, 0..1)).unwrap();
-    assert_eq!(is_id_used(&index, 0, 3), Some(false));
-    assert_eq!(is_id_used(&index, 0, 5), None);
-    assert_eq!(index.find_gap(), Some(3..=4));
-    index.add_run(3..=4, Vec::new()).unwrap();
-    index.insert_block(5, &create_id_entries(5, 1..2));
+    let index = SequenceIndex::open(directory.path().to_owned(), Height(10)).unwrap();
+    index.add_run(Height(1)..=Height(2), Vec::new()).unwrap();
+    index
+        .add_run(Height(8)..=Height(9), create_id_entries(Height(8), 0..1))
+        .unwrap();
+    assert_eq!(is_id_used(&index, 0, Height(3)), Some(false));
+    assert_eq!(is_id_used(&index, 0, Height(5)), None);
+    assert_eq!(index.find_gap(), Some(Height(3)..=Height(4)));
+    index.add_run(Height(3)..=Height(4), Vec::new()).unwrap();
+    index.insert_block(Height(5), &create_id_entries(Height(5), 1..2));
     assert_eq!(
-        [0, 1].map(|number| is_id_used(&index, number, 6)),
+        [0, 1].map(|number| is_id_used(&index, number, Height(6))),
         [Some(false), Some(true)]
     );
 }
@@ -261,13 +289,13 @@ proptest! {
         rows in prop::collection::vec([generate_integer(), generate_integer(), generate_integer(), generate_integer()], 0..3000),
     ) {
         let entries = rows.iter().map(|&[high, low, height, ordinal]| {
-            (Key { high, low }, Position { height, ordinal: ordinal as u32 })
+            (Key { high, low }, Position { height: Height(height), ordinal: ordinal as u32 })
         });
         let expected: BTreeMap<_, _> = entries.clone().step_by(2).collect();
         let directory = tempfile::tempdir().unwrap();
-        let index = SequenceIndex::open(directory.path().to_owned(), 2).unwrap();
+        let index = SequenceIndex::open(directory.path().to_owned(), Height(2)).unwrap();
         let inserted = expected.iter().map(|(&key, &position)| Entry { key, position });
-        index.add_run(1..=1, inserted.collect()).unwrap();
+        index.add_run(Height(1)..=Height(1), inserted.collect()).unwrap();
         for (key, _) in entries {
             prop_assert_eq!(index.find_position(key).unwrap(), expected.get(&key).copied().map_or(Lookup::Absent, Lookup::Found));
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::thread;
 
-use vatrena_types::{IdDigest, Transaction};
+use vatrena_types::{Height, IdDigest, Transaction};
 
 use super::{Contents, IndexError, Key, SequenceIndex, Table, remove_file, run::Run};
 
@@ -16,7 +16,7 @@ impl SequenceIndex {
     pub fn find_used_ids<'a>(
         &self,
         transactions: impl IntoIterator<Item = &'a Transaction>,
-        height: u64,
+        height: Height,
     ) -> Result<Option<Vec<IdDigest>>, IndexError> {
         let digests = transactions
             .into_iter()
@@ -51,7 +51,7 @@ impl SequenceIndex {
 fn search_runs(
     runs: &[Arc<Run>],
     digests: &[IdDigest],
-    height: u64,
+    height: Height,
 ) -> Vec<Result<Vec<IdDigest>, IndexError>> {
     let needs_thread =
         |run: &&Arc<Run>| run.has_stored_filter() && digests.len() >= MIN_PARALLEL_ID_COUNT;
@@ -75,12 +75,12 @@ fn search_runs(
 
 impl Contents {
     /// Tells whether the runs and the tables cover every height below `height`.
-    fn covers_heights_below(&self, height: u64) -> bool {
+    fn covers_heights_below(&self, height: Height) -> bool {
         let first_table_height = self.frozen.as_deref().unwrap_or(&self.active).first_height;
-        let mut first_uncovered = 1;
+        let mut first_uncovered = Height(1);
         for heights in self.runs.iter().map(|run| run.get_heights()) {
             if *heights.start() == first_uncovered {
-                first_uncovered = heights.end() + 1;
+                first_uncovered = *heights.end() + 1;
             }
         }
         first_uncovered >= height.min(first_table_height)
@@ -89,7 +89,7 @@ impl Contents {
 
 /// A gap is rebuilt only from executed blocks. If execution, which is at `height`, waits for a gap that
 /// reaches beyond that, this hands the later heights back to the active table.
-fn discard_runs_ahead(contents: &mut Contents, height: u64) -> Result<(), IndexError> {
+fn discard_runs_ahead(contents: &mut Contents, height: Height) -> Result<(), IndexError> {
     if contents.find_gap().is_none_or(|gap| *gap.end() < height) {
         return Ok(());
     }
@@ -98,8 +98,8 @@ fn discard_runs_ahead(contents: &mut Contents, height: u64) -> Result<(), IndexE
     let covered_height = contents
         .runs
         .last()
-        .map_or(0, |run| *run.get_heights().end());
-    contents.active = Table::new(height.max(covered_height + 1));
+        .map_or(Height(0), |run| *run.get_heights().end());
+    contents.active = Table::new(height.max(Height(u64::from(covered_height + 1))));
     discarded
         .iter()
         .try_for_each(|run| remove_file(run.get_path()))

@@ -6,7 +6,7 @@ use vatrena_storage::{
     list_sealed_segments,
 };
 use vatrena_types::testing::TestNetwork;
-use vatrena_types::{Batch, Digest};
+use vatrena_types::{Batch, Digest, Height, ValidatorIndex};
 
 use crate::{damage_derived_files, flip_byte, get_segment_path};
 
@@ -43,8 +43,10 @@ fn write_store(directory: &Path) -> Vec<Location> {
         if id.height <= ORDERED_HEIGHT {
             writer.mark_ordered(id.lane, id.height, location);
         }
-        if (id.lane, id.height) == (1, ORDERED_HEIGHT + 1) {
-            writer.write_checkpoint(5, &[ORDERED_HEIGHT; 2]).unwrap();
+        if (id.lane, id.height) == (ValidatorIndex(1), ORDERED_HEIGHT + 1) {
+            writer
+                .write_checkpoint(Height(5), &[ORDERED_HEIGHT; 2])
+                .unwrap();
         }
     }
     writer.sync_batches().unwrap();
@@ -56,7 +58,7 @@ fn corrupt_record(directory: &Path, location: Location) {
     flip_byte(&path, u64::from(location.position.offset) + 100);
 }
 
-fn list_pending(recovered: &Recovered) -> Vec<(u16, u64)> {
+fn list_pending(recovered: &Recovered) -> Vec<(ValidatorIndex, u64)> {
     recovered
         .pending
         .iter()
@@ -84,14 +86,27 @@ fn restart_recovers_the_checkpoint_and_the_tail() {
         let (mut writer, reader, recovered) = open_store(directory.path());
         assert_eq!(
             (recovered.assembled_height, &recovered.lane_heights[..]),
-            (5, &[8, 8][..])
+            (Height(5), &[8, 8][..])
         );
-        assert_eq!(list_pending(&recovered), [(0, 9), (1, 9), (0, 10), (1, 10)]);
+        assert_eq!(
+            list_pending(&recovered),
+            [
+                (ValidatorIndex(0), 9),
+                (ValidatorIndex(1), 9),
+                (ValidatorIndex(0), 10),
+                (ValidatorIndex(1), 10)
+            ]
+        );
         assert_ordered_batches(&reader);
         for (lane, height) in [(0, 0), (2, 1), (0, u64::MAX)] {
-            assert_eq!(reader.read_ordered(lane, height).unwrap(), None);
+            assert_eq!(
+                reader.read_ordered(ValidatorIndex(lane), height).unwrap(),
+                None
+            );
         }
-        writer.write_checkpoint(5, &recovered.lane_heights).unwrap();
+        writer
+            .write_checkpoint(Height(5), &recovered.lane_heights)
+            .unwrap();
     }
 }
 
@@ -102,13 +117,27 @@ fn corrupt_batch_is_never_served_and_its_repair_is_durable() {
     corrupt_record(directory.path(), locations[0]);
     corrupt_record(directory.path(), locations[16]);
     let (mut writer, reader, recovered) = open_store(directory.path());
-    assert_eq!(list_pending(&recovered), [(1, 9), (0, 10), (1, 10)]);
-    assert!(reader.read_ordered(0, 1).unwrap_err().is_corruption());
+    assert_eq!(
+        list_pending(&recovered),
+        [
+            (ValidatorIndex(1), 9),
+            (ValidatorIndex(0), 10),
+            (ValidatorIndex(1), 10)
+        ]
+    );
+    assert!(
+        reader
+            .read_ordered(ValidatorIndex(0), 1)
+            .unwrap_err()
+            .is_corruption()
+    );
 
     let location = writer.append_batch(&create_batches()[0]).unwrap();
-    writer.mark_ordered(0, 1, location);
+    writer.mark_ordered(ValidatorIndex(0), 1, location);
     assert_ordered_batches(&reader);
-    writer.write_checkpoint(5, &recovered.lane_heights).unwrap();
+    writer
+        .write_checkpoint(Height(5), &recovered.lane_heights)
+        .unwrap();
     drop(writer);
     assert_ordered_batches(&open_store(directory.path()).1);
 }
@@ -119,8 +148,13 @@ fn corrupt_index_entry_is_reported_as_corruption() {
     write_store(directory.path());
     flip_byte(&directory.path().join("0000000000.index"), 3 * 20 + 5);
     let (_writer, reader, _) = open_store(directory.path());
-    assert!(reader.read_ordered(0, 3).unwrap_err().is_corruption());
-    assert!(reader.read_ordered(0, 4).unwrap().is_some());
+    assert!(
+        reader
+            .read_ordered(ValidatorIndex(0), 3)
+            .unwrap_err()
+            .is_corruption()
+    );
+    assert!(reader.read_ordered(ValidatorIndex(0), 4).unwrap().is_some());
 }
 
 #[test]
@@ -131,7 +165,7 @@ fn lost_index_or_checkpoint_makes_every_batch_pending() {
             let (_writer, reader, recovered) = open_store(directory);
             assert_eq!(
                 (recovered.assembled_height, recovered.pending.len() as u64),
-                (0, BATCH_COUNT)
+                (Height(0), BATCH_COUNT)
             );
             for ((_, location), batch) in recovered.pending.iter().zip(create_batches()) {
                 assert_eq!(&reader.read_batch(*location).unwrap(), batch.get_bytes());
@@ -145,7 +179,7 @@ fn failed_checkpoint_stops_the_writer() {
     let directory = tempfile::tempdir().unwrap();
     let (mut writer, ..) = open_store(directory.path());
     fs::create_dir(directory.path().join("checkpoint")).unwrap();
-    writer.write_checkpoint(0, &[0, 0]).unwrap();
+    writer.write_checkpoint(Height(0), &[0, 0]).unwrap();
     let error = (0..30_000)
         .find_map(|_| {
             std::thread::sleep(std::time::Duration::from_millis(1));
@@ -171,7 +205,14 @@ fn read_only_store_excludes_writers_and_keeps_a_torn_tail() {
     let path = get_segment_path(&directory.path().join("segments"), last.position.segment);
     let contents = fs::read(&path).unwrap();
     let (reader, recovered) = BatchStore::open_read_only(directory.path(), 2).unwrap();
-    assert_eq!(list_pending(&recovered), [(0, 9), (1, 9), (0, 10)]);
+    assert_eq!(
+        list_pending(&recovered),
+        [
+            (ValidatorIndex(0), 9),
+            (ValidatorIndex(1), 9),
+            (ValidatorIndex(0), 10)
+        ]
+    );
     assert_ordered_batches(&reader);
     assert_eq!(fs::read(&path).unwrap(), contents);
     assert!(matches!(
@@ -216,7 +257,9 @@ fn archived_segments_stay_readable_while_the_archive_is_present() {
     drop(writer);
 
     fs::rename(&archive, archive_root.path().join("unmounted")).unwrap();
-    let result = open_store(directory.path()).1.read_ordered(0, 1);
+    let result = open_store(directory.path())
+        .1
+        .read_ordered(ValidatorIndex(0), 1);
     assert!(matches!(
         result,
         Err(StorageError::ArchiveUnavailable { .. })

@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use vatrena_storage::{BlockStore, StorageError};
 use vatrena_types::testing::{TestNetwork, extend_block};
-use vatrena_types::{BlockFields, BlockHeader, CommitVote, FinalizedBlock};
+use vatrena_types::{BlockFields, BlockHeader, CommitVote, FinalizedBlock, Height};
 
 use crate::{damage_derived_files, flip_byte, get_segment_path};
 
@@ -59,10 +59,13 @@ fn blocks_in_any_order_and_a_later_certificate_survive_a_restart() {
 
     let store = BlockStore::open(directory.path()).unwrap();
     assert_eq!(
-        (store.get_contiguous_height(), store.get_block(2).unwrap()),
-        (1, None)
+        (
+            store.get_contiguous_height(),
+            store.get_block(Height(2)).unwrap()
+        ),
+        (Height(1), None)
     );
-    assert_eq!(store.get_block(4).unwrap(), Some(certified));
+    assert_eq!(store.get_block(Height(4)).unwrap(), Some(certified));
     store.put_block(&blocks[1]).unwrap();
     assert_eq!(store.get_contiguous_height(), 4);
 }
@@ -83,9 +86,12 @@ fn conflicting_block_is_refused() {
     });
     assert!(matches!(
         result,
-        Err(StorageError::ConflictingBlock { height: 1, .. })
+        Err(StorageError::ConflictingBlock {
+            height: Height(1),
+            ..
+        })
     ));
-    assert_eq!(store.get_block(1).unwrap(), Some(block));
+    assert_eq!(store.get_block(Height(1)).unwrap(), Some(block));
 }
 
 #[test]
@@ -94,8 +100,8 @@ fn corrupt_block_is_listed_until_it_is_stored_again() {
     write_store(directory.path());
     flip_byte(&get_segment_path(&directory.path().join("segments"), 0), 60);
     let store = BlockStore::open(directory.path()).unwrap();
-    assert!(store.get_block(1).unwrap_err().is_corruption());
-    assert_eq!(store.get_corrupt_heights(), [1].into());
+    assert!(store.get_block(Height(1)).unwrap_err().is_corruption());
+    assert_eq!(store.get_corrupt_heights(), [Height(1)].into());
     assert!(store.put_block(&create_blocks(1)[0]).unwrap());
     assert!(store.get_corrupt_heights().is_empty());
     drop(store);

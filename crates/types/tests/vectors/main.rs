@@ -12,10 +12,10 @@ use vatrena_types::merkle::{self, MerkleTree};
 use vatrena_types::testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account};
 use vatrena_types::{
     Account, AccountProof, AccountStatus, Batch, BlockHeader, CommitProof, CommitReceipt,
-    CommitVote, Digest, LegacyCommitRule, Operation, Outcome, Parameters, PublicKey, Receipt,
-    ResultCertificate, ResultHeader, Role, SequenceSet, SettlementProof, SettlementReceipt,
-    Signature, Signer, StateHeader, Transaction, TransactionBody, Vote, encode, hash_batch_results,
-    hash_result,
+    CommitVote, Digest, Height, LegacyCommitRule, Operation, Outcome, Parameters, PublicKey,
+    Receipt, ResultCertificate, ResultHeader, Role, SequenceSet, SettlementProof,
+    SettlementReceipt, Signature, Signer, StateHeader, Transaction, TransactionBody,
+    ValidatorIndex, Vote, encode, hash_batch_results, hash_result,
 };
 
 const VECTORS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test-vectors");
@@ -298,7 +298,7 @@ fn prove_outcome(
     let batches =
         MerkleTree::new([results.get_root(), Digest::ZERO].map(|root| hash_batch_results(&root)));
     let header = ResultHeader {
-        height: 7,
+        height: Height(7),
         block_hash: Digest([7; 32]),
         timestamp_ms: 1_700_000_000_000,
         results_root: batches.get_root(),
@@ -366,7 +366,7 @@ fn create_receipt_vectors(network: &TestNetwork) -> Vec<Value> {
             "too many signatures",
             change_certificate(&|certificate| {
                 let signature = network.signers[3].sign_statement(&certificate.statement);
-                certificate.signatures.push((3, signature));
+                certificate.signatures.push((ValidatorIndex(3), signature));
             }),
             false,
         ),
@@ -384,7 +384,7 @@ fn create_receipt_vectors(network: &TestNetwork) -> Vec<Value> {
         ),
         (
             "unknown signer",
-            change_certificate(&|certificate| certificate.signatures[2].0 = 4),
+            change_certificate(&|certificate| certificate.signatures[2].0 = ValidatorIndex(4)),
             false,
         ),
         (
@@ -414,7 +414,7 @@ fn create_account_vectors(network: &TestNetwork) -> Vec<Value> {
     let account = Account {
         id: parse_account("alice"),
         role: Role::Customer {
-            member: 1,
+            member: ValidatorIndex(1),
             currency: get_euro(),
         },
         key: derive_key("alice").get_public_key(),
@@ -450,7 +450,7 @@ fn create_account_vectors(network: &TestNetwork) -> Vec<Value> {
 fn prove_account(network: &TestNetwork, account: Account) -> AccountProof {
     let tree = MerkleTree::new([Digest::ZERO, Digest([1; 32]), account.hash_leaf()]);
     let certificate = Arc::new(network.certify_statement(StateHeader {
-        height: 7,
+        height: Height(7),
         block_hash: Digest([7; 32]),
         timestamp_ms: 1_700_000_000_000,
         accounts_root: tree.get_root(),

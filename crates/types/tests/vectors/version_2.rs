@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
     Account, AccountStatus, Directory, MemberRecord, Operation, Outcome, PaymentDetails, Receipt,
-    Role, SequenceSet, Transaction, TransactionBody, encode,
+    Role, SequenceSet, Transaction, TransactionBody, ValidatorIndex, encode,
 };
 
 use crate::{check_vectors, create_network, prove_account, prove_outcome};
@@ -45,7 +45,7 @@ pub fn create_directory() -> Directory {
 
 fn create_details() -> PaymentDetails {
     PaymentDetails {
-        member: 1,
+        member: ValidatorIndex(1),
         uetr: Some("8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap()),
         reference: Some("TX-1".parse().unwrap()),
         debtor_agent: Some("BANKAAAAXXX".parse().unwrap()),
@@ -63,7 +63,9 @@ fn create_details() -> PaymentDetails {
 fn create_member_account() -> Account {
     Account {
         id: parse_account("member-0"),
-        role: Role::Member { member: 0 },
+        role: Role::Member {
+            member: ValidatorIndex(0),
+        },
         key: derive_key("member-0").get_public_key(),
         balance: 0,
         credit_limit: 0,

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use vatrena_consensus::{Message, Phase};
 use vatrena_node::get_unix_time_ms;
 use vatrena_types::{
-    Batch, BatchId, Committee, Parameters, Signature, Signer, Statement, Transaction,
+    Batch, BatchId, Committee, Height, Parameters, Signature, Signer, Statement, Transaction,
     ValidatorIndex, ValidatorSet,
 };
 
@@ -56,7 +56,7 @@ impl Coalition {
     }
 
     pub fn get_own_index(&self) -> ValidatorIndex {
-        self.identity.validator as ValidatorIndex
+        ValidatorIndex::from_usize(self.identity.validator)
     }
 
     pub fn get_committee(&self) -> &Committee {
@@ -80,11 +80,11 @@ impl Coalition {
         self.identity.node.get().map_or(0, |node| node.view.get())
     }
 
-    pub fn get_finalized_height(&self) -> u64 {
+    pub fn get_finalized_height(&self) -> Height {
         self.identity
             .node
             .get()
-            .map_or(0, |node| node.finalized_height.get())
+            .map_or(Height(0), |node| Height(node.finalized_height.get()))
     }
 
     pub fn get_leader(&self) -> ValidatorIndex {
@@ -101,7 +101,7 @@ impl Coalition {
     }
 
     pub fn is_member(&self, peer: usize) -> bool {
-        self.members.contains(peer as ValidatorIndex)
+        self.members.contains(ValidatorIndex::from_usize(peer))
     }
 
     /// Returns whether `peer` is in the half of the outsiders that is shown the second of two

@@ -98,7 +98,7 @@ impl Strategy<ControlMessage> for Complaints {
                 .find(|(_, collector)| collector.get_statement() == attestation)
             && let Some(certificate) = collector.add_signature(
                 outbox.coalition.get_committee(),
-                peer as ValidatorIndex,
+                ValidatorIndex::from_usize(peer),
                 *signature,
             )
         {

@@ -91,7 +91,7 @@ fn collect_signature<T: Statement + Clone>(
     peer: usize,
     signature: Signature,
 ) -> Option<Arc<Certificate<T>>> {
-    let mut signatures = vec![(peer as ValidatorIndex, signature)];
+    let mut signatures = vec![(ValidatorIndex::from_usize(peer), signature)];
     if collector.get_senders().is_empty() {
         signatures.extend(coalition.sign_jointly(collector.get_statement()));
     }

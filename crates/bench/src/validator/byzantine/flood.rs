@@ -11,7 +11,9 @@ use vatrena_consensus::{Blame, Message, Poll, get_message_limit};
 use vatrena_lanes::BatchRange;
 use vatrena_node::get_unix_time_ms;
 use vatrena_replica::header_sync::message::{Message as ChainMessage, Query, Request};
-use vatrena_types::{BatchId, BlockHeader, Digest, Signature, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchId, BlockHeader, Digest, Height, Signature, SignedBatchHeader, ValidatorIndex,
+};
 
 use super::filter::{Disposition, Outbox, Strategy};
 use super::wire::{BulkMessage, ControlMessage, LanesMessage, wrap_payload};
@@ -67,7 +69,7 @@ impl Strategy<ControlMessage> for ControlFlood {
         let mut messages = vec![
             Message::StateRequest { nonce },
             Message::CommitRequest {
-                finalized_height: 0,
+                finalized_height: Height(0),
             },
             Message::HeaderRequest(
                 self.header
@@ -151,8 +153,8 @@ impl Strategy<BulkMessage> for BulkFlood {
             // Far from the ids of the honest node's own requests.
             id: u64::MAX - self.burst_count,
             query: Query::Range {
-                first_height: 1,
-                last_height: u64::MAX,
+                first_height: Height(1),
+                last_height: Height::MAX,
             },
         };
         outbox.send_lie(

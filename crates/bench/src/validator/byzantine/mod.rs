@@ -31,7 +31,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, RwLock};
 use vatrena_node::Hooks;
 use vatrena_node::status::Status;
-use vatrena_types::{Committee, Genesis, Parameters, ValidatorSet};
+use vatrena_types::{Committee, Genesis, Parameters, ValidatorIndex, ValidatorSet};
 
 use self::coalition::Coalition;
 use self::filter::{Strategy, StrategyFilter};
@@ -110,6 +110,7 @@ impl Adversary {
                 let members: ValidatorSet = (faults.iter())
                     .filter(|fault| fault.behavior == Some(behavior))
                     .flat_map(|fault| fault.validators.iter().flatten().map(|&index| index as u16))
+                    .map(ValidatorIndex)
                     .collect();
                 (behavior, members)
             });

@@ -61,7 +61,7 @@ impl Bursts {
             outbox.send_lie("resignations", others, Message::Blame { view, signature });
         }
         // Each signature is well-formed, so that only a full check finds it invalid.
-        let signers = 0..coalition.get_committee().get_quorum() as ValidatorIndex;
+        let signers = ValidatorIndex::iter_below(coalition.get_committee().get_quorum());
         let certificate = Certificate {
             statement: Blame { view: view + 1 },
             signatures: signers.map(|signer| (signer, signature)).collect(),
@@ -136,9 +136,11 @@ fn flood_handshakes(coalition: &Coalition, target: usize, burst_at: Instant) {
     let committee = coalition.get_committee();
     let get_key = |index| committee.get_key(index).expect("a member of the committee");
     // The validator with the highest index may dial all others, and its key is public.
-    let dialer = committee.get_size() as ValidatorIndex - 1;
+    let dialer = ValidatorIndex::from_usize(committee.get_size() - 1);
     let preface = encode_dialer_preface(Plane::Control, committee.get_chain_id(), get_key(dialer));
-    let config = Arc::new(tls::build_client_config(get_key(target as ValidatorIndex)));
+    let config = Arc::new(tls::build_client_config(get_key(
+        ValidatorIndex::from_usize(target),
+    )));
     let mut hello = Vec::new();
     let mut session = rustls::ClientConnection::new(config, tls::get_server_name())
         .expect("a valid configuration");

@@ -59,7 +59,11 @@ impl Strategy<ControlMessage> for LaneStarvation {
             }
             Message::Complaint(complaint) if coalition.is_leading() => {
                 let (lane, age) = (
-                    complaint.poll.candidates.first().map_or(0, |tip| tip.lane),
+                    complaint
+                        .poll
+                        .candidates
+                        .first()
+                        .map_or(ValidatorIndex(0), |tip| tip.lane),
                     coalition.get_age(),
                 );
                 if self

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use vatrena_consensus::{Equivocation, MIN_HOP_ALLOWANCE, Message, SignedProposal};
 use vatrena_network::{FilterOutput, FrameFilter};
-use vatrena_types::{BlockFields, BlockHeader, Proposal, Signer, ValidatorIndex, Vote};
+use vatrena_types::{BlockFields, BlockHeader, Height, Proposal, Signer, ValidatorIndex, Vote};
 
 use super::wire::WireMessage;
 use super::*;
@@ -47,7 +47,7 @@ impl LeaderFixture {
     fn build_proposal(&self) -> Message {
         let parent = BlockHeader::create_genesis(self.coalition.get_committee());
         let header = BlockHeader::new(BlockFields {
-            height: 1,
+            height: Height(1),
             parent: parent.get_hash(),
             timestamp_ms: 1,
             ..BlockFields::clone(&parent)
@@ -115,7 +115,7 @@ fn equivocating_leader_certifies_a_rival_with_the_victims_votes() {
         let identity = &fixture.adversary.identity;
         let key = derive_key(identity.seed, Stream::ValidatorKey, victim);
         let signer = Signer::new(identity.committee.clone(), key).unwrap();
-        assert_eq!(signer.get_index(), victim as ValidatorIndex);
+        assert_eq!(signer.get_index(), ValidatorIndex::from_usize(victim));
         let (block, signature) = (second.block, signer.sign_statement(&Vote(second.block)));
         sent = fixture.receive_message(victim, Message::Vote { block, signature });
     }

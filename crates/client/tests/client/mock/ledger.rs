@@ -5,11 +5,13 @@ use std::{
     sync::Arc,
 };
 
+use vatrena_client::NodeIndex;
 use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
     Account, AccountId, AccountProof, Batch, BlockFields, BlockHeader, CommitProof, CommitVote,
-    Digest, FinalizedBlock, Outcome, ResultCertificate, ResultHeader, Role, SettlementProof,
-    StateHeader, Transaction, ValidatorIndex, encode, hash_batch_results, hash_result,
+    Digest, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
+    SettlementProof, StateHeader, Transaction, ValidatorIndex, encode, hash_batch_results,
+    hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
@@ -51,7 +53,7 @@ impl MockLedger {
         }
     }
 
-    pub fn append_transaction(&mut self, lane: ValidatorIndex, transaction: Transaction) -> Commit {
+    pub fn append_transaction(&mut self, lane: NodeIndex, transaction: Transaction) -> Commit {
         self.append_block(BTreeMap::from([(lane, vec![transaction])]))
             .remove(&lane)
             .unwrap()
@@ -61,8 +63,8 @@ impl MockLedger {
     /// Orders one batch per lane, and returns each transaction's commit.
     pub fn append_block(
         &mut self,
-        lanes: BTreeMap<ValidatorIndex, Vec<Transaction>>,
-    ) -> BTreeMap<ValidatorIndex, Vec<Commit>> {
+        lanes: BTreeMap<NodeIndex, Vec<Transaction>>,
+    ) -> BTreeMap<NodeIndex, Vec<Commit>> {
         let genesis_header = BlockHeader::create_genesis(&self.network.committee);
         let parent = self
             .blocks
@@ -78,7 +80,7 @@ impl MockLedger {
                 Batch::seal_transactions(signer, tip.height + 1, tip.tip, transactions),
             )
         };
-        let batches: BTreeMap<ValidatorIndex, Batch> = lanes.into_iter().map(seal_batch).collect();
+        let batches: BTreeMap<NodeIndex, Batch> = lanes.into_iter().map(seal_batch).collect();
         let header = extend_block(
             parent,
             &batches.values().map(Batch::get_id).collect::<Vec<_>>(),
@@ -92,7 +94,7 @@ impl MockLedger {
             header.build_lane_tree(),
             bytes::Bytes::from(encode(&certificate)),
         );
-        let prove_batch = |(lane, batch): (&ValidatorIndex, &Batch)| {
+        let prove_batch = |(lane, batch): (&NodeIndex, &Batch)| {
             let tree = batch.build_tree();
             let prove_transaction = |index| {
                 let proof = CommitProof {
@@ -117,7 +119,7 @@ impl MockLedger {
         let commits = batches.iter().map(prove_batch).collect();
         let batches = header
             .iter_batches()
-            .map(|(lane, _)| batches[&lane].clone())
+            .map(|(lane, _)| batches[&u16::from(lane)].clone())
             .collect();
         self.execute_block(
             FinalizedBlock {
@@ -211,7 +213,7 @@ impl MockLedger {
         let account = Account {
             id: parse_account(ACCOUNT_NAME),
             role: Role::Customer {
-                member: 0,
+                member: ValidatorIndex(0),
                 currency: get_euro(),
             },
             key: derive_key(ACCOUNT_NAME).get_public_key(),
@@ -222,7 +224,7 @@ impl MockLedger {
         };
         let tree = MerkleTree::new([account.hash_leaf()]);
         let header = StateHeader {
-            height,
+            height: Height(height),
             block_hash: Digest::ZERO,
             timestamp_ms: self.get_timestamp_ms(height),
             accounts_root: tree.get_root(),

@@ -28,12 +28,12 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use validator::MockValidator;
 use vatrena_client::{
-    Client, ClientGroup, ClientOptions,
+    Client, ClientGroup, ClientOptions, NodeIndex,
     proto::{RefusalCause, ledger_server::LedgerServer},
 };
 use vatrena_network::tls::{Identity, build_server_config};
 use vatrena_types::{
-    Transaction, ValidatorIndex,
+    Transaction,
     testing::{TestNetwork, derive_key},
 };
 
@@ -150,7 +150,7 @@ impl MockNetwork {
     /// Finalizes the payments with sequences 1 to `count`, without a client.
     pub fn append_payments(&self, count: u64) {
         for sequence in 1..=count {
-            let lane = (sequence % self.behaviors.len() as u64) as ValidatorIndex;
+            let lane = (sequence % self.behaviors.len() as u64) as NodeIndex;
             self.ledger
                 .lock()
                 .append_transaction(lane, self.sign_payment(sequence));

@@ -12,8 +12,8 @@ use tokio::{
     sync::oneshot,
     time::{Instant, interval, sleep},
 };
-use vatrena_client::proto::Commit;
-use vatrena_types::{Transaction, ValidatorIndex};
+use vatrena_client::{NodeIndex, proto::Commit};
+use vatrena_types::Transaction;
 
 use super::ledger::MockLedger;
 
@@ -24,7 +24,7 @@ const DISSEMINATION_DELAY_MS: Range<u64> = 50..110;
 const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(800);
 const FINALITY_DELAY: Duration = Duration::from_millis(25);
 
-type PendingLanes = BTreeMap<ValidatorIndex, (Vec<Transaction>, Vec<oneshot::Sender<Commit>>)>;
+type PendingLanes = BTreeMap<NodeIndex, (Vec<Transaction>, Vec<oneshot::Sender<Commit>>)>;
 
 pub struct Pipeline {
     ledger: Arc<Mutex<MockLedger>>,
@@ -82,11 +82,7 @@ impl Pipeline {
         })
     }
 
-    pub async fn commit_transaction(
-        &self,
-        lane: ValidatorIndex,
-        transaction: Transaction,
-    ) -> Commit {
+    pub async fn commit_transaction(&self, lane: NodeIndex, transaction: Transaction) -> Commit {
         if self.pending_lanes.lock().is_none() {
             return self.ledger.lock().append_transaction(lane, transaction);
         }

@@ -16,17 +16,18 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
 };
-use vatrena_types::{Transaction, ValidatorIndex, encode};
+use vatrena_types::{Transaction, encode};
 
 use super::{
     Behavior,
     ledger::{ACCOUNT_NAME, MockLedger, get_unix_time_ms},
     pipeline::{Pipeline, SETTLEMENT_DELAY},
 };
+use vatrena_client::NodeIndex;
 
 #[derive(Clone)]
 pub struct MockValidator {
-    pub index: ValidatorIndex,
+    pub index: NodeIndex,
     pub ledger: Arc<Mutex<MockLedger>>,
     pub behavior: Arc<Mutex<Behavior>>,
     pub pipeline: Arc<Pipeline>,

@@ -96,7 +96,7 @@ impl Cluster {
                 token,
                 records,
             } => {
-                let validator = &mut self.validators[usize::from(target)];
+                let validator = &mut self.validators[target];
                 if validator.instance == instance && validator.machine.is_some() {
                     validator.synced_records = records;
                     self.apply_input(target, Input::Synced(token));
@@ -109,7 +109,7 @@ impl Cluster {
                     .filter(|lane| self.active_lanes.contains(lane))
                     .collect::<Vec<_>>()
                 {
-                    let batch_times = &mut self.validators[usize::from(lane)].batch_times;
+                    let batch_times = &mut self.validators[lane].batch_times;
                     batch_times.push(self.now);
                     let batch = get_batch_id(lane, batch_times.len() as u64);
                     for &holder in &running {
@@ -147,7 +147,7 @@ impl Cluster {
     pub fn apply_input(&mut self, index: ValidatorIndex, input: Input) {
         let mut now = self.get_time();
         now.wall_ms += self.get_validator(index).clock_offset_ms;
-        let Some(machine) = &mut self.validators[usize::from(index)].machine else {
+        let Some(machine) = &mut self.validators[index].machine else {
             return;
         };
         machine.handle_input(now, input);
@@ -157,7 +157,7 @@ impl Cluster {
     }
 
     fn execute_action(&mut self, index: ValidatorIndex, action: Action) {
-        let validator = &mut self.validators[usize::from(index)];
+        let validator = &mut self.validators[index];
         let reencode_record =
             |record: &WalRecord| WalRecord::decode_record(&record.encode_record()).unwrap();
         match action {
@@ -233,13 +233,13 @@ impl Cluster {
     fn store_block(&mut self, index: ValidatorIndex, header: BlockHeader) {
         let hash = *self.chain.entry(header.height).or_insert(header.get_hash());
         assert_eq!(hash, header.get_hash(), "fork at height {}", header.height);
-        let validator = &mut self.validators[usize::from(index)];
+        let validator = &mut self.validators[index];
         assert!(
             header.height > validator.emitted_height,
             "height {} does not ascend",
             header.height
         );
-        let lane_height = header.lanes[usize::from(index)].height as usize;
+        let lane_height = header.lanes[index].height as usize;
         let created = validator
             .batch_times
             .get(validator.latencies.len()..lane_height)

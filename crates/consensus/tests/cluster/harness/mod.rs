@@ -16,7 +16,7 @@ use vatrena_consensus::{
     BlameReason, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, WalRecord,
 };
 use vatrena_types::{
-    BatchId, BlockHeader, Committee, Digest, Signer, ValidatorIndex,
+    BatchId, BlockHeader, Committee, Digest, Height, Signer, ValidatorIndex,
     testing::{TestNetwork, derive_key},
 };
 
@@ -43,9 +43,9 @@ pub struct Validator {
     pub sync_delay: Duration,
     written_records: Vec<WalRecord>,
     pub synced_records: Vec<WalRecord>,
-    pub stored_blocks: BTreeMap<u64, BlockHeader>,
-    contiguous_height: u64,
-    emitted_height: u64,
+    pub stored_blocks: BTreeMap<Height, BlockHeader>,
+    contiguous_height: Height,
+    emitted_height: Height,
     pub recovered_headers: Vec<BlockHeader>,
     pub events: Vec<Event>,
     /// The creation time of each own batch.
@@ -65,12 +65,12 @@ pub struct Cluster {
     pub bulk_jitter: Duration,
     pub filter: Filter,
     /// The block stores report no progress beyond this height.
-    pub stored_height_limit: u64,
+    pub stored_height_limit: Height,
     /// The validators that create a batch every 20 ms.
     pub active_lanes: Vec<ValidatorIndex>,
     pub validators: Vec<Validator>,
     /// The hash of every block that any validator has finalized.
-    pub chain: BTreeMap<u64, Digest>,
+    pub chain: BTreeMap<Height, Digest>,
     queue: BTreeMap<(Duration, u64), Scheduled>,
     sequence: u64,
     /// Per open directed link, its connection number and the arrival time of its last message.
@@ -113,7 +113,7 @@ impl Cluster {
             bulk_delay: milliseconds(10),
             bulk_jitter: Duration::ZERO,
             filter: Box::new(|_, _, _| Some(Duration::ZERO)),
-            stored_height_limit: u64::MAX,
+            stored_height_limit: Height::MAX,
             active_lanes: Vec::new(),
             validators: (0..validator_count).map(|_| Validator::default()).collect(),
             chain: BTreeMap::new(),
@@ -146,7 +146,7 @@ impl Cluster {
     }
 
     pub fn get_validator(&self, index: ValidatorIndex) -> &Validator {
-        &self.validators[usize::from(index)]
+        &self.validators[index]
     }
 
     pub fn get_status(&self, index: ValidatorIndex) -> ConsensusStatus {
@@ -198,11 +198,11 @@ impl Cluster {
         for &index in indexes {
             let now = self.get_time();
             self.sequence += 1;
-            let validator = &mut self.validators[usize::from(index)];
+            let validator = &mut self.validators[index];
             validator.instance = self.sequence;
             validator.written_records = validator.synced_records.clone();
-            validator.emitted_height = 0;
-            let signer = self.signers[usize::from(index)].clone();
+            validator.emitted_height = Height(0);
+            let signer = self.signers[index].clone();
             let records = validator.synced_records.clone();
             validator.machine = Some(Consensus::new(
                 self.config,
@@ -221,7 +221,7 @@ impl Cluster {
                 index,
                 Input::LogStored {
                     contiguous_height,
-                    emitted_height: 0,
+                    emitted_height: Height(0),
                 },
             );
             for peer in self.list_running() {
@@ -230,9 +230,7 @@ impl Cluster {
                 }
             }
             for lane in self.list_validators() {
-                let stored_height = stored_lanes
-                    .as_ref()
-                    .map_or(0, |lanes| lanes[usize::from(lane)].height);
+                let stored_height = stored_lanes.as_ref().map_or(0, |lanes| lanes[lane].height);
                 for height in stored_height + 1..=self.get_validator(lane).batch_times.len() as u64
                 {
                     self.schedule_input(
@@ -248,7 +246,7 @@ impl Cluster {
     /// Cuts the validators' power: their connections close, and unsynced records are lost.
     pub fn kill_validators(&mut self, indexes: &[ValidatorIndex]) {
         for &index in indexes {
-            self.validators[usize::from(index)].machine = None;
+            self.validators[index].machine = None;
         }
         for &index in indexes {
             for peer in self.list_validators() {
@@ -258,8 +256,8 @@ impl Cluster {
     }
 
     /// Drops the blocks above `height` from the block store of a stopped validator.
-    pub fn truncate_block_store(&mut self, index: ValidatorIndex, height: u64) {
-        let validator = &mut self.validators[usize::from(index)];
+    pub fn truncate_block_store(&mut self, index: ValidatorIndex, height: Height) {
+        let validator = &mut self.validators[index];
         validator.stored_blocks.split_off(&(height + 1));
         validator.contiguous_height = validator.contiguous_height.min(height);
     }
@@ -346,7 +344,7 @@ impl Cluster {
             .into_iter()
             .filter(|lane| self.active_lanes.contains(lane));
         let maxima = lanes.map(|lane| {
-            let latencies = &self.get_validator(lane).latencies[counts[usize::from(lane)]..];
+            let latencies = &self.get_validator(lane).latencies[counts[lane]..];
             *latencies
                 .iter()
                 .max()

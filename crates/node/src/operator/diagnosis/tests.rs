@@ -1,5 +1,7 @@
 //! Attribution at sizes and in combinations that `crates/cli/tests/monitoring` cannot afford.
 
+use vatrena_types::ValidatorIndex;
+
 use super::*;
 use crate::{
     control::{ControlLinkReport, ControlReport, Phase},
@@ -21,7 +23,7 @@ pub(in crate::operator) fn create_report(validator_count: usize) -> StatusReport
         ..ControlLinkReport::default()
     };
     StatusReport {
-        own_index: Some(0),
+        own_index: Some(ValidatorIndex(0)),
         delta_ms: 50,
         max_clock_skew_ms: 1_000,
         quorum: validator_count / 2 + 1,
@@ -69,7 +71,7 @@ fn tolerance_of_64_validators_is_reported_from_half_and_counts_each_once() {
         (1..=down_count).for_each(|index| disconnect_peer(&mut report, index));
         (62..64).for_each(|index| report.members[index].recent_delay_us = Some(80_000));
         report.evidence.push(EvidenceReport {
-            validator: 63,
+            validator: ValidatorIndex(63),
             file_name: String::new(),
         });
         diagnose_status(&mut report);

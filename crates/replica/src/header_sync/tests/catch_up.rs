@@ -1,6 +1,8 @@
 use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
-use vatrena_types::{Digest, FinalizedBlock, decode, encode, testing::TestNetwork};
+use vatrena_types::{
+    Digest, FinalizedBlock, Height, PeerIndex, decode, encode, testing::TestNetwork,
+};
 
 use super::{MemoryStore, create_chain, find_block, forge_block};
 use crate::{
@@ -44,7 +46,7 @@ impl Behavior {
             Self::Forging => blocks
                 .iter_mut()
                 .for_each(|block| *block = forge_block(block, block.header.height)),
-            Self::FalseTip => blocks = vec![forge_block(&CHAIN[4], 1 << 40)],
+            Self::FalseTip => blocks = vec![forge_block(&CHAIN[4], Height(1 << 40))],
             Self::Stripping => blocks.iter_mut().for_each(|block| block.certificate = None),
         }
         (Duration::ZERO, blocks)
@@ -60,7 +62,7 @@ pub(super) struct Simulation<'a> {
     responses: BTreeMap<(Duration, usize, u64), Vec<u8>>,
     now: Duration,
     request_count: usize,
-    header_requests: Vec<(u64, Digest)>,
+    header_requests: Vec<(Height, Digest)>,
     pub evidence: Option<Box<ForkEvidence>>,
 }
 
@@ -100,7 +102,7 @@ impl<'a> Simulation<'a> {
             evidence: None,
         };
         for peer in 0..behaviors.len() {
-            simulation.handle_input(ChainInput::Peer(PeerEvent::Connected(peer)));
+            simulation.handle_input(ChainInput::Peer(PeerEvent::Connected(PeerIndex(peer))));
         }
         simulation
     }
@@ -122,7 +124,10 @@ impl<'a> Simulation<'a> {
                 blocks: blocks.into(),
             }
             .encode();
-            self.handle_input(ChainInput::Peer(PeerEvent::Message(peer, payload)));
+            self.handle_input(ChainInput::Peer(PeerEvent::Message(
+                PeerIndex(peer),
+                payload,
+            )));
         }
         self.machine.handle_timers(self.now, &self.store);
         while let Some(action) = self.machine.poll_action() {
@@ -133,7 +138,9 @@ impl<'a> Simulation<'a> {
                         panic!("expected a request")
                     };
                     self.request_count += 1;
-                    self.peers[peer].1.handle_request(self.now, 0, request);
+                    self.peers[peer]
+                        .1
+                        .handle_request(self.now, PeerIndex(0), request);
                 }
                 Action::Control(ControlInput::RequestHeader { height, hash }) => {
                     self.header_requests.push((height, hash))
@@ -144,7 +151,7 @@ impl<'a> Simulation<'a> {
         }
         for (peer, (behavior, server)) in self.peers.iter_mut().enumerate() {
             for (_, response) in
-                server.poll_responses(self.now, self.chain.len() as u64, |height| {
+                server.poll_responses(self.now, Height(self.chain.len() as u64), |height| {
                     find_block(self.chain, height)
                 })
             {
@@ -159,7 +166,7 @@ impl<'a> Simulation<'a> {
     }
 
     /// Runs until the store holds blocks 1 to `height` intact, and returns the virtual time taken.
-    fn run_until_height(&mut self, height: u64) -> Duration {
+    fn run_until_height(&mut self, height: Height) -> Duration {
         let start = self.now;
         while self.store.get_contiguous_height() < height
             || !self.store.get_corrupt_heights().is_empty()
@@ -171,7 +178,7 @@ impl<'a> Simulation<'a> {
             );
             self.run_tick();
         }
-        for block in &self.chain[..height as usize] {
+        for block in &self.chain[..height.0 as usize] {
             assert_eq!(
                 self.store.get_block(block.header.height).unwrap().header,
                 block.header
@@ -184,7 +191,7 @@ impl<'a> Simulation<'a> {
 fn measure_catch_up(behaviors: &[Behavior]) -> Duration {
     let mut simulation = Simulation::new(MemoryStore::default(), &CHAIN, behaviors, false);
     simulation.store.put_block(CHAIN.last().unwrap()).unwrap();
-    let duration = simulation.run_until_height(BLOCK_COUNT);
+    let duration = simulation.run_until_height(Height(BLOCK_COUNT));
     println!(
         "{:?}: {duration:?}, {} requests",
         behaviors[0], simulation.request_count
@@ -209,14 +216,14 @@ fn thirty_one_byzantine_peers_at_most_triple_the_catch_up_time() {
 fn follower_ignores_a_false_tip_and_resumes_after_a_restart() {
     let behaviors = [Behavior::FalseTip, Behavior::Silent, Behavior::Honest];
     let mut simulation = Simulation::new(MemoryStore::default(), &CHAIN, &behaviors, true);
-    simulation.run_until_height(BLOCK_COUNT / 2);
+    simulation.run_until_height(Height(BLOCK_COUNT / 2));
     assert_eq!(
         simulation.store.get_heights().get_highest_height(),
         BLOCK_COUNT
     );
 
     let mut simulation = Simulation::new(simulation.store, &CHAIN, &behaviors, true);
-    simulation.run_until_height(BLOCK_COUNT);
+    simulation.run_until_height(Height(BLOCK_COUNT));
     assert!((simulation.request_count as u64) < BLOCK_COUNT / CHUNK_LENGTH * 2 / 3);
 }
 
@@ -228,7 +235,7 @@ fn validator_without_consensus_progress_fetches_the_tail() {
         &[Behavior::Empty, Behavior::Honest],
         false,
     )
-    .run_until_height(50);
+    .run_until_height(Height(50));
 }
 
 #[test]
@@ -241,16 +248,16 @@ fn uncertified_run_longer_than_the_window_is_fetched_from_its_top() {
         false,
     );
     simulation.store.put_block(&chain[299]).unwrap();
-    simulation.run_until_height(300);
+    simulation.run_until_height(Height(300));
 }
 
 #[test]
 fn corrupt_records_are_fetched_again() {
     let mut store = MemoryStore::new(&CHAIN);
-    (50..150).for_each(|height| store.corrupt_block(height));
+    (50..150).for_each(|height| store.corrupt_block(Height(height)));
     let mut simulation =
         Simulation::new(store, &CHAIN, &[Behavior::Forging, Behavior::Honest], false);
-    simulation.run_until_height(BLOCK_COUNT);
+    simulation.run_until_height(Height(BLOCK_COUNT));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vatrena_ledger::create_result_header;
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitVote, Digest, FinalizedBlock, testing::extend_block,
+    BlockFields, BlockHeader, CommitVote, Digest, FinalizedBlock, Height, testing::extend_block,
 };
 
 use super::{
@@ -18,14 +18,14 @@ use crate::{
 };
 
 /// The first height at which the two chains differ.
-const FORK_HEIGHT: u64 = 12;
+const FORK_HEIGHT: Height = Height(12);
 
 /// Returns two chains of 100 blocks, each with a certificate at every fifth height.
 fn create_chains() -> [Vec<FinalizedBlock>; 2] {
     let own = create_chain(&NETWORK, 100, |height| height % 5 == 0);
     let first_rival = BlockHeader::new(BlockFields {
         view: 7,
-        ..BlockFields::clone(&own[FORK_HEIGHT as usize - 1].header)
+        ..BlockFields::clone(&own[FORK_HEIGHT.0 as usize - 1].header)
     });
     let rivals = std::iter::successors(Some(first_rival), |parent| Some(extend_block(parent, &[])))
         .map(|header| FinalizedBlock {
@@ -33,7 +33,7 @@ fn create_chains() -> [Vec<FinalizedBlock>; 2] {
                 .then(|| Arc::new(NETWORK.certify_statement(CommitVote(header.get_ref())))),
             header,
         });
-    let other = own[..FORK_HEIGHT as usize - 1]
+    let other = own[..FORK_HEIGHT.0 as usize - 1]
         .iter()
         .cloned()
         .chain(rivals)
@@ -53,7 +53,7 @@ fn assert_halts(mut simulation: Simulation, chains: &[Vec<FinalizedBlock>; 2]) {
     let mut hashes = evidence.verify_evidence(&NETWORK.committee).unwrap();
     let mut expected = chains
         .each_ref()
-        .map(|chain| chain[evidence.height as usize - 1].header.get_hash());
+        .map(|chain| chain[evidence.height.0 as usize - 1].header.get_hash());
     hashes.sort();
     expected.sort();
     assert_eq!(hashes, expected);
@@ -69,7 +69,7 @@ fn assert_halts(mut simulation: Simulation, chains: &[Vec<FinalizedBlock>; 2]) {
 fn certificate_for_a_height_long_finalized_halts_the_node_only_if_it_is_valid_and_different() {
     let chains @ [own, other] = &create_chains();
     let mut simulation = Simulation::new(MemoryStore::new(own), own, &[], false);
-    for harmless in [own[14].clone(), forge_block(&own[14], 15)] {
+    for harmless in [own[14].clone(), forge_block(&own[14], Height(15))] {
         simulation.handle_input(ChainInput::CheckCertificate(harmless.certificate.unwrap()));
     }
     run_ticks(&mut simulation);
@@ -152,6 +152,9 @@ fn violation_above_the_stored_chain_has_both_certificates_in_its_evidence() {
         headers: Vec::new(),
         certificate: other[19].certificate.clone().unwrap(),
     };
-    simulation.handle_input(ChainInput::SafetyViolation { height: 20, proof });
+    simulation.handle_input(ChainInput::SafetyViolation {
+        height: Height(20),
+        proof,
+    });
     assert_halts(simulation, chains);
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitVote, FinalizedBlock, HeightSet,
+    BlockFields, BlockHeader, CommitVote, FinalizedBlock, Height, HeightSet,
     testing::{TestNetwork, extend_block},
 };
 
@@ -20,9 +20,9 @@ use super::HeaderStore;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryStore {
-    blocks: BTreeMap<u64, FinalizedBlock>,
+    blocks: BTreeMap<Height, FinalizedBlock>,
     heights: HeightSet,
-    corrupt_heights: BTreeSet<u64>,
+    corrupt_heights: BTreeSet<Height>,
 }
 
 impl MemoryStore {
@@ -34,7 +34,7 @@ impl MemoryStore {
         store
     }
 
-    fn corrupt_block(&mut self, height: u64) {
+    fn corrupt_block(&mut self, height: Height) {
         self.blocks.remove(&height);
         self.corrupt_heights.insert(height);
     }
@@ -43,7 +43,7 @@ impl MemoryStore {
 impl HeaderStore for MemoryStore {
     type Error = Infallible;
 
-    fn get_block(&self, height: u64) -> Option<FinalizedBlock> {
+    fn get_block(&self, height: Height) -> Option<FinalizedBlock> {
         self.blocks.get(&height).cloned()
     }
 
@@ -51,11 +51,11 @@ impl HeaderStore for MemoryStore {
         self.heights.clone()
     }
 
-    fn get_contiguous_height(&self) -> u64 {
+    fn get_contiguous_height(&self) -> Height {
         self.heights.get_contiguous_height()
     }
 
-    fn get_corrupt_heights(&self) -> BTreeSet<u64> {
+    fn get_corrupt_heights(&self) -> BTreeSet<Height> {
         self.corrupt_heights.clone()
     }
 
@@ -78,7 +78,7 @@ impl HeaderStore for MemoryStore {
 fn create_chain(
     network: &TestNetwork,
     block_count: usize,
-    is_certified: impl Fn(u64) -> bool,
+    is_certified: impl Fn(Height) -> bool,
 ) -> Vec<FinalizedBlock> {
     let genesis = BlockHeader::create_genesis(&network.committee);
     let headers = std::iter::successors(Some(genesis), |parent| Some(extend_block(parent, &[])));
@@ -94,14 +94,14 @@ fn create_chain(
         .collect()
 }
 
-fn find_block(chain: &[FinalizedBlock], height: u64) -> Option<FinalizedBlock> {
+fn find_block(chain: &[FinalizedBlock], height: Height) -> Option<FinalizedBlock> {
     chain
-        .get(usize::try_from(height.checked_sub(1)?).ok()?)
+        .get(usize::try_from(height.0.checked_sub(1)?).ok()?)
         .cloned()
 }
 
 /// Returns another header at `height`, with the original's signatures on a statement about it.
-fn forge_block(block: &FinalizedBlock, height: u64) -> FinalizedBlock {
+fn forge_block(block: &FinalizedBlock, height: Height) -> FinalizedBlock {
     let header = BlockHeader::new(BlockFields {
         view: 99,
         height,

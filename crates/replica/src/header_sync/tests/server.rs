@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use vatrena_types::{FinalizedBlock, decode, testing::TestNetwork};
+use vatrena_types::{FinalizedBlock, Height, PeerIndex, decode, testing::TestNetwork};
 
 use super::{create_chain, find_block};
 use crate::header_sync::{
@@ -31,27 +31,32 @@ fn tail_waits_for_a_certified_block_with_a_body() {
     let mut server = Server::new(4);
     let request = Request {
         id: 1,
-        query: Query::Tail { after_height: 2 },
+        query: Query::Tail {
+            after_height: Height(2),
+        },
     };
-    server.handle_request(start, 0, request);
-    assert_eq!(poll_heights(&mut server, 0, 3), None);
-    assert_eq!(poll_heights(&mut server, 10, 5), Some(vec![3, 4]));
-    server.handle_request(start, 0, request);
+    server.handle_request(start, PeerIndex(0), request);
+    assert_eq!(poll_heights(&mut server, 0, Height(3)), None);
     assert_eq!(
-        poll_heights(&mut server, 20, 40),
-        Some(vec![37, 38, 39, 40])
+        poll_heights(&mut server, 10, Height(5)),
+        Some([3, 4].map(Height).to_vec())
+    );
+    server.handle_request(start, PeerIndex(0), request);
+    assert_eq!(
+        poll_heights(&mut server, 20, Height(40)),
+        Some([37, 38, 39, 40].map(Height).to_vec())
     );
     server.handle_request(
         start,
-        0,
+        PeerIndex(0),
         Request {
             id: 2,
             query: Query::Tail {
-                after_height: u64::MAX,
+                after_height: Height::MAX,
             },
         },
     );
-    assert_eq!(poll_heights(&mut server, 30, 40), None);
-    assert_eq!(poll_heights(&mut server, 2000, 40), Some(vec![]));
+    assert_eq!(poll_heights(&mut server, 30, Height(40)), None);
+    assert_eq!(poll_heights(&mut server, 2000, Height(40)), Some(vec![]));
     assert!(!server.has_requests());
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use vatrena_types::{CertificateError, FinalizedBlock, encode, testing::TestNetwork};
+use vatrena_types::{CertificateError, FinalizedBlock, Height, encode, testing::TestNetwork};
 
 use super::{create_chain, forge_block};
 use crate::header_sync::{
@@ -13,14 +13,19 @@ fn list_proven(
     network: &TestNetwork,
     blocks: &[FinalizedBlock],
     stored: &[FinalizedBlock],
-) -> Result<Vec<u64>, ResponseError> {
+) -> Result<Vec<Height>, ResponseError> {
     let get_stored = |height| {
         stored
             .iter()
             .find(|block| block.header.height == height)
             .cloned()
     };
-    let proven = verify_response(&network.committee, 1..=100, &encode(blocks), get_stored)?;
+    let proven = verify_response(
+        &network.committee,
+        Height(1)..=Height(100),
+        &encode(blocks),
+        get_stored,
+    )?;
     Ok(proven.iter().map(|block| block.header.height).collect())
 }
 
@@ -28,13 +33,19 @@ fn list_proven(
 fn block_is_proven_by_its_certificate_or_by_a_proven_child() {
     let network = TestNetwork::new(4);
     let chain = create_chain(&network, 6, |height| height % 3 == 0);
-    assert_eq!(list_proven(&network, &chain[..5], &[]), Ok(vec![3, 2, 1]));
+    assert_eq!(
+        list_proven(&network, &chain[..5], &[]),
+        Ok([3, 2, 1].map(Height).to_vec())
+    );
     assert_eq!(
         list_proven(&network, &chain[..5], &chain[5..]),
-        Ok(vec![5, 4, 3, 2, 1])
+        Ok([5, 4, 3, 2, 1].map(Height).to_vec())
     );
     let with_hole = [&chain[..1], &chain[2..3]].concat();
-    assert_eq!(list_proven(&network, &with_hole, &[]), Ok(vec![3]));
+    assert_eq!(
+        list_proven(&network, &with_hole, &[]),
+        Ok([3].map(Height).to_vec())
+    );
 }
 
 #[test]
@@ -43,12 +54,12 @@ fn forged_header_with_the_true_certificate_is_no_fork() {
     let chain = create_chain(&network, 3, |_| true);
     let forged = FinalizedBlock {
         certificate: chain[1].certificate.clone(),
-        ..forge_block(&chain[1], 2)
+        ..forge_block(&chain[1], Height(2))
     };
     for stored in [&chain[..], &chain[2..]] {
         assert_eq!(
             list_proven(&network, std::slice::from_ref(&forged), stored),
-            Err(ResponseError::WrongHeader(2))
+            Err(ResponseError::WrongHeader(Height(2)))
         );
     }
 }
@@ -77,29 +88,29 @@ fn each_kind_of_invalid_response_is_named() {
     };
     let cases = [
         (
-            vec![forge_block(&chain[0], 1), chain[1].clone()],
-            ResponseError::WrongHeader(1),
+            vec![forge_block(&chain[0], Height(1)), chain[1].clone()],
+            ResponseError::WrongHeader(Height(1)),
         ),
         (
             vec![chain[1].clone(), chain[0].clone()],
-            ResponseError::UnexpectedHeight(1),
+            ResponseError::UnexpectedHeight(Height(1)),
         ),
         (
-            vec![forge_block(&chain[1], u64::MAX)],
-            ResponseError::UnexpectedHeight(u64::MAX),
+            vec![forge_block(&chain[1], Height::MAX)],
+            ResponseError::UnexpectedHeight(Height::MAX),
         ),
-        (vec![borrowed], ResponseError::ForeignCertificate(2)),
+        (vec![borrowed], ResponseError::ForeignCertificate(Height(2))),
         (
-            vec![forge_block(&chain[1], 90)],
+            vec![forge_block(&chain[1], Height(90))],
             ResponseError::InvalidCertificate {
-                height: 90,
+                height: Height(90),
                 cause: CertificateError::InvalidSignature,
             },
         ),
         (
             vec![short.clone(), chain[2].clone()],
             ResponseError::InvalidCertificate {
-                height: 2,
+                height: Height(2),
                 cause: CertificateError::SignatureCount {
                     actual: 2,
                     expected: 3,
@@ -110,9 +121,12 @@ fn each_kind_of_invalid_response_is_named() {
     for (blocks, expected) in cases {
         assert_eq!(list_proven(&network, &blocks, &[]), Err(expected));
     }
-    let proven = verify_response(&network.committee, 2..=2, &encode(&vec![short]), |height| {
-        (height == 2).then(|| chain[1].clone())
-    });
+    let proven = verify_response(
+        &network.committee,
+        Height(2)..=Height(2),
+        &encode(&vec![short]),
+        |height| (height == 2).then(|| chain[1].clone()),
+    );
     assert_eq!(
         proven,
         Ok(vec![chain[1].clone()]),
@@ -146,7 +160,7 @@ proptest! {
         let mut payload = Message::Response { request_id: 0, blocks: encode(&chain).into() }.encode().to_vec();
         *index.get_mut(&mut payload) ^= mask;
         if let Ok(Message::Response { blocks, .. }) = Message::decode(&payload) {
-            let proven = verify_response(&network.committee, 1..=u64::MAX, &blocks, |_| None).unwrap_or_default();
+            let proven = verify_response(&network.committee, Height(1)..=Height::MAX, &blocks, |_| None).unwrap_or_default();
             prop_assert!(proven.iter().all(|block| chain.contains(block)));
         }
     }

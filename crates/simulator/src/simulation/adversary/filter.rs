@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatrena_consensus::{Message, Phase};
-use vatrena_types::{SignedBatchHeader, ValidatorIndex, ValidatorSet};
+use vatrena_types::{Height, SignedBatchHeader, ValidatorIndex, ValidatorSet};
 
 use crate::simulation::{
     Behavior, LeaderStrategy, Mark, World,
@@ -46,7 +46,7 @@ fn deny_history(message: &Message) -> Message {
         },
         _ => Message::Heartbeat {
             view: 0,
-            finalized_height: 0,
+            finalized_height: Height(0),
             phase,
         },
     }

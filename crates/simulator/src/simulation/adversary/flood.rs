@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use vatrena_consensus::{Blame, Message, Phase};
 use vatrena_types::{
-    Batch, BatchHeader, Certificate, Digest, Signature, SignedBatchHeader, ValidatorIndex,
+    Batch, BatchHeader, Certificate, Digest, Height, Signature, SignedBatchHeader, ValidatorIndex,
     ValidatorSet, encode,
 };
 
@@ -91,7 +91,7 @@ impl World {
         let statement = Blame { view };
         let invalid_certificate = Message::BlameCertificate(Arc::new(Certificate {
             statement,
-            signatures: (0..self.committee.get_quorum() as ValidatorIndex)
+            signatures: ValidatorIndex::iter_below(self.committee.get_quorum())
                 .map(|signer| (signer, self.hosts[0].signer.sign_statement(&statement)))
                 .collect(),
         }));
@@ -132,13 +132,13 @@ impl World {
             2 => Some(Message::StateRequest { nonce: view }),
             3 => Some(Message::HeaderRequest(tip)),
             4 => Some(Message::CommitRequest {
-                finalized_height: 0,
+                finalized_height: Height(0),
             }),
             _ => None,
         };
         message.unwrap_or(Message::Heartbeat {
             view: 0,
-            finalized_height: u64::MAX,
+            finalized_height: Height::MAX,
             phase: Phase::Voting,
         })
     }
@@ -155,7 +155,7 @@ impl World {
                 .take(JUNK_HEADERS_PER_LANE as usize)
             {
                 if self.byzantine.contains(lane) {
-                    let signer = &self.hosts[usize::from(lane)].signer;
+                    let signer = &self.hosts[lane].signer;
                     let batch =
                         Batch::seal_transactions(signer, height, Digest([1; 32]), Vec::new());
                     self.inject_batch(lane, targets, batch.get_bytes());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vatrena_consensus::{Attestation, Message, Poll, SignedAttestation, SignedProposal};
 use vatrena_types::{
-    BatchId, BlockFields, BlockHeader, BlockRef, Digest, LaneEntry, Proposal, Signature,
+    BatchId, BlockFields, BlockHeader, BlockRef, Digest, Height, LaneEntry, Proposal, Signature,
     ValidatorIndex, ValidatorSet, VoteSetting,
 };
 
@@ -135,7 +135,7 @@ impl World {
         self.coverage.add_mark(Mark::RivalBlocksSigned);
         let count = 1 + self.random.draw_index(audience.len() - 1);
         let mut rival = forgery.branches[index].clone();
-        let is_in_group = |&validator: &ValidatorIndex| self.hosts[usize::from(validator)].group;
+        let is_in_group = |&validator: &ValidatorIndex| self.hosts[validator].group;
         rival.audience = audience.iter().filter(is_in_group).collect();
         if rival.audience.is_empty() || rival.audience == audience || self.random.draw_percent(25) {
             rival.audience = self.random.choose_members(audience, count);
@@ -193,7 +193,7 @@ impl World {
         let common_delay = self.draw_edge_delay();
         let echo = Message::Echo {
             proposal,
-            finalized_height: 0,
+            finalized_height: Height(0),
             fast_vote: None,
         };
         for target in branch
@@ -218,7 +218,7 @@ impl World {
     fn sign_header(&mut self, header: &BlockHeader) -> SignedProposal {
         self.transcript.record_header(header);
         let (block, leader) = (header.get_ref(), self.committee.get_leader(header.view));
-        let signature = (self.hosts[usize::from(leader)].signer).sign_statement(&Proposal(block));
+        let signature = (self.hosts[leader].signer).sign_statement(&Proposal(block));
         SignedProposal { block, signature }
     }
 
@@ -370,7 +370,7 @@ impl World {
         let lane = self.random.draw_index(fields.lanes.len());
         let value = match self.random.draw_below(6) {
             0 => &mut fields.round,
-            1 => &mut fields.height,
+            1 => &mut fields.height.0,
             2 => &mut fields.lanes[lane].height,
             3 => return fields.lanes.push(LaneEntry::default()),
             _ => &mut fields.timestamp_ms,

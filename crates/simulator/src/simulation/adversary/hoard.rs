@@ -88,7 +88,7 @@ impl World {
             .chain
             .last()
             .expect("the genesis block is committed");
-        let committed_entry = committed.lanes[usize::from(owner)];
+        let committed_entry = committed.lanes[owner];
         let max_age_ms = self.scenario.parameters.availability_ttl_ms / 2;
         lane.complaints.retain(|&height, complaint| {
             height > committed_entry.height && complaint.poll.timestamp_ms + max_age_ms > now_ms

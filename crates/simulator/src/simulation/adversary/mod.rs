@@ -295,8 +295,7 @@ impl World {
 
     fn inject_blames(&mut self, view: u64, targets: ValidatorSet, delay: Duration) {
         for attacker in self.byzantine.iter() {
-            let signature =
-                (self.hosts[usize::from(attacker)].signer).sign_statement(&Blame { view });
+            let signature = (self.hosts[attacker].signer).sign_statement(&Blame { view });
             self.inject_message(
                 attacker,
                 targets,
@@ -309,7 +308,7 @@ impl World {
     fn attest_at_once(&mut self, owner: ValidatorIndex, attestation: Attestation) {
         for sender in self.byzantine.iter() {
             let message = Message::Attest {
-                signature: (self.hosts[usize::from(sender)].signer).sign_statement(&attestation),
+                signature: (self.hosts[sender].signer).sign_statement(&attestation),
                 attestation: attestation.clone(),
             };
             self.inject_message(

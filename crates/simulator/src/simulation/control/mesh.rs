@@ -76,7 +76,7 @@ impl ControlMesh {
 
     pub fn push_event(&mut self, event: ControlEvent) {
         if let ControlEvent::Disconnected(peer) = event {
-            let state = &mut self.peers[usize::from(peer)];
+            let state = &mut self.peers[peer];
             state.consumed_count += state.unread.drain(..).len() as u64;
             self.take_unwritten_frames(peer);
             self.read_queue.retain(|&queued| queued != peer);
@@ -87,7 +87,7 @@ impl ControlMesh {
 
     /// Puts the frames of one packet into the socket.
     pub fn receive_packet(&mut self, peer: ValidatorIndex, frames: Vec<Bytes>, now: Duration) {
-        let unread = &mut self.peers[usize::from(peer)].unread;
+        let unread = &mut self.peers[peer].unread;
         if unread.is_empty() {
             self.read_queue.push_back(peer);
         }
@@ -104,7 +104,7 @@ impl ControlMesh {
     }
 
     pub(super) fn set_budget(&mut self, peer: ValidatorIndex, budget: ReceiveBudget) {
-        let state = &mut self.peers[usize::from(peer)];
+        let state = &mut self.peers[peer];
         let limit = RateLimit::per_second(budget.bytes_per_second, budget.burst_bytes);
         (state.budget.get_or_insert(RateLimiter::new(limit))).set_limit(state.charged_until, limit);
     }
@@ -122,7 +122,7 @@ impl ControlMesh {
             return Duration::ZERO;
         }
         let write_deadlines =
-            (self.writers.iter()).filter_map(|peer| self.peers[usize::from(peer)].write_deadline);
+            (self.writers.iter()).filter_map(|peer| self.peers[peer].write_deadline);
         let ready_times = self.throttled.iter().map(|&(_, time)| time);
         write_deadlines
             .chain(ready_times)
@@ -157,7 +157,7 @@ impl ControlMesh {
         events: &mut VecDeque<ControlEvent>,
         result: &mut PollResult,
     ) -> usize {
-        let (state, mut turn_bytes) = (&mut self.peers[usize::from(peer)], 0);
+        let (state, mut turn_bytes) = (&mut self.peers[peer], 0);
         while let Some(frame) = state.unread.front() {
             if turn_bytes >= CONTROL_TURN_BUDGET_BYTES {
                 self.read_queue.push_back(peer);
@@ -204,14 +204,13 @@ impl ControlMesh {
         for barrier in &mut self.barriers {
             let targets = barrier.targets.get_or_insert_with(|| {
                 let get_target = |&peer: &ValidatorIndex| {
-                    let state = &self.peers[usize::from(peer)];
+                    let state = &self.peers[peer];
                     (peer, state.consumed_count + state.unread.len() as u64)
                 };
                 self.read_queue.iter().map(get_target).collect()
             });
             targets.retain(|&(peer, target)| {
-                self.peers[usize::from(peer)].consumed_count < target
-                    && self.read_queue.contains(&peer)
+                self.peers[peer].consumed_count < target && self.read_queue.contains(&peer)
             });
         }
         let has_passed =
@@ -223,7 +222,7 @@ impl ControlMesh {
 
     /// Queues `frame` until the first flush at or after `deadline`.
     pub(super) fn queue_frame(&mut self, peer: ValidatorIndex, frame: Bytes, deadline: Duration) {
-        let state = &mut self.peers[usize::from(peer)];
+        let state = &mut self.peers[peer];
         state.unwritten.push(frame);
         state.write_deadline = Some(
             state
@@ -234,14 +233,13 @@ impl ControlMesh {
     }
 
     pub(super) fn list_due_writers(&self, now: Duration) -> ValidatorSet {
-        let is_due =
-            |&peer: &ValidatorIndex| self.peers[usize::from(peer)].write_deadline <= Some(now);
+        let is_due = |&peer: &ValidatorIndex| self.peers[peer].write_deadline <= Some(now);
         self.writers.iter().filter(is_due).collect()
     }
 
     pub(super) fn take_unwritten_frames(&mut self, peer: ValidatorIndex) -> Vec<Bytes> {
         self.writers.remove(peer);
-        let state = &mut self.peers[usize::from(peer)];
+        let state = &mut self.peers[peer];
         state.write_deadline = None;
         std::mem::take(&mut state.unwritten)
     }
@@ -269,9 +267,13 @@ mod tests {
     #[test]
     fn barrier_follows_a_backlog_that_arrived_within_the_budget() {
         let mut mesh = ControlMesh::new(2);
-        mesh.set_budget(1, BUDGET);
+        mesh.set_budget(ValidatorIndex(1), BUDGET);
         for time_ms in 0..1_000 {
-            mesh.receive_packet(1, vec![Bytes::new()], Duration::from_millis(time_ms));
+            mesh.receive_packet(
+                ValidatorIndex(1),
+                vec![Bytes::new()],
+                Duration::from_millis(time_ms),
+            );
         }
         assert_eq!(
             count_frames_before_barrier(&mut mesh, Duration::from_secs(1)),
@@ -282,8 +284,8 @@ mod tests {
     #[test]
     fn barrier_skips_a_peer_that_exceeds_its_budget() {
         let mut mesh = ControlMesh::new(2);
-        mesh.set_budget(1, BUDGET);
-        mesh.receive_packet(1, vec![Bytes::new(); 1_000], Duration::ZERO);
+        mesh.set_budget(ValidatorIndex(1), BUDGET);
+        mesh.receive_packet(ValidatorIndex(1), vec![Bytes::new(); 1_000], Duration::ZERO);
         assert_eq!(count_frames_before_barrier(&mut mesh, Duration::ZERO), 20);
     }
 }
