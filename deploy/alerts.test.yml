@@ -24,3 +24,23 @@ tests:
         exp_samples:
           - { labels: '{alertname="VatrenaDegraded"}', value: 1 }
           - { labels: '{alertname="VatrenaValidatorFaulty"}', value: 1 }
+  - name: an intermittent severe finding raises an alert
+    interval: 15s
+    input_series:
+      - { series: 'vatrena_finding{instance="a", code="tolerance_exceeded"}', values: 2 2 0 2 2 0 2 2 0 2 2 0 2 2 0 2 2 0 }
+      - { series: 'vatrena_finding{instance="a", code="lane_lag"}', values: 3 3 0 3 3 0 3 3 0 3 3 0 3 3 0 3 3 0 }
+    promql_expr_test:
+      - expr: count by (code) (ALERTS{alertstate="firing"})
+        eval_time: 4m15s
+        exp_samples:
+          - { labels: '{code="tolerance_exceeded"}', value: 1 }
+          - { labels: '{code="lane_lag"}', value: 1 }
+  - name: a lasting severe finding raises only its own alert, also after its end
+    interval: 15s
+    input_series:
+      - { series: 'vatrena_finding{instance="a", code="no_quorum"}', values: 0x20 4x20 0x20 }
+    promql_expr_test:
+      - expr: group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[15m]))
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="VatrenaPaymentsStopped"}', value: 1 }

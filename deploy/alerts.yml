@@ -37,9 +37,12 @@ groups:
           summary: "{{ $labels.instance }} sees the fault tolerance or a key at risk: {{ $labels.code }}"
           action: *read_status
 
-      # A finding that is present half of the time counts, so that an intermittent one is not missed.
+      # A finding of any impact that is present half of the time counts, so that one which never lasts
+      # long enough for the rules above is not missed.
       - alert: VatrenaDegraded
-        expr: quantile_over_time(0.5, vatrena_finding[4m]) == 1
+        expr: >
+          quantile_over_time(0.5, vatrena_finding[4m]) >= 1
+          unless on (instance, code) max_over_time(ALERTS{alertstate="firing", severity="critical"}[4m])
         labels: { severity: warning }
         for: 1m
         annotations:
