@@ -79,14 +79,7 @@ fn leader_churn_and_a_hung_control_thread_are_reported() {
         cluster.wait_for_report("validator-0", "a block of a later view", has_progressed);
         assert!(report.view < 30, "no churn is reported");
     }
-    let blame = cluster
-        .read_status("validator-0")
-        .unwrap()
-        .control
-        .unwrap()
-        .last_blame
-        .unwrap();
-    cluster.wait_for_finding("validator-0", Code::LeaderChurn, &[blame.leader.into()]);
+    cluster.wait_for_finding("validator-0", Code::LeaderChurn, &[]);
 
     let hung_thread = HungThread::stop_thread(&cluster.processes["validator-0"], "control");
     cluster.wait_for_finding("validator-0", Code::ControlHung, &[]);

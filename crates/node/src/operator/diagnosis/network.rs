@@ -135,24 +135,14 @@ impl Diagnosis<'_> {
         if count < MIN_CHURN_COUNT {
             return;
         }
-        let parties = self.report.control.iter().filter_map(|control| {
-            let blame = control.last_blame.as_ref()?;
-            Some(Party {
-                name: self.report.members[usize::from(blame.leader)].name.clone(),
-                detail: format!("blamed last, in view {}: {}", blame.view, blame.reason),
-            })
-        });
-        let finding = Finding::new_degraded(
+        // This node's own blames are no evidence: its own stall or clock causes them too.
+        self.add_finding(Finding::new_degraded(
             Code::LeaderChurn,
             format!(
                 "The leader changed {count} times in {} s, and each change delays payments.",
                 VIEW_CHANGE_WINDOW.as_secs()
             ),
-            "Read the reasons in the validators' log lines that say \"blaming the leader\".",
-        );
-        self.add_finding(Finding {
-            parties: parties.collect(),
-            ..finding
-        });
+            "Act on the other findings first. If there are none, compare the reasons in the validators' log lines that say \"blaming the leader\".",
+        ));
     }
 }
