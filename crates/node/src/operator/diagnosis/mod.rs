@@ -14,6 +14,9 @@ use super::{
     report::{MemberReport, StatusReport},
 };
 
+/// If this share of the connected peers is affected at once, the cause is taken to be this node.
+const COMMON_CAUSE_PERCENT: usize = 75;
+
 pub(super) fn diagnose_status(report: &mut StatusReport) {
     let mut diagnosis = Diagnosis { report };
     diagnosis.check_validators();
@@ -80,6 +83,10 @@ impl Diagnosis<'_> {
         parties.sort_by_key(|(magnitude, _)| std::cmp::Reverse(*magnitude));
         parties.into_iter().map(|(_, party)| party).collect()
     }
+}
+
+fn is_common_cause(affected_count: usize, peer_count: usize) -> bool {
+    affected_count > 1 && 100 * affected_count >= COMMON_CAUSE_PERCENT * peer_count
 }
 
 /// Formats a duration with the precision that its size calls for.

@@ -2,7 +2,7 @@
 
 use vatrena_network::BulkShares;
 
-use super::{Diagnosis, format_milliseconds};
+use super::{Diagnosis, format_milliseconds, is_common_cause};
 use crate::operator::{
     finding::{Finding, FindingCode as Code, Party, Verdict},
     report::RECENT_SECONDS,
@@ -68,7 +68,7 @@ impl Diagnosis<'_> {
             ),
             "Check the links to them, and that bulk_mbit_s is the real link rate at both ends.",
         );
-        self.add_about(slow, finding);
+        self.add_bulk_finding(slow, finding);
 
         let Some(control) = &self.report.control else {
             return;
@@ -85,7 +85,7 @@ impl Diagnosis<'_> {
             "These validators are connected on the control port, but not on the bulk port.",
             "Check their bulk_address in the genesis file, and the firewalls at both ends.",
         );
-        self.add_about(absent, finding);
+        self.add_bulk_finding(absent, finding);
         if 2 * percent < BulkShares::default().egress_percent {
             self.add_finding(Finding::new_degraded(
                 Code::BulkBackoff,
@@ -93,6 +93,24 @@ impl Diagnosis<'_> {
                 "Lower bulk_mbit_s to the real rate of this host's link, remove other traffic from it, or add CPU.",
             ));
         }
+    }
+
+    /// Adds `finding` about the bulk links to `peers`. If nearly all are affected, it points to this node.
+    fn add_bulk_finding(&mut self, peers: Vec<Party>, mut finding: Finding) {
+        let connected_count = (self.report.members.iter().enumerate())
+            .filter(|&(index, member)| match &self.report.control {
+                Some(control) => {
+                    !self.report.is_own_index(index) && control.links[index].is_connected
+                }
+                None => member.is_bulk_connected,
+            })
+            .count();
+        if is_common_cause(peers.len(), connected_count) {
+            finding.message +=
+                " Nearly all peers are affected, so the cause is probably at this node.";
+            finding.action = "Check this host's link and firewall, and its bulk_listen and bulk_mbit_s, before you contact these members.".to_owned();
+        }
+        self.add_about(peers, finding);
     }
 
     fn check_misbehavior(&mut self) {

@@ -166,6 +166,24 @@ fn lateness_of_all_peers_is_a_risk_and_leaves_none_timely() {
 }
 
 #[test]
+fn bulk_fault_toward_nearly_all_peers_points_to_this_node() {
+    for (affected_count, is_local) in [(3, false), (5, true)] {
+        for code in [FindingCode::BulkAbsent, FindingCode::SlowBulk] {
+            let mut report = create_report(7);
+            for member in &mut report.members[1..=affected_count] {
+                match code {
+                    FindingCode::BulkAbsent => member.is_bulk_connected = false,
+                    _ => member.bulk_round_trip_us = Some(900_000),
+                }
+            }
+            diagnose_status(&mut report);
+            let action = &report.get_finding(code).unwrap().action;
+            assert_eq!(action.contains("this host's link"), is_local, "{action}");
+        }
+    }
+}
+
+#[test]
 fn halt_is_blamed_on_clocks_only_if_they_can_cause_it() {
     for (indexes, expected) in [(3..4, "no_finality"), (2..4, "no_finality bank-2 bank-3")] {
         let mut report = create_report(4);

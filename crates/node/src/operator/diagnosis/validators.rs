@@ -1,6 +1,6 @@
 //! Which validators count toward f, and how much of the tolerance is left.
 
-use super::{Diagnosis, format_milliseconds};
+use super::{Diagnosis, format_milliseconds, is_common_cause};
 use crate::{
     control::{ControlLinkReport, Phase},
     operator::{
@@ -11,9 +11,7 @@ use crate::{
 
 /// The share of Δ above which a delay is reported, although it is no breach.
 const MARGIN_PERCENT: u64 = 75;
-/// If this share of the connected peers is affected at once, the cause is taken to be this node.
-const COMMON_CAUSE_PERCENT: usize = 75;
-/// Even then, a peer is named if it is this many times slower than the median peer.
+/// Even if the cause is common, a peer is named if it is this many times slower than the median peer.
 const OUTLIER_MULTIPLE: u64 = 2;
 const CLOCK_ACTION: &str = "Check time synchronization, for example with `chronyc tracking`";
 
@@ -139,7 +137,7 @@ impl Diagnosis<'_> {
             .filter(|&&value| value > delta_ms)
             .count();
         let mut excused_ms = 0;
-        if late_count > 1 && 100 * late_count >= COMMON_CAUSE_PERCENT * worst_values_ms.len() {
+        if is_common_cause(late_count, worst_values_ms.len()) {
             let median_ms = worst_values_ms[(worst_values_ms.len() - 1) / 2];
             excused_ms = OUTLIER_MULTIPLE * median_ms;
             // One node cannot tell its own slow link from a slow network, in which safety is lost.
