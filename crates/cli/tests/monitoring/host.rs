@@ -34,6 +34,13 @@ fn disk_faults_are_reported() {
     fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
     cluster.wait_until_healthy();
 
+    let evidence_path = cluster.get_path(NODE).join("data/evidence");
+    _ = fs::remove_dir(&evidence_path);
+    fs::write(&evidence_path, "").unwrap();
+    cluster.wait_for_finding(NODE, Code::DiskUnreadable, &[]);
+    assert_eq!(cluster.fetch_status_code(NODE, "/metrics"), 200);
+    fs::remove_file(&evidence_path).unwrap();
+
     let wal_thread = HungThread::stop_thread(&cluster.processes[NODE], "wal");
     wal_thread.advance_to_sync();
     cluster.wait_for_finding(NODE, Code::NoFinality, &[]);

@@ -68,14 +68,22 @@ impl StatusCollector {
     }
 
     /// Collects and diagnoses the whole status. Reads a few recent block headers from the disk.
-    pub fn collect_report(&self) -> Result<StatusReport> {
+    pub fn collect_report(&self) -> StatusReport {
         let mut report = self.sample_status();
-        self.add_disk_contents(&mut report)?;
+        // A failing disk is a finding, and must not hide the others.
+        let results = [
+            self.add_disk_space(&mut report),
+            self.add_evidence(&mut report),
+            self.add_recent_blocks(&mut report),
+        ];
+        let errors = results.into_iter().filter_map(Result::err);
+        report.disk_errors = errors.map(|error| format!("{error:#}")).collect();
+        report.leader = self.context.committee.get_leader(report.view);
         diagnose_status(&mut report);
-        Ok(report)
+        report
     }
 
-    /// Diagnoses only what is in memory, and so cannot fail.
+    /// Diagnoses only what is in memory.
     pub fn diagnose_memory(&self) -> StatusReport {
         let mut report = self.sample_status();
         diagnose_status(&mut report);
@@ -140,7 +148,7 @@ impl StatusCollector {
         report
     }
 
-    fn add_disk_contents(&self, report: &mut StatusReport) -> Result<()> {
+    fn add_disk_space(&self, report: &mut StatusReport) -> Result<()> {
         let context = &*self.context;
         let data_directory = context.directory.get_data_directory();
         let disk = rustix::fs::statvfs(&data_directory).with_context(|| {
@@ -152,19 +160,27 @@ impl StatusCollector {
             Some(min_free_mib) => DISK_WARNING_MULTIPLE * (min_free_mib << 20),
             None => report.disk_total_bytes / 100 * DISK_WARNING_PERCENT,
         };
-        let evidence_files = evidence::list_files(&context.directory.get_evidence_directory())?;
+        Ok(())
+    }
+
+    fn add_evidence(&self, report: &mut StatusReport) -> Result<()> {
+        let evidence_files =
+            evidence::list_files(&self.context.directory.get_evidence_directory())?;
         report.evidence = (evidence_files.into_iter())
             .map(|(validator, file_name)| EvidenceReport {
                 validator,
                 file_name,
             })
             .collect();
+        Ok(())
+    }
+
+    fn add_recent_blocks(&self, report: &mut StatusReport) -> Result<()> {
         report.recent_blocks = self.list_recent_blocks(report.finalized.height)?;
         if let Some(block) = report.recent_blocks.first() {
             report.view = report.view.max(block.view);
             report.finalized.timestamp_ms = report.finalized.timestamp_ms.max(block.timestamp_ms);
         }
-        report.leader = context.committee.get_leader(report.view);
         Ok(())
     }
 

@@ -93,6 +93,7 @@ declare_enumeration! {
         SlowBulk,
         BulkBackoff,
         SlowDisk,
+        DiskUnreadable,
         DiskSpace,
         ArchiveUnavailable,
         DamagedData,

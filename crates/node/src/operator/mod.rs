@@ -109,22 +109,13 @@ fn serve_file(
     get(async move || (headers, content))
 }
 
-async fn get_status(
-    State(collector): State<Arc<StatusCollector>>,
-) -> HandlerResult<Json<StatusReport>> {
-    let report = collector.collect_report();
-    report
-        .map(Json)
-        .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}\n")))
+async fn get_status(State(collector): State<Arc<StatusCollector>>) -> Json<StatusReport> {
+    Json(collector.collect_report())
 }
 
-async fn get_metrics(collector: State<Arc<StatusCollector>>) -> HandlerResult<Response> {
-    let Json(report) = get_status(collector).await?;
-    Ok((
-        [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
-        metrics::encode_metrics(report),
-    )
-        .into_response())
+async fn get_metrics(State(collector): State<Arc<StatusCollector>>) -> Response {
+    let text = metrics::encode_metrics(collector.collect_report());
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }
 
 /// Fails only if a restart of this process would help.
@@ -139,9 +130,10 @@ async fn get_health(State(collector): State<Arc<StatusCollector>>) -> HandlerRes
 }
 
 /// Fails while payments do not commit and settle through this node.
-async fn get_readiness(collector: State<Arc<StatusCollector>>) -> HandlerResult<&'static str> {
-    let Json(report) = get_status(collector).await?;
-    match report.findings.first() {
+async fn get_readiness(
+    State(collector): State<Arc<StatusCollector>>,
+) -> HandlerResult<&'static str> {
+    match collector.collect_report().findings.first() {
         Some(finding) if !finding.impact.is_ready() => {
             Err((StatusCode::SERVICE_UNAVAILABLE, format!("{finding}\n")))
         }

@@ -73,6 +73,9 @@ pub struct StatusReport {
     pub disk_total_bytes: u64,
     /// The available space below which it is reported.
     pub disk_warning_bytes: u64,
+    /// Why the free space, the evidence files or the recent blocks are missing from this report.
+    #[serde(default)]
+    pub disk_errors: Vec<String>,
     pub unavailable_archives: Vec<Party>,
     #[serde(default)]
     pub scan: crate::scan::ScanReport,

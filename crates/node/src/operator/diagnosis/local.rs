@@ -79,6 +79,14 @@ impl Diagnosis<'_> {
                 "Move data/wal to a disk of its own, or remove other load from this disk.",
             ));
         }
+        if !self.report.disk_errors.is_empty() {
+            let errors = self.report.disk_errors.join("; ");
+            self.add_finding(Finding::new_degraded(
+                Code::DiskUnreadable,
+                format!("A read of this node's data directory failed, so this report is incomplete: {errors}."),
+                "Check the disk, and the owner and the mode of the directory.",
+            ));
+        }
         if self.report.disk_available_bytes < self.report.disk_warning_bytes {
             self.add_finding(Finding::new_degraded(
                 Code::DiskSpace,
