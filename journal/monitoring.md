@@ -54,3 +54,23 @@ come from peers with mesh hooks, and clocks from libfaketime. Alert rules are ev
 The service file was run once under systemd 252 in an emulated Debian 12 machine, booted with `ipv6.disable=1` and with a root-owned
 `lost+found` in the node's directory, following the manual's steps. A node that listened on `[::]` settled a payment, ignored SIGHUP, came back
 after SIGTERM and SIGKILL, and stayed down after `systemctl stop` and after exit status 5.
+
+## A model's review
+
+A model that wrote none of this repeated the twelve cases on real processes (7 validators; 4 for two wrong clocks and 32 for the slowest
+under load; Δ of 100 or 200 ms on a loaded host), and looked at the page at 1,200 and 375 pixels. Each gave the expected verdict. The peer
+that pauses for 2.3 s in every 3.3 s was named in all 150 samples, and the slowest of 32 in all 10. With 300 idle or half-sent requests, and
+with 60 connections that pipelined requests and read nothing, the operator port answered within 0.3 s. By reading: a member's name has only
+letters, digits, `-`, `_` and `.`, and a peer's clock fields cannot overflow. It found four faults, now fixed:
+
+- **`leader_churn` named healthy leaders.** Its party was the leader that this node had blamed last. With two of four clocks wrong, each
+  validator was named in turn, also after the clocks were corrected. A node's own blame is no evidence, so the finding names nobody.
+- **An intermittent severe finding raised no alert.** One that was present for 30 s of every 45 s never outlasted the `for` period of its rule,
+  and the rule for intermittent findings matched only the mildest impact. It now matches every impact that has not raised its own alert.
+- **One failed read of the data directory hid everything.** `/status`, `/metrics` and `/ready` answered 500 on a node that was serving. It is
+  now the finding `disk_unreadable`.
+- **A fault of the own bulk link sent the operator to all other members** (by reading). Only control delays had the rule for a common cause.
+
+Left as they are, all by reading: the operator thread reads the data directory itself, so a read that never returns blocks `/health` too;
+the rate is indexed by the own wall clock, so it shows 0 on a node whose clock is seconds ahead; and a stranger can raise `clients_refused` or
+`api_full`. Observed: `/status` of a follower without a block has the leader of view 0, which the page and the command do not show.
