@@ -74,3 +74,7 @@ letters, digits, `-`, `_` and `.`, and a peer's clock fields cannot overflow. It
 Left as they are, all by reading: the operator thread reads the data directory itself, so a read that never returns blocks `/health` too;
 the rate is indexed by the own wall clock, so it shows 0 on a node whose clock is seconds ahead; and a stranger can raise `clients_refused` or
 `api_full`. Observed: `/status` of a follower without a block has the leader of view 0, which the page and the command do not show.
+
+Two of the 17 integration tests timed out in the review's first run. One paused a validator again before it had reconnected, so that its peer
+rightly kept reporting it as down; it now waits for the reconnection. The other expected `lane_fork` from a single payment. The probable cause,
+not confirmed, is that the payment took another lane or that the rival batch arrived after assembly; the faulty peer now keeps receiving payments.

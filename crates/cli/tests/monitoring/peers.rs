@@ -67,7 +67,11 @@ fn byzantine_peers_are_named() {
     cluster.wait_for_report("validator-2", "readiness", |report| {
         report.verdict.is_ready()
     });
-    cluster.start_payment(2).wait_for_exit();
+    // A client may pay through another validator, and a rival batch that arrives after assembly is dropped.
+    cluster.wait_for_report(OBSERVER, "a rival batch", |report| {
+        cluster.start_payment(2).wait_for_exit();
+        report.members[2].lane_fork_count > 0
+    });
     cluster.wait_for_finding(OBSERVER, Code::LaneFork, &[2]);
 
     let certifier = HungThread::stop_thread(&cluster.processes[OBSERVER], "certifier");

@@ -19,6 +19,8 @@ fn pause_is_charged_to_the_paused_validator_by_itself_and_by_its_peers() {
     let cluster = Cluster::start_healthy(4);
     cluster.pause_node("validator-0", LONG_PAUSE);
     cluster.wait_for_finding("validator-0", Code::OwnStall, &[]);
+    // Until it has reconnected, its report can predate the pause, and its peers see it as down.
+    cluster.wait_for_finding("validator-1", Code::ValidatorStall, &[0]);
     cluster.wait_for_report("validator-0", "timely peers", |report| {
         let max_ms = LONG_PAUSE.as_millis() as u64 / 2;
         for member in &report.members[1..] {
