@@ -76,3 +76,88 @@ a 185 ms poll stage on 64 hosts. It was not: in virtual time with 13 ms links, e
 
 Late answers already reach the next block, so waiting buys bytes, not time. Overlapping polls were not built: they would
 save half of the excess of the poll cycle over `block_interval`, and at 64 lanes the candidates in flight do not fit.
+
+## Three hops instead of six
+
+From here on, every figure is `main` at 150,000/s on 64 virtual machines with 8 cores, none left out, as an unprivileged user, with Δ = 100 ms: commit
+p50 / p99 in ms after the first 5 s of a 12 or 15 s run, one run each. The hosts were slower than when `7790a5d` took 205 / 304, and each cluster was
+different: the most starved host lost 15-30% of its CPU in clusters A to C, and 32-51% in D. Only runs on one cluster compare, and identical runs
+differ by 20 at p50 and 100 at p99. `stall-safety.md` has the protocol. Commit `748a5b1` has the switches of the designs that lost.
+
+### A: the benchmark was the limit
+
+| Variant | p50 / p99 | Proposal to finality, p50 |
+|---|---|---|
+| `7790a5d` | 284 / 736 | 99 |
+| Fast votes, locks and commit votes to everyone (`2517393`) | 256 / 687 | 55 |
+| and acknowledgements wait 30 ms | 231 / 682 | 49 |
+| and no sealing by total wait | 239 / 639 | 46 |
+| and commit votes through the leader | 239 / 804 | 59 |
+
+The tail was the same for all of them, and lay between the validator and the client. Six load hosts each pushed 25,000 payments a second through one
+user-space tunnel, whose thread was 88% busy. Later clusters have 20 or 24 load hosts.
+
+The table also showed that a batch waited 70 ms from its quorum to a proposal, where half an interval and one hop would be 35. A poll had room for 97 candidates,
+and confirmed announcements, which by then are stale, took 64 of them. `db5aa68` removes the owner's forecast: owners announce at sealing, and the leader polls the
+tips around an age that it learns per lane. Polling every batch in flight would have been simpler, but is 10 KB per peer and block.
+
+### B: packets are the bottleneck
+
+| Variant | p50 / p99 | Proposal to finality, p50 |
+|---|---|---|
+| `7790a5d` | 317 / 462 | 116 |
+| Learned ages, acknowledgements wait 30 ms | 236 / 458 | 68 |
+| and a 100 µs time slice for the threads that only pass payments on (kept) | 226 / 346 | 66 |
+| and `SCHED_IDLE` for verification and execution | 227 / 361 | 65 |
+| Learned ages, no sealing by total wait | 231 / 417 | 63 |
+| Learned ages, **no lock broadcast** (unsafe) | 187 / 302 | 56 |
+
+So rule S2 costs about 45 ms at p50 on these hosts, although it adds no hop: it is a third of the control packets and most of their bytes. A control message took 15-17 ms
+at p50, of which the workload adds 3. The learned ages have no run of their own against the forecast on one cluster, so their separate gain is not measured; relative to
+`7790a5d` on the same cluster, p50 went from 53 ms better in A to 81 ms better in B.
+
+### C: fewer packets
+
+Two runs each.
+
+| Variant | All-to-all packets per block; hops | p50 / p99 | Proposal to finality, p50 |
+|---|---|---|---|
+| 35 ms blocks | 3; 3 | 257 / 452, 237 / 426 | 64, 60 |
+| Fast votes through the leader | 2; 4 | 260 / 422, 246 / 354 | 84, 74 |
+| Commit votes through the leader | 2; 4 | 211 / 320, 244 / 776 | 61, 77 |
+| Both | 1; 5 | 260 / 1,066, 268 / 825 | 79, 90 |
+| The lock in the commit vote's packet (unsafe) | 2; 3 | 239 / 362, 206 / 314 | 55, 52 |
+| A poll waits for 3/4 of the answers, not 7/8 | 3; 3 | 224 / 344, 220 / 342 | 58, 60 |
+| **50 ms blocks** | 3; 3 | **204 / 331, 201 / 327** | 35, 34 |
+
+The expectation was that routing through the leader trades one hop for a quieter network. It overloaded the leader instead: two of those runs had 9 and 18 view changes. The
+3/4 rule looks 15-30 ms better, but it was not tried with 50 ms blocks, where the poll is no longer the cycle's limit.
+
+### D: the leader's uplink
+
+`7971b99` stops second certificates for early tips. This cluster was too noisy to price it.
+
+| Variant | p50 / p99 |
+|---|---|
+| 35 ms blocks | 328 / 1,047 |
+| and 10 ms between a proposal and the next poll | 256 / 451 |
+| and the leader sends its clients elsewhere | 257 / 424 |
+| 42 ms blocks | 263 / 560 |
+| 50 ms blocks, two runs | 240 / 372, 256 / 470 |
+| and the leader sends its clients elsewhere | 213 / 365 |
+| and 35 ms batches without sealing by total wait | 259 / 469 |
+| 60 ms blocks | 237 / 423 |
+
+The interval is now 4n/5 ms. On a network where packets are cheap, that costs 8 ms against 35 ms blocks. A leader without clients won both of its comparisons, but the switch
+misreported the leader's delay to move them, which is no design. It needs a "prefer another validator" signal in the API, and is the first thing to try next.
+
+In D's `main-crash`, one of the 33 survivors was late with 38% of its messages, even with no client left: its host could not receive 77 MB/s. That is a 32nd fault, and the
+network carried 103,000 payments a second, with 11,193 unresolved. Its links were untimely, so no one voted on a timer, and leaders were replaced every 1.2 s for nothing. Blame
+timers now wait for timely links.
+
+### The floor on these hosts
+
+At 15 ms a hop: client to validator 8, sealing 10, a quorum holds the batch after 62, half an interval 25, attestation 20, three hops and two syncs 40-48, the receipt 12. That is
+about 180 ms at p50 before any tail, so 130 / 200 needs cheaper hops rather than fewer. Each validator's tunnel carries an estimated 14,000 client packets a second beside 4,000 control
+and 3,000 bulk packets, each with its acknowledgement. Not tried: a proposal encoded as a bitmap over its poll, control messages over UDP, and forwarding a complaint only when it
+is not ordered at once (complaints amplify a congested leader's load 63 times).
