@@ -243,6 +243,8 @@ impl Consensus {
         self.finality.tip = tip.clone();
 
         if tip.view == self.view.number {
+            // The block may have been committed before its proposal arrived.
+            self.observe_proposal(&tip);
             self.view.forget_rounds(tip.round + 1);
         }
         self.headers.prune_headers(tip.height);
