@@ -77,10 +77,13 @@ fn each_kind_of_file_is_repaired_in_a_running_node() {
     };
     let get_path = |name| cluster.get_path(format!("{NODE}/data/{name}"));
     let archived = cluster.list_files("archive");
+    // A repair also stores the later batches of that block and lane again, so the later segment is
+    // damaged first. Otherwise it might hold nothing that is still in use.
+    assert_repaired(DataKind::Batch, &|| fs::remove_file(&archived[1]).unwrap());
+    wait_for_clean_pass(&cluster);
     assert_repaired(DataKind::Batch, &|| {
         overwrite_range(&archived[0], 300_000, 1)
     });
-    assert_repaired(DataKind::Batch, &|| fs::remove_file(&archived[1]).unwrap());
     let run_path = &cluster.list_files("validator-0/data/sequence-index")[0];
     assert_repaired(DataKind::SequenceIndex, &|| overwrite_range(run_path, 8, 8));
     // Repairing a checkpoint also writes that store's index.
