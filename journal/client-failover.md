@@ -45,3 +45,22 @@ causes the demotion.
 - Absence has no proof, so "not found" costs f + 1 calls. A state tree ordered by name would fix that for accounts.
 - A validator that is slower than the rest by half a typical latency loses its clients. That balances load, but it also makes a
   benchmark with one hot member less skewed than its file says; the report's `displaced` counter shows by how much.
+
+## Hedges that win can still overload the network
+
+`main-byzantine` on 64 hosts collapsed to a p99 of 8.6 s at `cf18771`. The 34 honest validators carry all clients, near the limit of those hosts. Runs of 20 s on one
+cluster, one each, commit p50 / p99 in ms after 5 s:
+
+| Variant | p50 / p99 | Longest wait | Hedges, of 3 million payments |
+|---|---|---|---|
+| `7790a5d` | 1,201 / 4,192 | 7,635 | 272,000 |
+| Every win is refunded twice | 1,308 / 5,423 | 13,602 | 992,000 |
+| and lanes' windows release 85% of the link, not 36% | 1,576 / 6,304 | 14,533 | 1,145,000 |
+| and history is served at 2%, not 15% | 1,291 / 5,620 | 14,150 | 979,000 |
+| Every win is refunded, and 3/8 healthy counts as overload again | 1,121 / 4,215 | 9,994 | 670,000 |
+| No win is refunded | 406 / 1,162 | 27,750 | 157,000 |
+| The same at 100,000 payments a second | 239 / 624 | 5,235 | 64,000 |
+
+The first guess was the new windows, and it was wrong. The budget assumed that a hedge under overload loses. With uneven queues half of them win, so the budget grew without
+bound and added a third to the load. No refund at all starves the requests that were censored at the onset. Refunds are now limited to half a second of traffic per ten seconds, and a
+request older than a second may overdraw the budget. `docs/performance.md` has the result.

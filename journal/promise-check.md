@@ -70,3 +70,16 @@ defects were also put into real runs:
 - The lies are the ten behaviors of `vatrena-bench`, and the faults are timed at random. Attacks on a timer's edge are the
   simulator's job.
 - No run was long enough to flush a full table of the sequence index (400,000 entries), or had more than 7 validators.
+
+## After the new ordering protocol
+
+A model that wrote none of the code ran the campaign on release binaries. 46 of 47 scenarios passed.
+
+| Commit | Seeds | Passed | Transactions |
+|---|---|---|---|
+| `60a6a0b` | 1 | 13 of 13 | 251,691 |
+| `1909aa8` | 2 and 3 | 26 of 26 | 484,305 |
+| `294bfbb`, beside 4,000 payments a second | 4 | 7 of 8 | 1,005,757 |
+
+The failure is **open**: `tools/promise-check/run damaged-files:7 --seeds 4 --background-rate 4000`, seen once, violates P5's recovery time, with no wrong answer. A validator that lost its
+results segment repairs one record per round trip, so 1,108 records took 35 s. Requesting runs of records should fix it, and needs a new version of the execution messages.

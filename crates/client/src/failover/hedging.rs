@@ -25,9 +25,16 @@ const GRACE_MARGIN: Duration = Duration::from_millis(15);
 /// Rate and burst of the hedges that need no evidence.
 const SPECULATIVE_HEDGE_LIMIT: RateLimit = RateLimit::per_second(20, 32);
 /// Each completed request pays for this many hedges of overtaken ones. A hedge that wins is refunded
-/// twice, so the budget limits only those that add load for nothing, as they do under overload.
+/// twice, so that the copies grow quickly when validators fail.
 const HEDGES_PER_COMPLETION: f64 = 0.05;
 const HEDGES_PER_WIN: f64 = 2.0;
+/// Under overload many hedges win too, and their refunds would add a third to the load. So the wins of
+/// the last ten seconds are refunded up to this much traffic, or else the fixed count. That covers the
+/// time until a failed validator is demoted. See `journal/client-failover.md`.
+const BURST_TRAFFIC: Duration = Duration::from_millis(500);
+const MIN_BURST_COUNT: f64 = 1_024.0;
+/// A request this old may overdraw the hedges by one burst, so that younger ones do not starve it.
+const PRIORITY_AGE: Duration = Duration::from_secs(1);
 /// Unused hedges decay by this factor per sample interval, leaving a reserve of 0.5 s of traffic.
 const EARNED_HEDGE_DECAY: f64 = 0.99;
 /// Under overload every copy takes capacity from another payment, and uneven queues make many
@@ -80,6 +87,8 @@ pub(crate) struct HedgePolicy {
     cohorts: Cohorts,
     grace_period: Duration,
     earned_hedges: f64,
+    /// Decays like `earned_hedges`.
+    refunded_win_count: f64,
     speculative_hedges: RateLimiter,
     created_at: Instant,
 }
@@ -115,6 +124,7 @@ impl HedgePolicy {
             cohorts: Cohorts::new(now),
             grace_period: block_interval + GRACE_MARGIN,
             earned_hedges: 0.0,
+            refunded_win_count: 0.0,
             speculative_hedges: RateLimiter::new(SPECULATIVE_HEDGE_LIMIT),
             created_at: now,
         }
@@ -179,11 +189,21 @@ impl HedgePolicy {
         progress.interval_end = now + SAMPLE_INTERVAL;
         (progress.latency_sum, progress.sample_count) = (Duration::ZERO, 0);
         self.earned_hedges *= EARNED_HEDGE_DECAY;
+        if stage == Stage::Commit {
+            self.refunded_win_count *= EARNED_HEDGE_DECAY;
+        }
     }
 
     /// Records that a hedge answered before the request that it duplicated.
     pub fn record_win(&mut self) {
-        self.earned_hedges += HEDGES_PER_WIN;
+        if self.refunded_win_count < self.get_burst_count() {
+            self.refunded_win_count += 1.0;
+            self.earned_hedges += HEDGES_PER_WIN;
+        }
+    }
+
+    fn get_burst_count(&self) -> f64 {
+        (self.get_commit_rate() * BURST_TRAFFIC.as_secs_f64()).max(MIN_BURST_COUNT)
     }
 
     /// Decides whether to hedge at the timer's deadline, and sets its next deadline.
@@ -205,7 +225,9 @@ impl HedgePolicy {
         let age = now.saturating_duration_since(timer.round_started_at);
         let fan_out = FAN_OUT_BY_ROUND[timer.round.min(FAN_OUT_BY_ROUND.len() - 1)];
         let is_permitted = match is_overtaken {
-            true => self.take_earned_hedges(fan_out) || self.take_speculative_hedges(fan_out, now),
+            true => {
+                self.take_earned_hedges(fan_out, age) || self.take_speculative_hedges(fan_out, now)
+            }
             false => {
                 age >= self.get_latency_limit(timer.stage)
                     && self.take_speculative_hedges(fan_out, now)
@@ -230,12 +252,17 @@ impl HedgePolicy {
         self.get_typical_latency(stage) * 5 / 4 + OVERDUE_MARGIN
     }
 
-    fn take_earned_hedges(&mut self, count: usize) -> bool {
-        let is_sufficient = self.earned_hedges >= count as f64;
-        if is_sufficient {
+    fn take_earned_hedges(&mut self, count: usize, age: Duration) -> bool {
+        let overdraft = if age >= PRIORITY_AGE {
+            self.get_burst_count()
+        } else {
+            0.0
+        };
+        let is_permitted = self.earned_hedges + overdraft >= count as f64;
+        if is_permitted {
             self.earned_hedges -= count as f64;
         }
-        is_sufficient
+        is_permitted
     }
 
     fn take_speculative_hedges(&mut self, count: usize, now: Instant) -> bool {
@@ -284,6 +311,21 @@ mod tests {
             hedges.iter().map(|hedge| hedge.fan_out).collect::<Vec<_>>(),
             [1, 2, 4, 8, 8]
         );
+    }
+
+    #[test]
+    fn winning_hedges_add_at_most_one_burst_and_old_requests_go_first() {
+        let (mut policy, _) = create_trained_policy();
+        let max_count =
+            (policy.earned_hedges + HEDGES_PER_WIN * (policy.get_burst_count() + 1.0)) as usize;
+        let mut hedge_count = 0;
+        while policy.take_earned_hedges(1, LATENCY) {
+            policy.record_win();
+            hedge_count += 1;
+            assert!(hedge_count <= max_count, "wins pay for hedges without end");
+        }
+        assert!(hedge_count > max_count / 2);
+        assert!(policy.take_earned_hedges(1, PRIORITY_AGE));
     }
 
     #[test]
