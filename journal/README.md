@@ -7,6 +7,7 @@ the time of its decision; [docs/](../docs) describes it today.
 
 - [The commit rule](commit-rule.md)
 - [Holes in the paper design of consensus](consensus-design-holes.md)
+- [Safety under stalled threads](stall-safety.md)
 - [From a quorum of holders to finality](ordering-latency.md)
 - [Detecting a slow leader](slow-leader.md)
 - [Block and batch intervals](intervals.md)
@@ -62,6 +63,8 @@ the time of its decision; [docs/](../docs) describes it today.
 - [Independent check of the promises](promise-check.md)
 - [Review of the protocol against the code](protocol-review.md)
 - [Second review of the protocol](protocol-review-2.md)
+- [A model's review of the bulk plane](bulk-plane-review.md)
+- [A model's review of payments and credentials](payments-review.md)
 
 ## Measurement
 
