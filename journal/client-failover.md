@@ -62,5 +62,6 @@ cluster, one each, commit p50 / p99 in ms after 5 s:
 | The same at 100,000 payments a second | 239 / 624 | 5,235 | 64,000 |
 
 The first guess was the new windows, and it was wrong. The budget assumed that a hedge under overload loses. With uneven queues half of them win, so the budget grew without
-bound and added a third to the load. No refund at all starves the requests that were censored at the onset. Refunds are now limited to half a second of traffic per ten seconds, and a
-request older than a second may overdraw the budget. `docs/performance.md` has the result.
+bound and added a third to the load. No refund at all starves the requests that were censored at the onset. Refunds are now limited to half a second of traffic a minute, and a
+request older than a second may overdraw the budget. The first version (`2514452`) allowed that much every ten seconds and let the debt decay, which still came to 22% hedges: over 60 s it
+collapsed to a p99 of 26 s with 106 payments unresolved, and `main-leaders` to 4.3 s. `docs/performance.md` has the result.

@@ -29,9 +29,10 @@ const SPECULATIVE_HEDGE_LIMIT: RateLimit = RateLimit::per_second(20, 32);
 const HEDGES_PER_COMPLETION: f64 = 0.05;
 const HEDGES_PER_WIN: f64 = 2.0;
 /// Under overload many hedges win too, and their refunds would add a third to the load. So the wins of
-/// the last ten seconds are refunded up to this much traffic, or else the fixed count. That covers the
+/// the last minute are refunded up to this much traffic, or else the fixed count. That covers the
 /// time until a failed validator is demoted. See `journal/client-failover.md`.
 const BURST_TRAFFIC: Duration = Duration::from_millis(500);
+const REFUND_DECAY: f64 = 1.0 - 0.1 / 60.0;
 const MIN_BURST_COUNT: f64 = 1_024.0;
 /// A request this old may overdraw the hedges by one burst, so that younger ones do not starve it.
 const PRIORITY_AGE: Duration = Duration::from_secs(1);
@@ -87,7 +88,6 @@ pub(crate) struct HedgePolicy {
     cohorts: Cohorts,
     grace_period: Duration,
     earned_hedges: f64,
-    /// Decays like `earned_hedges`.
     refunded_win_count: f64,
     speculative_hedges: RateLimiter,
     created_at: Instant,
@@ -188,9 +188,12 @@ impl HedgePolicy {
         progress.completions_per_second += (rate - progress.completions_per_second) / 4.0;
         progress.interval_end = now + SAMPLE_INTERVAL;
         (progress.latency_sum, progress.sample_count) = (Duration::ZERO, 0);
-        self.earned_hedges *= EARNED_HEDGE_DECAY;
+        // A debt does not decay, or the overdraft would be a steady income.
+        self.earned_hedges = self
+            .earned_hedges
+            .min(self.earned_hedges * EARNED_HEDGE_DECAY);
         if stage == Stage::Commit {
-            self.refunded_win_count *= EARNED_HEDGE_DECAY;
+            self.refunded_win_count *= REFUND_DECAY;
         }
     }
 
