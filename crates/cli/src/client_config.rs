@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_client::{ClientGroup, Credential, Grant};
-use vatrena_node::key_file::{read_private_file, read_secret_key, write_secret_key};
-use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, SecretKey};
+use vatrena_keys::file::{read_private_file, write_private_file};
+use vatrena_keys::{SigningKey, Token, read_public_key};
+use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey};
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
+const TOKEN_FILE_NAME: &str = "token.toml";
 pub const MAX_TIMEOUT_S: u64 = 3_600;
 
 /// Relative paths are resolved against the directory of the file. Unknown keys are errors.
@@ -102,10 +104,8 @@ impl ClientConfig {
             let keys = KeyDirectory(self.key_directory.clone());
             let issue_credential = |member| {
                 let grant = Grant::create_unrestricted(chain_id, member);
-                Ok(Credential::issue_in_memory(
-                    grant,
-                    &keys.load_candidate_keys(member)?,
-                ))
+                let text = Credential::try_issue_pem(grant, &keys.load_candidate_keys(member)?)?;
+                Ok(Credential::parse_pem(&text)?)
             };
             return keys.find_member(genesis).map(issue_credential).transpose();
         };
@@ -135,7 +135,7 @@ pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// A directory of account keys.
+/// A directory of account keys. If it has a `token.toml`, new keys are generated in that token.
 ///
 /// A replacement key is first saved as `ACCOUNT.key.next`, and renamed once the
 /// ledger has accepted it. After a crash or an unknown outcome, one of the two files is the right
@@ -174,15 +174,15 @@ impl KeyDirectory {
     }
 
     /// Returns the one or two keys of `account`, either of which may be the one in the ledger.
-    pub fn load_candidate_keys(&self, account: AccountId) -> Result<Vec<SecretKey>> {
+    pub fn load_candidate_keys(&self, account: AccountId) -> Result<Vec<SigningKey>> {
         self.check_key_exists(account)?;
         let paths = [self.get_key_path(account), self.get_next_key_path(account)];
         let paths = paths.iter().filter(|path| path.exists());
-        paths.map(|path| read_secret_key(path)).collect()
+        paths.map(|path| SigningKey::read_file(path)).collect()
     }
 
     /// Returns the secret key of `account` whose public key is `expected`.
-    pub fn load_key(&self, account: AccountId, expected: PublicKey) -> Result<SecretKey> {
+    pub fn load_key(&self, account: AccountId, expected: PublicKey) -> Result<SigningKey> {
         let mut keys = self.load_candidate_keys(account)?.into_iter();
         keys.find(|key| key.get_public_key() == expected)
             .with_context(|| {
@@ -195,7 +195,7 @@ impl KeyDirectory {
     }
 
     /// Generates the key of an account that the genesis file creates.
-    pub fn generate_key(&self, account: AccountId) -> Result<SecretKey> {
+    pub fn generate_key(&self, account: AccountId) -> Result<SigningKey> {
         self.generate_key_file(&self.get_key_path(account))
     }
 
@@ -212,7 +212,7 @@ impl KeyDirectory {
     /// Makes the next key of `account` its current one, if it is the `registered` key.
     pub fn promote_next_key(&self, account: AccountId, registered: PublicKey) -> Result<()> {
         let path = self.get_next_key_path(account);
-        if path.exists() && read_secret_key(&path)?.get_public_key() == registered {
+        if path.exists() && read_public_key(&path)? == registered {
             fs::rename(&path, self.get_key_path(account))
                 .with_context(|| format!("cannot rename {}", path.display()))?;
         }
@@ -221,25 +221,38 @@ impl KeyDirectory {
 
     /// Returns the key in `path`, which is generated unless an earlier attempt left one.
     fn prepare_key_file(&self, path: &Path) -> Result<PublicKey> {
-        let key = if path.exists() {
-            read_secret_key(path)?
-        } else {
-            self.generate_key_file(path)?
-        };
-        Ok(key.get_public_key())
+        if path.exists() {
+            return read_public_key(path);
+        }
+        Ok(self.generate_key_file(path)?.get_public_key())
     }
 
-    fn generate_key_file(&self, path: &Path) -> Result<SecretKey> {
-        let describe_failure = || format!("cannot write to key directory {}", self.0.display());
-        let mut builder = DirBuilder::new();
-        builder.recursive(true).mode(0o700);
-        builder.create(&self.0).with_context(describe_failure)?;
-        let key = SecretKey::generate();
-        write_secret_key(path, &key)?;
+    /// Makes `token` generate the directory's keys from now on.
+    pub fn select_token(&self, token: &Token) -> Result<()> {
+        self.create_directory()?;
+        write_private_file(&self.0.join(TOKEN_FILE_NAME), &toml::to_string(token)?)
+            .with_context(|| self.describe_write_failure())
+    }
+
+    fn create_directory(&self) -> Result<()> {
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.0))
+            .with_context(|| self.describe_write_failure())
+    }
+
+    fn describe_write_failure(&self) -> String {
+        format!("cannot write to key directory {}", self.0.display())
+    }
+
+    fn generate_key_file(&self, path: &Path) -> Result<SigningKey> {
+        self.create_directory()?;
+        let token_path = self.0.join(TOKEN_FILE_NAME);
+        // A dangling link must fail, or the key would be written to the disk.
+        let token = (token_path.symlink_metadata().is_ok()).then(|| Token::read_file(&token_path));
+        let key = SigningKey::generate_file(path, token.transpose()?.as_ref())?;
         // The directory entry must be durable before the ledger learns the public key.
         fs::File::open(&self.0)
             .and_then(|directory| directory.sync_all())
-            .with_context(describe_failure)?;
+            .with_context(|| self.describe_write_failure())?;
         Ok(key)
     }
 }

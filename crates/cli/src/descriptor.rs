@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Currency, GENESIS_VERSION, Genesis, MemberProfile, Parameters, PublicKey, SecretKey, Signature,
+    Currency, GENESIS_VERSION, Genesis, MemberProfile, MessageSigner, Parameters, PublicKey, Signature,
     Validator, encode,
 };
 
@@ -38,8 +39,8 @@ impl Descriptor {
         validator: Validator,
         profile: MemberProfile,
         currencies: Vec<Currency>,
-        keys: &[SecretKey],
-    ) -> Self {
+        keys: &[SigningKey],
+    ) -> Result<Self> {
         let mut descriptor = Self {
             version: DESCRIPTOR_VERSION,
             signatures: Vec::new(),
@@ -48,9 +49,9 @@ impl Descriptor {
             currencies,
         };
         let message = descriptor.encode_signed_fields();
-        let signatures = keys.iter().map(|key| key.sign_message(DOMAIN, &message));
-        descriptor.signatures = signatures.collect();
-        descriptor
+        let signatures = keys.iter().map(|key| key.try_sign_message(DOMAIN, &message));
+        descriptor.signatures = signatures.collect::<Result<_, _>>()?;
+        Ok(descriptor)
     }
 
     /// Reads and verifies a descriptor.
@@ -165,10 +166,10 @@ mod tests {
 
     fn create_descriptor() -> Descriptor {
         let mut genesis = TestNetwork::new(1).genesis;
-        let keys = ["validator-0", "member-0", "issuer-eur"].map(derive_key);
+        let keys = ["validator-0", "member-0", "issuer-eur"].map(|name| derive_key(name).into());
         let validator = genesis.validators.remove(0);
         let profile = MemberProfile::new(validator.name);
-        Descriptor::sign_fields(validator, profile, genesis.currencies, &keys)
+        Descriptor::sign_fields(validator, profile, genesis.currencies, &keys).unwrap()
     }
 
     #[test]

@@ -9,10 +9,10 @@ use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, Settl
 use vatrena_ledger::AccountState;
 use vatrena_node::config::read_genesis;
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
+use vatrena_keys::SigningKey;
 use vatrena_types::{
     Account, AccountId, AccountProof, BusinessDateError, Claim, Currency, CurrencyCode, Day,
-    Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId, SecretKey,
-    SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
+    Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
 };
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
@@ -71,7 +71,7 @@ impl Instruction<'_> {
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
 
-    pub fn create_body(&self, chain_id: Digest, key: &SecretKey, sequence: u64) -> TransactionBody {
+    pub fn create_body(&self, chain_id: Digest, key: &SigningKey, sequence: u64) -> TransactionBody {
         TransactionBody {
             chain_id,
             key: key.get_public_key(),
@@ -242,7 +242,7 @@ impl Session {
     ///
     /// A state that includes the last command may take a second to be certified. An older one has
     /// the same currency, and normally the same key, so it is tried first.
-    pub async fn load_signer(&self, name: AccountId) -> Result<(Account, SecretKey)> {
+    pub async fn load_signer(&self, name: AccountId) -> Result<(Account, SigningKey)> {
         self.load_payer(name, None).await
     }
 
@@ -251,7 +251,7 @@ impl Session {
         &self,
         name: AccountId,
         currency: Option<CurrencyCode>,
-    ) -> Result<(Account, SecretKey)> {
+    ) -> Result<(Account, SigningKey)> {
         self.check_can_submit()?;
         self.keys.check_key_exists(name)?;
         if let Some(grant) = self.client.get_group().get_grant()
@@ -276,7 +276,7 @@ impl Session {
         name: AccountId,
         member: AccountId,
         currency: Option<CurrencyCode>,
-    ) -> Result<(Account, SecretKey)> {
+    ) -> Result<(Account, SigningKey)> {
         let currency = match (currency, &self.genesis.currencies[..]) {
             (Some(code), _) => code,
             (None, [currency]) => currency.code,
@@ -348,7 +348,7 @@ impl Session {
         &self,
         instruction: Instruction<'_>,
         sequence: u64,
-        key: &SecretKey,
+        key: &SigningKey,
     ) -> Result<Resolution> {
         self.submit_with_deadline(instruction, sequence, key, None)
             .await
@@ -360,7 +360,7 @@ impl Session {
         &self,
         instruction: Instruction<'_>,
         sequence: u64,
-        key: &SecretKey,
+        key: &SigningKey,
         deadline_ms: Option<u64>,
     ) -> Result<Resolution> {
         let default_expiry =

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use vatrena_node::signals::StopSignals;
-use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SecretKey, SettlementReceipt};
+use vatrena_keys::SigningKey;
+use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SettlementReceipt};
 
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
@@ -108,7 +109,7 @@ pub async fn send_instruction(
     session: &Session,
     arguments: &TransactionArguments,
     instruction: Instruction<'_>,
-    key: &SecretKey,
+    key: &SigningKey,
 ) -> Result<Exit> {
     if let Some(path) = &arguments.receipt {
         check_writable(path)?;

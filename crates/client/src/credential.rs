@@ -17,7 +17,7 @@ use tokio_rustls::rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use vatrena_types::{
-    AccountId, Digest, Parameters, PublicKey, SecretKey, Signature, decode, encode,
+    AccountId, Digest, MessageSigner, Parameters, PublicKey, SecretKey, Signature, SigningError, decode, encode,
 };
 
 /// The administrative key signs the grant and the certificate's key under this domain.
@@ -211,14 +211,17 @@ impl Credential {
     /// Generates a key, and returns the text of a PEM file with it and its certificate. Nodes accept
     /// it while one of `admin_keys` is the key of the member's administrative account.
     pub fn issue_pem(grant: Grant, admin_keys: &[SecretKey]) -> String {
+        Self::try_issue_pem(grant, admin_keys).expect("a key in memory always signs")
+    }
+
+    /// Like [`Self::issue_pem`], for keys that may be in a token.
+    pub fn try_issue_pem(grant: Grant, admin_keys: &[impl MessageSigner]) -> Result<String, SigningError> {
+        let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).expect("P-256 is supported");
+        let message = encode_signed_message(&grant, &key_pair.subject_public_key_info());
+        let signatures = (admin_keys.iter())
+            .map(|key| Ok((key.get_public_key(), key.try_sign_message(GRANT_DOMAIN, &message)?)))
+            .collect::<Result<_, SigningError>>()?;
         let build_pem = || -> Result<String, rcgen::Error> {
-            let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-            let message = encode_signed_message(&grant, &key_pair.subject_public_key_info());
-            let sign_grant = |key: &SecretKey| {
-                let signature = key.sign_message(GRANT_DOMAIN, &message);
-                (key.get_public_key(), signature)
-            };
-            let signatures = admin_keys.iter().map(sign_grant).collect();
             let mut parameters = CertificateParams::default();
             parameters.distinguished_name = DistinguishedName::new();
             let name = format!("{} {}", grant.member, grant.serial);
@@ -233,7 +236,7 @@ impl Credential {
             parameters.subject_alt_names = vec![SanType::URI(uri)];
             Ok(parameters.self_signed(&key_pair)?.pem() + &key_pair.serialize_pem())
         };
-        build_pem().expect("the certificate's parameters are ASCII and its algorithm is supported")
+        Ok(build_pem().expect("the certificate's parameters are ASCII"))
     }
 
     /// Like [`Self::issue_pem`], for a credential that is not stored.

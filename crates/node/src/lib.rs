@@ -10,7 +10,6 @@ mod finality;
 pub mod fork;
 mod hooks;
 mod identity;
-pub mod key_file;
 mod node;
 pub mod operator;
 pub mod scan;
@@ -18,6 +17,8 @@ pub mod setup;
 pub mod signals;
 pub mod status;
 mod wiring;
+
+pub use vatrena_keys::file as key_file;
 
 pub use hooks::Hooks;
 pub use node::{Node, run_node};

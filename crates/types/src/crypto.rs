@@ -167,6 +167,31 @@ impl SecretKey {
     }
 }
 
+/// A key that signs, wherever its secret is: in memory or, with `vatrena-keys`, in a PKCS#11 token.
+pub trait MessageSigner: fmt::Debug + Send + Sync {
+    fn get_public_key(&self) -> PublicKey;
+
+    /// Returns what [`SecretKey::sign_message`] would. It may block for as long as a token does.
+    fn try_sign_message(&self, domain: &str, message: &[u8]) -> Result<Signature, SigningError>;
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("cannot sign with key {key}: {cause}")]
+pub struct SigningError {
+    pub key: PublicKey,
+    pub cause: String,
+}
+
+impl MessageSigner for SecretKey {
+    fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    fn try_sign_message(&self, domain: &str, message: &[u8]) -> Result<Signature, SigningError> {
+        Ok(self.sign_message(domain, message))
+    }
+}
+
 impl fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "SecretKey(public key {:?})", self.public_key)

@@ -47,7 +47,7 @@ pub use block::{
 };
 pub use certificate::{Certificate, CertificateError, Collection, SignatureCollector};
 pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement};
-pub use crypto::{Digest, PublicKey, SecretKey, Signature};
+pub use crypto::{Digest, MessageSigner, PublicKey, SecretKey, Signature, SigningError};
 pub use day::{Day, DayError};
 pub use directory::{
     AccountPrefix, DEFAULT_MAX_ACCOUNTS, Directory, DirectoryError, MAX_DIRECTORY_BYTES,

@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 use crate::{
     AccountId, BusinessDateError, Claim, CurrencyCode, Day, DecodeError, Digest, IdDigest,
-    PaymentDetails, PaymentHeader, PublicKey, SecretKey, Signature, SignatureCheck, decode, encode,
+    MessageSigner, PaymentDetails, PaymentHeader, PublicKey, SecretKey, Signature, SignatureCheck, decode, encode,
     encoding::to_io_error, merkle, verify_signatures,
 };
 
@@ -81,6 +81,8 @@ pub enum TransactionError {
     BusinessDate(#[from] BusinessDateError),
     #[error(transparent)]
     Name(#[from] crate::NameError),
+    #[error(transparent)]
+    Signing(#[from] crate::SigningError),
 }
 
 /// What a transaction does. Amounts are in minor units.
@@ -226,13 +228,13 @@ impl Transaction {
     }
 
     /// Like [`Self::sign_with_details`], which derives `nonce` from the key and the content. With a random
-    /// one, a repetition has another id than the first attempt.
+    /// one, a repetition has another id than the first attempt. The key may be in a token.
     pub fn sign_with_nonce(
         mut body: TransactionBody,
         details: Option<&PaymentDetails>,
         nonce: [u8; NONCE_BYTES],
         remittance: &[u8],
-        secret_key: &SecretKey,
+        key: &impl MessageSigner,
     ) -> Result<Self, TransactionError> {
         let has_id = has_payment_id(details);
         if has_id && body.sequence == 0 {
@@ -243,7 +245,7 @@ impl Transaction {
             details,
             (!has_id).then_some(nonce),
             remittance,
-            secret_key,
+            key,
         )
     }
 
@@ -252,7 +254,7 @@ impl Transaction {
         details: Option<&PaymentDetails>,
         nonce: Option<[u8; NONCE_BYTES]>,
         remittance: &[u8],
-        secret_key: &SecretKey,
+        key: &impl MessageSigner,
     ) -> Result<Self, TransactionError> {
         let business_date = details.and_then(|details| details.business_date);
         let layout = Layout {
@@ -274,7 +276,7 @@ impl Transaction {
         bytes.reserve_exact(length - bytes.len());
         bytes.extend_from_slice(remittance);
         let id = Digest::hash_bytes(DOMAIN, &bytes);
-        let signature = secret_key.sign_message(DOMAIN, &id.0);
+        let signature = key.try_sign_message(DOMAIN, &id.0)?;
         bytes.extend_from_slice(&signature.0);
         Ok(Self {
             bytes: bytes.into_boxed_slice().into(),

@@ -103,7 +103,7 @@ fn issue_credential(arguments: IssueArguments) -> Result<()> {
         "a credential named {name} was issued before, as {} records; choose another name",
         record_path.display()
     );
-    let text = Credential::issue_pem(grant.clone(), &admin_keys);
+    let text = Credential::try_issue_pem(grant.clone(), &admin_keys)?;
     let (certificate, _) = text
         .split_once(PRIVATE_KEY_MARKER)
         .expect("the key follows the certificate");

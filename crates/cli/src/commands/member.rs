@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use vatrena_keys::{SigningKey, Token};
 use vatrena_node::config::{NodeDirectory, read_genesis};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
@@ -71,6 +72,9 @@ pub struct InitArguments {
     /// The number of customer accounts that this member may open
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_ACCOUNTS)]
     max_accounts: u32,
+    /// Generate the administrative, issuer and later account keys in the PKCS#11 token that this file describes
+    #[arg(long, value_name = "FILE")]
+    token: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -143,7 +147,7 @@ pub fn create_currency(
     code: CurrencyCode,
     decimals: u8,
     key_directory: &KeyDirectory,
-) -> Result<(Currency, SecretKey)> {
+) -> Result<(Currency, SigningKey)> {
     let issuer = format!("issuer-{code}").to_lowercase().parse()?;
     let key = key_directory.generate_key(issuer)?;
     let issuer_key = key.get_public_key();
@@ -168,15 +172,21 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         .get_mbit_s(host.listen_address.is_loopback())?;
     let node_directory = NodeDirectory(dir.clone());
     let key_directory = KeyDirectory::locate_default(dir);
+    let token = arguments.token.as_deref().map(Token::read_file).transpose()?;
+    // A wrong PIN must not leave a directory in which the command cannot be repeated.
+    token.iter().try_for_each(Token::check_login)?;
     std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
     // This fails in a directory that already has a validator key, before anything is replaced.
     let node_key = SecretKey::generate();
     write_secret_key(&node_directory.get_key_path(), &node_key)?;
+    if let Some(token) = &token {
+        key_directory.select_token(token)?;
+    }
     let admin_key = key_directory.generate_key(*name)?;
     let public_keys = (node_key.get_public_key(), admin_key.get_public_key());
     let validator = ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1);
-    let (mut keys, mut currencies) = (vec![node_key, admin_key], Vec::new());
+    let (mut keys, mut currencies) = (vec![node_key.into(), admin_key], Vec::new());
     for &(code, decimals) in &arguments.issue {
         let (currency, key) = create_currency(code, decimals, &key_directory)?;
         currencies.push(currency);
@@ -196,7 +206,7 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         account_prefixes: arguments.account_prefix.clone(),
         max_accounts: arguments.max_accounts,
     };
-    let descriptor = Descriptor::sign_fields(validator, profile, currencies, &keys);
+    let descriptor = Descriptor::sign_fields(validator, profile, currencies, &keys)?;
     let descriptor_path = dir.join(DESCRIPTOR_NAME);
     write_file(&descriptor_path, toml::to_string(&descriptor)?.as_bytes())?;
     print_line(format_args!("validator key {}", public_keys.0))?;

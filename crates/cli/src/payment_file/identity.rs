@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail};
 use vatrena_payment_file::{Message, PaymentFile};
+use vatrena_keys::SigningKey;
 use vatrena_types::{
     AccountId, AccountProof, Claim, Digest, Operation, Outcome, PaymentDetails, PaymentId,
-    Reference, Role, SecretKey, SettlementReceipt, ValidatorIndex, derive_settlement_account,
+    Reference, Role, SettlementReceipt, ValidatorIndex, derive_settlement_account,
     encode,
 };
 
@@ -292,7 +293,7 @@ impl Reservation<'_> {
 /// unique when an edit moves its rows to a payer at another member.
 async fn find_common_signer(
     session: &Session,
-) -> Result<Option<(ValidatorIndex, (AccountId, SecretKey))>> {
+) -> Result<Option<(ValidatorIndex, (AccountId, SigningKey))>> {
     let genesis = &session.genesis;
     let mut names = genesis.validators.iter().flat_map(|validator| {
         let currencies = genesis.currencies.iter();
@@ -326,7 +327,7 @@ pub struct UnknownReservation(&'static str, String);
 pub async fn submit_reservation(
     session: &Session,
     instruction: Instruction<'_>,
-    key: &SecretKey,
+    key: &SigningKey,
     id_name: &'static str,
 ) -> Result<Option<SettlementReceipt>> {
     let cause = match session.submit_instruction(instruction, 0, key).await? {

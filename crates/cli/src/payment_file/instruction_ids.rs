@@ -12,9 +12,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_payment_file::{
     INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
 };
+use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Claim, Day, Operation, Outcome, PaymentDetails, PaymentId, Reference, SecretKey,
-    ValidatorIndex, encode,
+    Claim, Day, Operation, Outcome, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
 };
 
 use super::RunOptions;
@@ -125,7 +125,7 @@ fn reserve_id(
     session: Arc<Session>,
     key: ReservationKey,
     payment: &Payment,
-    secret_key: SecretKey,
+    secret_key: SigningKey,
 ) -> impl Future<Output = Result<(ReservationKey, bool)>> + use<> {
     let (payer, is_sole_id) = (payment.payer, has_sole_id(&payment.details));
     let attributes = payment.details.attributes.iter();

@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
+use vatrena_keys::SigningKey;
 use vatrena_types::{
-    AccountId, AccountProof, Currency, MAX_TRANSACTION_BYTES, Role, RoutingId, SecretKey,
-    SequenceSet, ValidatorIndex, derive_settlement_account, encode,
+    AccountId, AccountProof, Currency, MAX_TRANSACTION_BYTES, Role, RoutingId, SequenceSet, ValidatorIndex, derive_settlement_account, encode,
 };
 
 use super::payment::{Entry, Payment, Status};
@@ -27,7 +27,7 @@ pub struct Plan {
 }
 
 pub struct Payer {
-    pub key: Result<SecretKey, Refusal>,
+    pub key: Result<SigningKey, Refusal>,
     pub used_sequences: SequenceSet,
     member: ValidatorIndex,
     currency: Currency,

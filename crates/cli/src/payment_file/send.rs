@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use tokio::task::JoinSet;
 use vatrena_node::signals::StopSignals;
-use vatrena_types::{SecretKey, encode};
+use vatrena_keys::SigningKey;
+use vatrena_types::{encode};
 
 use super::lookups::look_up_payment;
 use super::payment::{FirstOutcome, Payment, Status};
@@ -96,7 +97,7 @@ pub async fn send_payments(
 async fn send_payment(
     session: Arc<Session>,
     mut payment: Payment,
-    key: SecretKey,
+    key: SigningKey,
     is_unpaid_before_upgrade: bool,
 ) -> Result<Status, (Status, String)> {
     loop {
