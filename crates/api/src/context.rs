@@ -32,7 +32,7 @@ pub struct ApiContext {
     pub config: ApiConfig,
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
-    pub secret_key: SecretKey,
+    pub transport_key: SecretKey,
     pub role: Role,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,

@@ -114,7 +114,7 @@ pub fn start_threads(
         context: context.clone(),
         settlements,
         filter,
-        tls_acceptor: TlsAcceptor::new(&context.secret_key, !config.anonymous_access)?,
+        tls_acceptor: TlsAcceptor::new(&context.transport_key, !config.anonymous_access)?,
         principals: Principals::new(context.genesis.clone()),
         connections: FairPool::new(connection_limit, CONNECTION_IDLE_TIMEOUT),
         buffer_budget: BufferBudget::new(config.api_buffer_mib << 20),

@@ -46,8 +46,8 @@ pub(crate) struct TlsAcceptor {
 }
 
 impl TlsAcceptor {
-    pub fn new(secret_key: &SecretKey, requests_credential: bool) -> Result<Self> {
-        let mesh_config = build_server_config(&Identity::new(secret_key));
+    pub fn new(transport_key: &SecretKey, requests_credential: bool) -> Result<Self> {
+        let mesh_config = build_server_config(&Identity::new(transport_key));
         let provider = CryptoProvider {
             // gRPC's C core offers only P-256 before version 1.83.
             kx_groups: vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1],
@@ -68,7 +68,7 @@ impl TlsAcceptor {
 
         let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let endorsement =
-            secret_key.sign_message(ENDORSEMENT_DOMAIN, &key_pair.subject_public_key_info());
+            transport_key.sign_message(ENDORSEMENT_DOMAIN, &key_pair.subject_public_key_info());
         let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()])?;
         parameters.subject_alt_names.push(SanType::URI(
             format!("{ENDORSEMENT_URI_PREFIX}{endorsement}").try_into()?,

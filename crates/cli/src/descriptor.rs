@@ -13,8 +13,8 @@ use vatrena_types::{
     Validator, encode,
 };
 
-/// Version 1 has no profile.
-const DESCRIPTOR_VERSION: u32 = 2;
+/// Version 1 has no profile, and versions 1 and 2 have no transport key.
+const DESCRIPTOR_VERSION: u32 = 3;
 const DOMAIN: &str = "vatrena/1/descriptor";
 
 /// What one member contributes to the genesis file.
@@ -22,7 +22,7 @@ const DOMAIN: &str = "vatrena/1/descriptor";
 #[serde(deny_unknown_fields)]
 pub struct Descriptor {
     version: u32,
-    /// By the validator key, the administrative key and each issuer key, in that order.
+    /// By the validator key, the administrative key, each issuer key and the transport key, in that order.
     signatures: Vec<Signature>,
     pub validator: Validator,
     /// The routing ids, the account prefixes and the limit that this member asks for.
@@ -34,7 +34,7 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
-    /// Signs with `keys`: the validator key, the administrative key and each issuer key.
+    /// Signs with `keys`: the validator key, the administrative key, each issuer key and the transport key.
     pub fn sign_fields(
         validator: Validator,
         profile: MemberProfile,
@@ -72,7 +72,7 @@ impl Descriptor {
         let version = self.version;
         ensure!(
             (1..=DESCRIPTOR_VERSION).contains(&version),
-            "version is {version}, expected 1 or {DESCRIPTOR_VERSION}"
+            "version is {version}, expected 1 to {DESCRIPTOR_VERSION}"
         );
         let name = self.validator.name;
         ensure!(
@@ -81,7 +81,7 @@ impl Descriptor {
         );
         let issuer_keys = self.currencies.iter().map(|currency| currency.issuer_key);
         let mut keys: Vec<PublicKey> = vec![self.validator.key, self.validator.admin_key];
-        keys.extend(issuer_keys);
+        keys.extend(issuer_keys.chain(self.validator.transport_key));
         let (key_count, signature_count) = (keys.len(), self.signatures.len());
         ensure!(
             key_count == signature_count,
@@ -107,6 +107,7 @@ impl Descriptor {
         let addresses = validator.get_addresses();
         let mut message = encode(&(self.version, validator, addresses, &self.currencies));
         message.extend(self.profile.iter().flat_map(encode));
+        message.extend(validator.transport_key.iter().flat_map(encode));
         message
     }
 }
@@ -166,8 +167,9 @@ mod tests {
 
     fn create_descriptor() -> Descriptor {
         let mut genesis = TestNetwork::new(1).genesis;
-        let keys = ["validator-0", "member-0", "issuer-eur"].map(|name| derive_key(name).into());
-        let validator = genesis.validators.remove(0);
+        let keys = ["validator-0", "member-0", "issuer-eur", "transport-0"].map(|name| derive_key(name).into());
+        let mut validator = genesis.validators.remove(0);
+        validator.transport_key = Some(derive_key("transport-0").get_public_key());
         let profile = MemberProfile::new(validator.name);
         Descriptor::sign_fields(validator, profile, genesis.currencies, &keys).unwrap()
     }
@@ -175,7 +177,11 @@ mod tests {
     #[test]
     fn signatures_cover_addresses_profile_and_currencies() {
         create_descriptor().verify_signatures().unwrap();
-        let changes: [fn(&mut Descriptor); 6] = [
+        let changes: [fn(&mut Descriptor); 7] = [
+            |descriptor| {
+                descriptor.validator.transport_key = None;
+                descriptor.signatures.pop();
+            },
             |descriptor| descriptor.profile = None,
             |descriptor| descriptor.profile.as_mut().unwrap().max_accounts += 1,
             |descriptor| descriptor.validator.bulk_address.push('1'),

@@ -7,12 +7,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use vatrena_keys::file::write_secret_key;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_node::config::{NodeConfig, NodeDirectory, read_genesis};
 use vatrena_node::setup::{PortBlock, confirm_clock, write_node_directory};
 use vatrena_types::{
     AccountId, Currency, Digest, GENESIS_VERSION, Genesis, IdRetention, MemberProfile, Parameters,
-    SecretKey, derive_settlement_account,
+    SecretKey, Validator, derive_settlement_account,
 };
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
@@ -123,12 +124,16 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         members: Vec::new(),
     };
     genesis.parameters.id_retention_days = IdRetention(options.id_retention_days);
+    let transport_keys: Vec<_> = port_blocks.iter().map(|_| SecretKey::generate()).collect();
     for (index, (ports, key)) in port_blocks.iter().zip(&node_keys).enumerate() {
         let name = format!("member-{index}").parse()?;
         let admin_key = key_directory.generate_key(name)?.get_public_key();
         let validator =
             ports.describe_validator(&HOST.to_string(), name, key.get_public_key(), admin_key);
-        genesis.validators.push(validator);
+        genesis.validators.push(Validator {
+            transport_key: Some(transport_keys[index].get_public_key()),
+            ..validator
+        });
         genesis.members.push(create_profile(name, index)?);
     }
     let accounts_path = directory.join("accounts.csv");
@@ -155,6 +160,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
             &config,
             key,
         )?;
+        write_secret_key(&node_directory.get_transport_key_path(), &transport_keys[index])?;
     }
     write_file(&genesis_path, genesis.format_toml().as_bytes())?;
     ClientConfig::default().write_file(&directory.join(CLIENT_CONFIG_NAME))?;
@@ -238,12 +244,11 @@ fn reopen_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
     // Addresses are not part of the chain id, so a network can move to other ports.
     for (index, validator) in genesis.validators.iter_mut().enumerate() {
         let ports = PortBlock::select_block(base_port, index)?;
-        *validator = ports.describe_validator(
-            &HOST.to_string(),
-            validator.name,
-            validator.key,
-            validator.admin_key,
-        );
+        let (name, key, admin_key) = (validator.name, validator.key, validator.admin_key);
+        *validator = Validator {
+            transport_key: validator.transport_key,
+            ..ports.describe_validator(&HOST.to_string(), name, key, admin_key)
+        };
         let config_path = locate_validator(directory, index).get_config_path();
         let (current, listeners) = (
             NodeConfig::read_file(&config_path)?,

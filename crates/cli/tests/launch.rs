@@ -6,7 +6,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use harness::{PORTS_PER_NODE, Process, Signal, reserve_ports, run_command, wait_until};
+use harness::{Devnet, PORTS_PER_NODE, Process, Signal, reserve_ports, run_command, wait_until};
+use vatrena_types::Genesis;
 
 const MEMBERS: [&str; 4] = ["bank-a", "bank-b", "bank-c", "bank-d"];
 
@@ -195,6 +196,7 @@ fn the_genesis_file_is_deterministic_and_checked() {
     let read_file = |name| fs::read_to_string(directory.join(name)).unwrap();
     for name in [
         "bank-a/node.key",
+        "bank-a/transport.key",
         "bank-a/keys/bank-a.key",
         "bank-a/keys/issuer-eur.key",
     ] {
@@ -278,4 +280,36 @@ fn the_genesis_file_is_deterministic_and_checked() {
     let changed = read_file("bank-c/descriptor.toml").replace("127.0.0.1", "127.0.0.2");
     fs::write(directory.join("bank-c/descriptor.toml"), changed).unwrap();
     assert_error(&assemble_all, 1, "changed after it was signed");
+}
+
+#[test]
+fn connections_are_authenticated_by_the_transport_key_and_not_by_the_voting_key() {
+    let devnet = Devnet::start(1);
+    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let validator = &genesis.validators[0];
+    let transport_key = validator.transport_key.unwrap();
+    for (key, timeout_s, exit_code) in [(transport_key, 30, 0), (validator.key, 1, 1)] {
+        let address = &validator.api_address;
+        let config = format!("followers = [{{ key = \"{key}\", api_address = \"{address}\" }}]");
+        devnet.write_file("pinned.toml", config);
+        let arguments = format!("balance alice --config pinned.toml --timeout {timeout_s}");
+        devnet.run_command(&arguments).assert_exit(exit_code);
+    }
+
+    let mut changed = genesis.clone();
+    changed.validators[0].transport_key = None;
+    assert_ne!(changed.compute_chain_id(), genesis.compute_chain_id());
+    for (version, key, expected) in [
+        (3, transport_key, "requires version 4"),
+        (4, validator.key, "twice"),
+    ] {
+        (changed.version, changed.validators[0].transport_key) = (version, Some(key));
+        let error = changed.validate_fields().unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+
+    devnet.write_file("validator-0/transport.key", devnet.read_file("validator-0/node.key"));
+    (devnet.run_command("node --dir validator-0"))
+        .assert_exit(1)
+        .assert_contains("expected the transport key");
 }

@@ -55,7 +55,7 @@ impl ClientGroup {
     pub fn new(genesis: &Genesis) -> Self {
         let validators = genesis.validators.iter();
         let nodes: Vec<_> = validators
-            .map(|validator| (validator.key, validator.api_address.as_str()))
+            .map(|validator| (validator.get_transport_key(), validator.api_address.as_str()))
             .collect();
         Self::create_group(genesis, &nodes)
     }

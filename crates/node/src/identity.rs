@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use vatrena_replica::{Peer, Role};
-use vatrena_types::{Committee, Genesis, PublicKey, SecretKey, Signer};
+use vatrena_types::{Committee, Genesis, PublicKey, SecretKey, Signer, Validator};
 
 use crate::{
     config::{NodeConfig, NodeDirectory, read_genesis},
@@ -16,7 +16,8 @@ pub(crate) struct Identity {
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
-    pub secret_key: SecretKey,
+    /// Authenticates connections. Only `role` has the voting key.
+    pub transport_key: SecretKey,
     pub role: Role,
     pub peers: Arc<[Peer]>,
 }
@@ -31,6 +32,10 @@ impl Identity {
         let role = Signer::new(committee.clone(), secret_key.clone())
             .map_or(Role::Follower, |signer| Role::Validator(signer.into()));
         let own_key = secret_key.get_public_key();
+        let transport_key = match (genesis.validators.iter()).find(|entry| entry.key == own_key) {
+            Some(validator) => read_transport_key(&directory, validator)?,
+            None => secret_key,
+        };
         match role {
             Role::Follower => ensure!(
                 !config.upstreams.is_empty(),
@@ -47,10 +52,27 @@ impl Identity {
             directory,
             config,
             committee,
-            secret_key,
+            transport_key,
             role,
         })
     }
+}
+
+/// Reads the secret key of [`Validator::get_transport_key`].
+pub fn read_transport_key(directory: &NodeDirectory, validator: &Validator) -> Result<SecretKey> {
+    let path = match validator.transport_key {
+        Some(_) => directory.get_transport_key_path(),
+        None => directory.get_key_path(),
+    };
+    let key = read_secret_key(&path)?;
+    let (actual, expected) = (key.get_public_key(), validator.get_transport_key());
+    ensure!(
+        actual == expected,
+        "{} has the public key {actual}, expected the transport key {expected} of {}",
+        path.display(),
+        validator.name
+    );
+    Ok(key)
 }
 
 fn list_peers(
@@ -60,18 +82,20 @@ fn list_peers(
     is_validator: bool,
 ) -> Vec<Peer> {
     let validators = genesis.validators.iter().map(|validator| Peer {
-        key: validator.key,
+        key: validator.get_transport_key(),
         bulk_address: is_validator.then(|| validator.bulk_address.clone()),
         is_source: is_validator && validator.key != own_key,
     });
     let mut peers: Vec<_> = validators.collect();
     for upstream in &config.upstreams {
+        // A validator is named by its voting key, so a new transport key changes no node.toml.
+        let validator = (genesis.validators.iter()).find(|entry| entry.key == upstream.key);
         let peer = Peer {
-            key: upstream.key,
+            key: validator.map_or(upstream.key, Validator::get_transport_key),
             bulk_address: Some(upstream.bulk_address.clone()),
             is_source: true,
         };
-        match peers.iter_mut().find(|known| known.key == upstream.key) {
+        match peers.iter_mut().find(|known| known.key == peer.key) {
             Some(known) => *known = peer,
             None => peers.push(peer),
         }

@@ -21,5 +21,6 @@ mod wiring;
 pub use vatrena_keys::file as key_file;
 
 pub use hooks::Hooks;
+pub use identity::read_transport_key;
 pub use node::{Node, run_node};
 pub use vatrena_runtime::{get_unix_time_ms, latency, stages};

@@ -49,6 +49,7 @@ impl PortBlock {
         Validator {
             name,
             key,
+            transport_key: None,
             admin_key,
             control_address,
             bulk_address,

@@ -23,6 +23,11 @@ impl NodeDirectory {
         self.0.join("node.key")
     }
 
+    /// Exists only if the validator has a `transport_key`.
+    pub fn get_transport_key_path(&self) -> PathBuf {
+        self.0.join("transport.key")
+    }
+
     pub fn get_data_directory(&self) -> PathBuf {
         self.0.join("data")
     }

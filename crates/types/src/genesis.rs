@@ -16,8 +16,8 @@ use crate::{
 };
 
 /// Version 1 has `commit_rule`, and no directory of members. Version 2 has the fields of version 3; see
-/// [`Genesis::has_only_checked_ids`].
-pub const GENESIS_VERSION: u32 = 3;
+/// [`Genesis::has_only_checked_ids`]. Version 4 adds transport keys.
+pub const GENESIS_VERSION: u32 = 4;
 
 const MAX_DECIMALS: u8 = 9;
 const MAX_DURATION_MS: u64 = 3_600_000;
@@ -55,6 +55,8 @@ pub enum GenesisError {
     DirectoryInVersion1,
     #[error("genesis version is {0}; version 1 requires commit_rule, and no later version has it")]
     CommitRule(u32),
+    #[error("genesis version is {0}; transport_key requires version 4")]
+    TransportKey(u32),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
 }
@@ -129,14 +131,17 @@ impl Parameters {
 }
 
 /// A member bank and its validator. Addresses are `host:port`; they may change without changing
-/// the chain id, because every connection is authenticated by `key`.
+/// the chain id, because every connection is authenticated by [`Self::get_transport_key`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
 pub struct Validator {
     /// Also the name of the member's administrative account.
     pub name: AccountId,
-    /// Signs consensus messages and authenticates connections.
+    /// The voting key: signs batches, votes and results.
     pub key: PublicKey,
+    /// Authenticates connections. Without it, `key` does.
+    #[borsh(skip)]
+    pub transport_key: Option<PublicKey>,
     /// The initial key of the member's administrative account.
     pub admin_key: PublicKey,
     #[borsh(skip)]
@@ -148,6 +153,11 @@ pub struct Validator {
 }
 
 impl Validator {
+    /// Returns the key that the validator proves in TLS handshakes, to peers and to clients.
+    pub fn get_transport_key(&self) -> PublicKey {
+        self.transport_key.unwrap_or(self.key)
+    }
+
     /// Returns the control, bulk and API addresses.
     pub fn get_addresses(&self) -> [&str; 3] {
         [&self.control_address, &self.bulk_address, &self.api_address]
@@ -257,10 +267,12 @@ impl Genesis {
 
         let (validators, currencies) = (self.validators.iter(), self.currencies.iter());
         check_distinct("currency", currencies.clone().map(|currency| currency.code))?;
-        check_distinct(
-            "validator key",
-            validators.clone().map(|validator| validator.key),
-        )?;
+        let transport_keys = (validators.clone()).filter_map(|validator| validator.transport_key);
+        if self.version < 4 && transport_keys.clone().next().is_some() {
+            return Err(GenesisError::TransportKey(self.version));
+        }
+        let voting_keys = validators.clone().map(|validator| validator.key);
+        check_distinct("validator key", voting_keys.chain(transport_keys.clone()))?;
         let issuers = currencies.clone().map(|currency| currency.issuer);
         check_distinct(
             "account",
@@ -270,7 +282,8 @@ impl Genesis {
                 .chain(issuers),
         )?;
         let keys = validators.flat_map(|validator| [validator.key, validator.admin_key]);
-        for key in keys.chain(currencies.map(|currency| currency.issuer_key)) {
+        let issuer_keys = currencies.map(|currency| currency.issuer_key);
+        for key in keys.chain(transport_keys).chain(issuer_keys) {
             if key.has_small_order() {
                 return Err(GenesisError::SmallOrderKey(key));
             } else if !key.is_on_curve() {
@@ -331,6 +344,10 @@ impl Genesis {
     pub fn compute_chain_id(&self) -> Digest {
         let mut bytes = encode(self);
         bytes.extend(self.get_directory().iter().flat_map(encode));
+        if self.version >= 4 {
+            let validators = self.validators.iter();
+            bytes.extend(validators.flat_map(|validator| encode(&validator.transport_key)));
+        }
         bytes.extend(self.parameters.id_retention_days.0.iter().flat_map(encode));
         Digest::hash_bytes("vatrena/1/genesis", &bytes)
     }

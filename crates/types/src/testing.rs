@@ -48,6 +48,7 @@ impl TestNetwork {
         let validators = keys.iter().enumerate().map(|(index, key)| Validator {
             name: parse_account(&format!("member-{index}")),
             key: key.get_public_key(),
+            transport_key: None,
             admin_key: derive_key(&format!("member-{index}")).get_public_key(),
             control_address: "127.0.0.1:0".to_owned(),
             bulk_address: "127.0.0.1:0".to_owned(),

@@ -25,6 +25,8 @@ class Validator:
     admin_key: bytes
     api_address: str
     routing_ids: tuple[str, ...]
+    transport_key: bytes
+    """Empty if `key` authenticates connections."""
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,10 @@ class Genesis:
         ]
         if table["version"] > 1:
             fields += [encode_integer(len(profiles), 4), *map(_encode_profile, profiles.values())]
+        if table["version"] > 3:
+            fields += [bytes([bool(row.transport_key)]) + row.transport_key for row in validators]
+        if "id_retention_days" in parameters:
+            fields.append(encode_integer(parameters["id_retention_days"], 2))
         chain_id = hash_message("vatrena/1/genesis", b"".join(fields))
         skew_ms = parameters["max_clock_skew_ms"]
         return cls(chain_id, accounts_sha256, skew_ms, currencies, validators)
@@ -84,7 +90,9 @@ class Genesis:
 
 def _parse_validator(row: dict[str, Any], profile: dict[str, Any]) -> Validator:
     keys = bytes.fromhex(row["key"]), bytes.fromhex(row["admin_key"])
-    return Validator(row["name"], *keys, row["api_address"], tuple(profile.get("routing_ids", [])))
+    routing_ids = tuple(profile.get("routing_ids", []))
+    transport_key = bytes.fromhex(row.get("transport_key", ""))
+    return Validator(row["name"], *keys, row["api_address"], routing_ids, transport_key)
 
 
 def _encode_profile(row: dict[str, Any]) -> bytes:

@@ -38,7 +38,8 @@ _TRANSPORT_ERRORS = (grpc.RpcError, OSError, ValueError)
 
 def connect_validator(validator: Validator, credential_path: Path) -> Connection:
     credential = credential_path.read_bytes()
-    return Connection(validator.api_address, validator.key, _CONNECT_TIMEOUT_S, credential)
+    key = validator.transport_key or validator.key
+    return Connection(validator.api_address, key, _CONNECT_TIMEOUT_S, credential)
 
 
 def stream_log(

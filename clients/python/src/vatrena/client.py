@@ -636,7 +636,7 @@ class Client:
 
     def _connect_validator(self, index: int) -> Connection:
         if index not in self._connections:
-            address, key = self.genesis.api_addresses[index], self.genesis.validators[index].key
+            address, key = self.genesis.api_addresses[index], self.genesis.get_transport_key(index)
             timeout_s = min(self._attempt_timeout_s, self.timeout_s)
             self._connections[index] = Connection(address, key, timeout_s, self._credential)
         return self._connections[index]

@@ -14,7 +14,7 @@ from .crypto import hash_message
 from .directory import DEFAULT_MAX_ACCOUNTS, Directory, MemberProfile, normalize_routing_id
 from .errors import FormatError
 
-_VERSIONS = (1, 2, 3)
+_VERSIONS = (1, 2, 3, 4)
 _MAX_AMOUNT = 2**63 - 1
 # The values of version 1's `commit_rule`, in tag order. Only the chain id depends on it.
 _COMMIT_RULES = ("adaptive", "wide", "narrow", "alter_bft")
@@ -92,6 +92,8 @@ class Genesis(_LeadingFields):
     api_addresses: tuple[str, ...]
     id_retention_days: int | None = None
     """If present, ids are forgotten after this many days, and older payments are refused."""
+    transport_keys: tuple[bytes | None, ...] = ()
+    """By validator; see `get_transport_key`."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> Self:
@@ -142,6 +144,11 @@ class Genesis(_LeadingFields):
                 for entry in table["validator"]
             ),
             api_addresses=tuple(entry["api_address"] for entry in table["validator"]),
+            transport_keys=tuple(
+                bytes.fromhex(entry["transport_key"]) if "transport_key" in entry else None
+                for entry in table["validator"]
+                if table["version"] >= 4
+            ),
         )
 
     @functools.cached_property
@@ -156,8 +163,13 @@ class Genesis(_LeadingFields):
             + encode_value(self.currencies, tuple[Currency, ...])
             + encode_value(self.validators, tuple[Validator, ...])
             + (encode_value(self.initial_directory) if self.initial_directory else b"")
+            + b"".join(encode_value(key, Bytes32 | None) for key in self.transport_keys)
             + (b"" if self.id_retention_days is None else encode_value(self.id_retention_days, U16))
         )
+
+    def get_transport_key(self, index: int) -> bytes:
+        """Return the key that authenticates connections to validator `index`."""
+        return (self.transport_keys and self.transport_keys[index]) or self.validators[index].key
 
     def get_quorum(self) -> int:
         return len(self.validators) // 2 + 1

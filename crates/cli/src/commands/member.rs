@@ -10,7 +10,7 @@ use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
 use vatrena_types::{
     AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, MemberProfile,
-    RoutingId, SecretKey, is_valid_host,
+    RoutingId, SecretKey, Validator, is_valid_host,
 };
 
 use super::directory;
@@ -185,13 +185,18 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
     }
     let admin_key = key_directory.generate_key(*name)?;
     let public_keys = (node_key.get_public_key(), admin_key.get_public_key());
-    let validator = ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1);
+    let transport_key = SigningKey::generate_file(&node_directory.get_transport_key_path(), None)?;
+    let validator = Validator {
+        transport_key: Some(transport_key.get_public_key()),
+        ..ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1)
+    };
     let (mut keys, mut currencies) = (vec![node_key.into(), admin_key], Vec::new());
     for &(code, decimals) in &arguments.issue {
         let (currency, key) = create_currency(code, decimals, &key_directory)?;
         currencies.push(currency);
         keys.push(key);
     }
+    keys.push(transport_key);
 
     let node_config = toml::to_string(&ports.create_config(host.listen_address, bulk_mbit_s))?;
     write_file(&node_directory.get_config_path(), node_config.as_bytes())?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use vatrena_node::config::{NodeConfig, NodeDirectory};
-use vatrena_node::key_file::read_secret_key;
+use vatrena_node::read_transport_key;
 
 use crate::descriptor::read_descriptors;
 use crate::output::{Exit, print_line};
@@ -39,18 +39,17 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let directory = NodeDirectory(arguments.dir);
-    let secret_key = read_secret_key(&directory.get_key_path())?;
+    let own_key = vatrena_keys::read_public_key(&directory.get_key_path())?;
     let descriptors = read_descriptors(&arguments.descriptors)?;
     let members: Vec<_> = descriptors
         .into_iter()
         .map(|descriptor| descriptor.validator)
         .collect();
-    let own_key = secret_key.get_public_key();
     let own_index = (members.iter().position(|member| member.key == own_key))
         .with_context(|| format!("no descriptor has this member's key {own_key}"))?;
     let survey = Survey {
         config: NodeConfig::read_file(&directory.get_config_path())?,
-        secret_key,
+        transport_key: read_transport_key(&directory, &members[own_index])?,
         members,
         own_index,
         protection: arguments.protection,

@@ -74,7 +74,7 @@ enum Message {
 
 pub struct Survey {
     pub config: NodeConfig,
-    pub secret_key: SecretKey,
+    pub transport_key: SecretKey,
     pub members: Vec<Validator>,
     pub own_index: usize,
     pub protection: Protection,
@@ -91,16 +91,16 @@ impl Survey {
             let members = self
                 .members
                 .iter()
-                .map(|member| (member.key, get_address(member)));
+                .map(|member| (member.get_transport_key(), get_address(member)));
             PeerConfig::list_full_mesh(self.own_index, members)
         };
         let Self {
-            config, secret_key, ..
+            config, transport_key, ..
         } = self;
         let control_peers = list_peers(|member| &member.control_address);
         let control_config = MeshConfig::new_control(
             chain_id,
-            secret_key,
+            transport_key,
             Some(config.control_listen),
             control_peers,
             4_096,
@@ -108,7 +108,7 @@ impl Survey {
         );
         let bulk_config = MeshConfig::new_bulk(
             chain_id,
-            secret_key,
+            transport_key,
             Some(config.bulk_listen),
             list_peers(|member| &member.bulk_address),
         );

@@ -64,7 +64,7 @@ pub(crate) fn start_threads(
             usage_meter: watches.usage.clone(),
             ..MeshConfig::new_bulk(
                 chain_id,
-                &context.secret_key,
+                &context.transport_key,
                 listen_address,
                 peers.collect(),
             )

@@ -39,7 +39,7 @@ pub(crate) struct BulkContext {
     pub config: NodeConfig,
     pub committee: Arc<Committee>,
     pub delta: Duration,
-    pub secret_key: SecretKey,
+    pub transport_key: SecretKey,
     pub role: Role,
     pub peers: Arc<[Peer]>,
     pub log: Arc<FinalizedLog>,

@@ -20,7 +20,7 @@ pub(crate) struct ControlContext {
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
-    pub secret_key: SecretKey,
+    pub transport_key: SecretKey,
     pub signer: Signer,
     pub log: Arc<FinalizedLog>,
     pub queues: ControlQueues,

@@ -28,10 +28,10 @@ const THREAD_NICE_VALUE: i32 = -15;
 /// Replays the write-ahead log and starts the control threads.
 pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> Result<()> {
     let validators = context.genesis.validators.iter();
-    let members = validators.map(|validator| (validator.key, &validator.control_address));
+    let members = validators.map(|validator| (validator.get_transport_key(), &validator.control_address));
     let config = MeshConfig::new_control(
         context.committee.get_chain_id(),
-        &context.secret_key,
+        &context.transport_key,
         Some(context.config.control_listen),
         PeerConfig::list_full_mesh(context.signer.get_index().into(), members),
         ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
