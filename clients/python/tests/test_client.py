@@ -265,7 +265,7 @@ def test_changed_log_stream_is_refused(client: Client, devnet: Path) -> None:
     height = pay_bob(client, devnet, "1", 1).height
     genesis, items = client.genesis, list[ledger_pb2.ReadLogResponse]()
     request = ledger_pb2.ReadLogRequest(from_height=height, content=ledger_pb2.LOG_CONTENT_OUTCOMES)
-    connection = Connection(genesis.api_addresses[0], genesis.validators[0].key, 30)
+    connection = Connection(genesis.api_addresses[0], genesis.get_transport_key(0), 30)
     with connection.open_stream("ReadLog", [request], ledger_pb2.ReadLogResponse, 30) as responses:
         for response in responses:
             items.append(response)

@@ -235,8 +235,11 @@ impl KeyDirectory {
     }
 
     fn create_directory(&self) -> Result<()> {
-        (DirBuilder::new().recursive(true).mode(0o700).create(&self.0))
-            .with_context(|| self.describe_write_failure())
+        (DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.0))
+        .with_context(|| self.describe_write_failure())
     }
 
     fn describe_write_failure(&self) -> String {

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Currency, GENESIS_VERSION, Genesis, MemberProfile, MessageSigner, Parameters, PublicKey, Signature,
-    Validator, encode,
+    Currency, GENESIS_VERSION, Genesis, MemberProfile, MessageSigner, Parameters, PublicKey,
+    Signature, Validator, encode,
 };
 
 /// Version 1 has no profile, and versions 1 and 2 have no transport key.
@@ -49,7 +49,9 @@ impl Descriptor {
             currencies,
         };
         let message = descriptor.encode_signed_fields();
-        let signatures = keys.iter().map(|key| key.try_sign_message(DOMAIN, &message));
+        let signatures = keys
+            .iter()
+            .map(|key| key.try_sign_message(DOMAIN, &message));
         descriptor.signatures = signatures.collect::<Result<_, _>>()?;
         Ok(descriptor)
     }
@@ -167,7 +169,8 @@ mod tests {
 
     fn create_descriptor() -> Descriptor {
         let mut genesis = TestNetwork::new(1).genesis;
-        let keys = ["validator-0", "member-0", "issuer-eur", "transport-0"].map(|name| derive_key(name).into());
+        let keys = ["validator-0", "member-0", "issuer-eur", "transport-0"]
+            .map(|name| derive_key(name).into());
         let mut validator = genesis.validators.remove(0);
         validator.transport_key = Some(derive_key("transport-0").get_public_key());
         let profile = MemberProfile::new(validator.name);

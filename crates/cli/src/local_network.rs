@@ -160,7 +160,10 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
             &config,
             key,
         )?;
-        write_secret_key(&node_directory.get_transport_key_path(), &transport_keys[index])?;
+        write_secret_key(
+            &node_directory.get_transport_key_path(),
+            &transport_keys[index],
+        )?;
     }
     write_file(&genesis_path, genesis.format_toml().as_bytes())?;
     ClientConfig::default().write_file(&directory.join(CLIENT_CONFIG_NAME))?;

@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::OnceCell;
 use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, Settled, SubmitError};
+use vatrena_keys::SigningKey;
 use vatrena_ledger::AccountState;
 use vatrena_node::config::read_genesis;
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
-use vatrena_keys::SigningKey;
 use vatrena_types::{
     Account, AccountId, AccountProof, BusinessDateError, Claim, Currency, CurrencyCode, Day,
-    Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId, SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
+    Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId,
+    SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
 };
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
@@ -71,7 +72,12 @@ impl Instruction<'_> {
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
 
-    pub fn create_body(&self, chain_id: Digest, key: &SigningKey, sequence: u64) -> TransactionBody {
+    pub fn create_body(
+        &self,
+        chain_id: Digest,
+        key: &SigningKey,
+        sequence: u64,
+    ) -> TransactionBody {
         TransactionBody {
             chain_id,
             key: key.get_public_key(),

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
-use vatrena_node::signals::StopSignals;
 use vatrena_keys::SigningKey;
+use vatrena_node::signals::StopSignals;
 use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SettlementReceipt};
 
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};

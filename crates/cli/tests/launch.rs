@@ -308,7 +308,10 @@ fn connections_are_authenticated_by_the_transport_key_and_not_by_the_voting_key(
         assert!(error.contains(expected), "{error}");
     }
 
-    devnet.write_file("validator-0/transport.key", devnet.read_file("validator-0/node.key"));
+    devnet.write_file(
+        "validator-0/transport.key",
+        devnet.read_file("validator-0/node.key"),
+    );
     (devnet.run_command("node --dir validator-0"))
         .assert_exit(1)
         .assert_contains("expected the transport key");

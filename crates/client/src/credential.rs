@@ -17,7 +17,8 @@ use tokio_rustls::rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use vatrena_types::{
-    AccountId, Digest, MessageSigner, Parameters, PublicKey, SecretKey, Signature, SigningError, decode, encode,
+    AccountId, Digest, MessageSigner, Parameters, PublicKey, SecretKey, Signature, SigningError,
+    decode, encode,
 };
 
 /// The administrative key signs the grant and the certificate's key under this domain.
@@ -215,11 +216,19 @@ impl Credential {
     }
 
     /// Like [`Self::issue_pem`], for keys that may be in a token.
-    pub fn try_issue_pem(grant: Grant, admin_keys: &[impl MessageSigner]) -> Result<String, SigningError> {
+    pub fn try_issue_pem(
+        grant: Grant,
+        admin_keys: &[impl MessageSigner],
+    ) -> Result<String, SigningError> {
         let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).expect("P-256 is supported");
         let message = encode_signed_message(&grant, &key_pair.subject_public_key_info());
         let signatures = (admin_keys.iter())
-            .map(|key| Ok((key.get_public_key(), key.try_sign_message(GRANT_DOMAIN, &message)?)))
+            .map(|key| {
+                Ok((
+                    key.get_public_key(),
+                    key.try_sign_message(GRANT_DOMAIN, &message)?,
+                ))
+            })
             .collect::<Result<_, SigningError>>()?;
         let build_pem = || -> Result<String, rcgen::Error> {
             let mut parameters = CertificateParams::default();

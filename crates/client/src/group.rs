@@ -55,7 +55,12 @@ impl ClientGroup {
     pub fn new(genesis: &Genesis) -> Self {
         let validators = genesis.validators.iter();
         let nodes: Vec<_> = validators
-            .map(|validator| (validator.get_transport_key(), validator.api_address.as_str()))
+            .map(|validator| {
+                (
+                    validator.get_transport_key(),
+                    validator.api_address.as_str(),
+                )
+            })
             .collect();
         Self::create_group(genesis, &nodes)
     }

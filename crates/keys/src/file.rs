@@ -72,7 +72,8 @@ impl KeyFile {
         let parse_file = || -> Result<Self> {
             let text = read_private_file(path)?;
             if let Some(fields) = text.strip_prefix(REFERENCE_HEADER) {
-                let reference = toml::from_str(fields).map_err(|error| anyhow!("{}", error.message()));
+                let reference =
+                    toml::from_str(fields).map_err(|error| anyhow!("{}", error.message()));
                 return reference.map(Self::Reference);
             }
             let seed = (text.trim().strip_prefix(PREFIX))

@@ -133,7 +133,10 @@ impl Token {
             bail!("the public key lacks CKA_ID or CKA_EC_POINT");
         };
         let Some((b"" | POINT_PREFIX, point)) = point.split_last_chunk() else {
-            bail!("CKA_EC_POINT has {} bytes, expected an Ed25519 key", point.len());
+            bail!(
+                "CKA_EC_POINT has {} bytes, expected an Ed25519 key",
+                point.len()
+            );
         };
         Ok(KeyReference {
             public_key: PublicKey(*point),
@@ -148,7 +151,8 @@ impl Token {
             let session = self.open_session().map_err(|error| format!("{error:#}"))?;
             Ok(Arc::new(Mutex::new(session)))
         });
-        (result.clone()).map_err(|cause| anyhow!("cannot log in to token {:?}: {cause}", self.label))
+        (result.clone())
+            .map_err(|cause| anyhow!("cannot log in to token {:?}: {cause}", self.label))
     }
 
     fn open_session(&self) -> Result<Session> {

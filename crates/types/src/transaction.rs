@@ -15,8 +15,8 @@ use bytes::Bytes;
 
 use crate::{
     AccountId, BusinessDateError, Claim, CurrencyCode, Day, DecodeError, Digest, IdDigest,
-    MessageSigner, PaymentDetails, PaymentHeader, PublicKey, SecretKey, Signature, SignatureCheck, decode, encode,
-    encoding::to_io_error, merkle, verify_signatures,
+    MessageSigner, PaymentDetails, PaymentHeader, PublicKey, SecretKey, Signature, SignatureCheck,
+    decode, encode, encoding::to_io_error, merkle, verify_signatures,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 65_536;
@@ -240,13 +240,7 @@ impl Transaction {
         if has_id && body.sequence == 0 {
             body.sequence = u64::from_le_bytes(std::array::from_fn(|index| nonce[index]));
         }
-        Self::sign_fields(
-            body,
-            details,
-            (!has_id).then_some(nonce),
-            remittance,
-            key,
-        )
+        Self::sign_fields(body, details, (!has_id).then_some(nonce), remittance, key)
     }
 
     pub(crate) fn sign_fields(

@@ -172,7 +172,11 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         .get_mbit_s(host.listen_address.is_loopback())?;
     let node_directory = NodeDirectory(dir.clone());
     let key_directory = KeyDirectory::locate_default(dir);
-    let token = arguments.token.as_deref().map(Token::read_file).transpose()?;
+    let token = arguments
+        .token
+        .as_deref()
+        .map(Token::read_file)
+        .transpose()?;
     // A wrong PIN must not leave a directory in which the command cannot be repeated.
     token.iter().try_for_each(Token::check_login)?;
     std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;

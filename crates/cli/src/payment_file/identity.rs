@@ -10,12 +10,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail};
-use vatrena_payment_file::{Message, PaymentFile};
 use vatrena_keys::SigningKey;
+use vatrena_payment_file::{Message, PaymentFile};
 use vatrena_types::{
     AccountId, AccountProof, Claim, Digest, Operation, Outcome, PaymentDetails, PaymentId,
-    Reference, Role, SettlementReceipt, ValidatorIndex, derive_settlement_account,
-    encode,
+    Reference, Role, SettlementReceipt, ValidatorIndex, derive_settlement_account, encode,
 };
 
 use super::payment::{Duplication, Entry, Payment, SOURCE_ATTRIBUTE, Status};

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use vatrena_keys::SigningKey;
 use vatrena_payment_file::{
     INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
 };
-use vatrena_keys::SigningKey;
 use vatrena_types::{
     Claim, Day, Operation, Outcome, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
 };

@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_keys::SigningKey;
+use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_types::{
-    AccountId, AccountProof, Currency, MAX_TRANSACTION_BYTES, Role, RoutingId, SequenceSet, ValidatorIndex, derive_settlement_account, encode,
+    AccountId, AccountProof, Currency, MAX_TRANSACTION_BYTES, Role, RoutingId, SequenceSet,
+    ValidatorIndex, derive_settlement_account, encode,
 };
 
 use super::payment::{Entry, Payment, Status};

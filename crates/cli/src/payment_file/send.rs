@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
-use vatrena_node::signals::StopSignals;
 use vatrena_keys::SigningKey;
-use vatrena_types::{encode};
+use vatrena_node::signals::StopSignals;
+use vatrena_types::encode;
 
 use super::lookups::look_up_payment;
 use super::payment::{FirstOutcome, Payment, Status};

@@ -95,7 +95,9 @@ impl Survey {
             PeerConfig::list_full_mesh(self.own_index, members)
         };
         let Self {
-            config, transport_key, ..
+            config,
+            transport_key,
+            ..
         } = self;
         let control_peers = list_peers(|member| &member.control_address);
         let control_config = MeshConfig::new_control(

@@ -100,7 +100,13 @@ fn byzantine_peers_are_named() {
     drop(certifier);
 
     fs::create_dir(cluster.get_path("twin")).unwrap();
-    for file_name in ["node.key", "transport.key", "node.toml", "genesis.toml", "accounts.csv"] {
+    for file_name in [
+        "node.key",
+        "transport.key",
+        "node.toml",
+        "genesis.toml",
+        "accounts.csv",
+    ] {
         let [source, target] =
             ["validator-3", "twin"].map(|name| cluster.get_path(name).join(file_name));
         fs::copy(source, target).unwrap();

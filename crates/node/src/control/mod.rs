@@ -28,7 +28,8 @@ const THREAD_NICE_VALUE: i32 = -15;
 /// Replays the write-ahead log and starts the control threads.
 pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> Result<()> {
     let validators = context.genesis.validators.iter();
-    let members = validators.map(|validator| (validator.get_transport_key(), &validator.control_address));
+    let members =
+        validators.map(|validator| (validator.get_transport_key(), &validator.control_address));
     let config = MeshConfig::new_control(
         context.committee.get_chain_id(),
         &context.transport_key,
