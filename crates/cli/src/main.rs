@@ -2,6 +2,7 @@
 //!
 //! `docs/cli.md` is the manual.
 
+mod added_ids;
 mod client_config;
 mod client_state;
 mod commands;

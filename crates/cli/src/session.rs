@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::OnceCell;
-use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, Settled, SubmitError};
+use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, SubmitError};
 use vatrena_keys::SigningKey;
 use vatrena_ledger::AccountState;
 use vatrena_node::config::read_genesis;
@@ -53,8 +53,8 @@ pub struct Instruction<'a> {
 
 impl Instruction<'_> {
     /// Returns whether `transaction` asks for the same. A detail that this instruction omits is not
-    /// compared, nor is the remittance that a payment with ids omits. An agent only checks the accounts,
-    /// and its id may change between two attempts.
+    /// compared, nor is the remittance that a payment with ids omits, nor a kind of id that `transaction`
+    /// lacks. An agent only checks the accounts, and its id may change between two attempts.
     pub fn matches_transaction(&self, transaction: &Transaction) -> bool {
         let (body, no_details) = (transaction.get_body(), PaymentDetails::default());
         let own = self.details.unwrap_or(&no_details);
@@ -67,7 +67,9 @@ impl Instruction<'_> {
         let omits_remittance = self.remittance.is_empty() && own.iter_ids().next().is_some();
         (body.payer, body.operation) == (self.payer, self.operation)
             && (omits_remittance || transaction.get_remittance() == self.remittance)
-            && (own.iter_ids()).all(|id| other.iter_ids().any(|other| other == id))
+            && (own.uetr.zip(other.uetr)).is_none_or(|(own, other)| own == other)
+            && (own.reference.as_ref().zip(other.reference.as_ref()))
+                .is_none_or(|(own, other)| own == other)
             && (texts.iter()).all(|(own, other)| own.is_empty() || own == other)
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
@@ -320,7 +322,7 @@ impl Session {
         let attribute = (details.attributes.iter())
             .find(|(name, _)| name == SETTLEMENT_DATE_ATTRIBUTE || name == CSV_DATE_ATTRIBUTE);
         let date = attribute.and_then(|(_, text)| text.parse().ok());
-        (date.or(self.business_date))
+        (details.business_date.or(date).or(self.business_date))
             .filter(|_| !self.genesis.parameters.id_retention_days.is_unlimited())
     }
 
@@ -339,14 +341,18 @@ impl Session {
             .map(|()| date)
     }
 
-    /// Returns the settlement that makes `claim` used for a payment with `details`.
+    /// Returns the receipt that makes `claim` used for a payment with `details`. For an added id, it is
+    /// that of the original payment.
     pub async fn find_settlement(
         &self,
         claim: Claim,
         details: &PaymentDetails,
-    ) -> Result<Option<Settled>, ReadError> {
+    ) -> Result<Option<SettlementReceipt>, ReadError> {
         let date = self.get_business_date(details);
-        self.get_reader().get_dated_settlement(claim, date).await
+        match self.get_reader().get_dated_settlement(claim, date).await? {
+            Some(settled) => self.resolve_added_id(settled.receipt).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// Signs and submits `instruction`, and waits for its verified outcome.
@@ -400,16 +406,16 @@ impl Session {
             None => submission.wait_for_settlement().await,
         };
         Ok(match result {
-            Ok(settled) => {
-                let receipt = settled.receipt.clone();
-                if !settled.is_other_transaction {
-                    Resolution::Executed(receipt)
-                } else if instruction.matches_transaction(&receipt.transaction) {
-                    Resolution::Repeated(receipt)
-                } else {
-                    Resolution::SequenceUsed(receipt)
-                }
+            Ok(settled) if !settled.is_other_transaction => {
+                Resolution::Executed(settled.receipt.clone())
             }
+            Ok(settled) => match self.resolve_added_id(settled.receipt.clone()).await {
+                Ok(receipt) if instruction.matches_transaction(&receipt.transaction) => {
+                    Resolution::Repeated(receipt)
+                }
+                Ok(receipt) => Resolution::SequenceUsed(receipt),
+                Err(error) => Resolution::Unknown(error.to_string()),
+            },
             Err(SubmitError::Invalid(error)) => return Err(error.into()),
             Err(SubmitError::NoEffect {
                 reported_outcome,

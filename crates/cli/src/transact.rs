@@ -126,7 +126,7 @@ pub async fn send_instruction(
     } else {
         Some(0)
     };
-    let (sequence, resolution) = loop {
+    let (sequence, mut resolution) = loop {
         let sequence = match fixed_sequence {
             Some(sequence) => sequence,
             None => session.state_file.reserve_sequence(instruction.payer)?,
@@ -145,6 +145,21 @@ pub async fn send_instruction(
         }
         session.state_file.reset_sequences(instruction.payer)?;
     };
+    if let Resolution::Repeated(receipt) = &resolution
+        && receipt.proof.outcome == Outcome::Settled
+        && let Some(original) = receipt.transaction.get_details()
+        && let original_ids = Vec::from_iter(original.iter_ids())
+        && ids.iter().any(|id| !original_ids.contains(id))
+        && let Some(original_id) = original_ids.first()
+    {
+        let result = tokio::select! {
+            result = session.reserve_added_ids(instruction, original_id, key) => result,
+            () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
+        };
+        if let Err(error) = result {
+            resolution = Resolution::Unknown(error.to_string());
+        }
+    }
     session.save_high_water_mark();
     if let Some(path) = &arguments.receipt
         && let Resolution::Executed(receipt)

@@ -140,6 +140,7 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
                 "<IntrBkSttlmDt>2024-01-08",
                 &format!("<IntrBkSttlmDt>{date}"),
             )
+            .replace("<CreDtTm>2024-01-08", &format!("<CreDtTm>{date}"))
             .replace("50000.00", "100.00")
             .replace("acme2", "alice")
             .replace("emma", "bob");
@@ -169,6 +170,27 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         output
             .assert_exit(1)
             .assert_contains("more than 5 days ago");
+    }
+    // Each of these may be a forgotten payment: with a later date, or without its UETR and TxId.
+    let message = devnet.read_file("message-2.xml");
+    let (start, end) = (
+        message.find("<PmtId>").unwrap(),
+        message.find("</PmtId>").unwrap(),
+    );
+    for (text, cause) in [
+        (
+            message.replace(&format!("<CreDtTm>{recent}"), "<CreDtTm>2024-01-08"),
+            "more than 5 days after CreDtTm",
+        ),
+        (
+            message.replace(&message[start..end], "<PmtId><InstrId>I-1</InstrId>"),
+            "an InstrId cannot show",
+        ),
+    ] {
+        devnet.write_file("edited.xml", text);
+        let output = devnet.run_command("pay-file edited.xml --report status.xml");
+        output.assert_exit(3).assert_contains(cause);
+        assert!(devnet.read_file("status.xml").contains("<TxSts>PDNG"));
     }
     assert_eq!(devnet.read_balance("bob"), "1000000.00");
 

@@ -151,7 +151,9 @@ async fn find_receipt(session: &Session, claims: &[Claim]) -> Result<Option<Sett
         .into_iter()
         .filter(|result| are_all_denied || !is_denied(result))
     {
-        receipts.extend(result?.map(|settled| settled.receipt));
+        if let Some(settled) = result? {
+            receipts.push(session.resolve_added_id(settled.receipt).await?);
+        }
     }
     if receipts.len() > 1 {
         let payers = receipts

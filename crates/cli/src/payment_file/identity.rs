@@ -104,7 +104,8 @@ impl<'a> Scheme<'a> {
             (None, None) => bail!(
                 "nothing identifies these payments, so a rerun could pay them twice; \
                  pass --batch-id with a name for this file, such as payroll-2027-01, \
-                 or add a payment_id column with ids that no other file uses"
+                 or add a payment_id column with ids that no other file uses; \
+                 if it was sent before, give it the same batch id or ids as then"
             ),
         })
     }
@@ -250,8 +251,7 @@ impl Reservation<'_> {
             let first_receipt = if is_dry_run {
                 let id = PaymentId::Reference(reference.clone());
                 let claim = Claim::Payment { member, id };
-                let settled = session.find_settlement(claim, &details).await?;
-                settled.map(|settled| settled.receipt)
+                session.find_settlement(claim, &details).await?
             } else {
                 let instruction = Instruction {
                     payer,
@@ -259,7 +259,7 @@ impl Reservation<'_> {
                     details: Some(&details),
                     remittance: self.subject.as_bytes(),
                 };
-                submit_reservation(session, instruction, &key, "batch id").await?
+                submit_reservation(session, instruction, 0, &key, "batch id").await?
             };
             if let Some(receipt) = first_receipt {
                 self.check_subject(&receipt)?;
@@ -321,15 +321,19 @@ async fn find_common_signer(
 #[error("cannot reserve the {0}: {1}")]
 pub struct UnknownReservation(&'static str, String);
 
-/// Submits the `ReserveId` of `instruction`, whose id has the name `id_name`. Returns the receipt of an
-/// earlier transaction with that id, or `None` if this one has consumed it.
+/// Submits `instruction` to consume its id or `sequence`, which has the name `id_name`. Returns the receipt
+/// of an earlier transaction with that claim, or `None` if this one has consumed it.
 pub async fn submit_reservation(
     session: &Session,
     instruction: Instruction<'_>,
+    sequence: u64,
     key: &SigningKey,
     id_name: &'static str,
 ) -> Result<Option<SettlementReceipt>> {
-    let cause = match session.submit_instruction(instruction, 0, key).await? {
+    let cause = match session
+        .submit_instruction(instruction, sequence, key)
+        .await?
+    {
         Resolution::Executed(_) => return Ok(None),
         Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
             return Ok(Some(receipt));

@@ -3,6 +3,9 @@
 //! Without those, it claims its `InstrId`. With them it cannot, since senders repeat an `InstrId`. So
 //! every transaction first reserves its `InstrId`, within its `EndToEndId`, for one of the two kinds, and
 //! only that kind is sent. The ledger executes the first reservation alone, so no read decides this.
+//!
+//! Every customer of a member can make that reservation. So one for transactions with only an `InstrId`
+//! binds only its own payer, and any other payer goes on to a reservation of its own.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,11 +13,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
-use vatrena_payment_file::{
-    INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds,
-};
+use vatrena_payment_file::{INSTRUCTION_ID_ATTRIBUTE, Message, TransferIds};
 use vatrena_types::{
-    Claim, Day, Operation, Outcome, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
+    AccountId, Claim, Day, Operation, Outcome, PaymentDetails, PaymentId, Reference,
+    ValidatorIndex, encode,
 };
 
 use super::RunOptions;
@@ -29,8 +31,22 @@ use crate::session::{Instruction, Session};
 const SOLE_ID_KIND: &[u8] = b"transactions with only an InstrId";
 const OTHER_ID_KIND: &[u8] = b"transactions with a UETR or a TxId";
 
-/// The member, the reference and the business date of a reservation.
-type ReservationKey = (ValidatorIndex, Reference, Option<Day>);
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct ReservationKey {
+    payer: AccountId,
+    member: ValidatorIndex,
+    reference: Reference,
+    business_date: Option<Day>,
+}
+
+/// What the ledger has for a [`ReservationKey`].
+#[derive(Clone, Copy)]
+struct ReservationState {
+    /// Whether the reservation that binds the payer is of [`SOLE_ID_KIND`]; `None` if there is none.
+    is_sole_id: Option<bool>,
+    /// Whether another payer has one of [`SOLE_ID_KIND`].
+    has_other_payer: bool,
+}
 
 /// Reserves the `InstrId` of each row that will be sent, and sets the status of each row whose `InstrId`
 /// is reserved for the other kind. For a refused row, and in a dry run, it only looks.
@@ -41,41 +57,37 @@ pub async fn reserve_instruction_ids(
     options: RunOptions<'_>,
 ) -> Result<()> {
     let iter_ids = || messages.iter().flat_map(|message| &message.transfers);
-    let (mut reservations, mut lookups) = (HashMap::new(), Vec::new());
+    let (mut reservations, mut lookups) = (HashMap::new(), HashMap::new());
     for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
         if let Some((payment, _, key)) = derive_key(session, entry, ids) {
-            match entry.is_unsent() && !options.is_dry_run {
-                true => _ = reservations.entry(key).or_insert(payment),
-                false => lookups.push(key),
-            }
+            match &plan.payers[&payment.payer].key {
+                Ok(secret_key) if entry.is_unsent() && !options.is_dry_run => {
+                    let request = (has_sole_id(&payment.details), secret_key);
+                    reservations.entry(key).or_insert(Some(request))
+                }
+                _ => lookups.entry(key).or_insert(None),
+            };
         }
     }
-    let payers = &plan.payers;
-    let reserve_key = async |(key, payment): (ReservationKey, &Payment)| {
-        let secret_key = payers[&payment.payer].key.clone()?;
-        tokio::spawn(reserve_id(session.clone(), key, payment, secret_key)).await?
-    };
-    let mut kinds: HashMap<_, _> = (stream::iter(reservations).map(reserve_key))
-        .buffer_unordered(MAX_PAYMENTS_IN_FLIGHT)
-        .try_collect()
-        .await?;
-    let look_up_key = async |key: ReservationKey| {
-        let settled = (session.get_reader())
-            .get_dated_settlement(create_claim(key.0, key.1.clone()), key.2)
-            .await?;
-        let remittance = (settled.as_ref()).map(|first| first.get_transaction().get_remittance());
-        anyhow::Ok(remittance.map(|remittance| (key, remittance == SOLE_ID_KIND)))
-    };
-    let mut found_kinds =
-        (stream::iter(lookups).map(look_up_key)).buffer_unordered(MAX_READS_IN_FLIGHT);
-    while let Some(kind) = found_kinds.try_next().await? {
-        kinds.extend(kind);
+    let mut states = HashMap::new();
+    for (requests, concurrency) in [
+        (reservations, MAX_PAYMENTS_IN_FLIGHT),
+        (lookups, MAX_READS_IN_FLIGHT),
+    ] {
+        let resolve_key = async |(key, request): (ReservationKey, Option<(bool, &SigningKey)>)| {
+            let request = request.map(|(is_sole_id, secret_key)| (is_sole_id, secret_key.clone()));
+            tokio::spawn(resolve_reservation(session.clone(), key, request)).await?
+        };
+        let mut results = (stream::iter(requests).map(resolve_key)).buffer_unordered(concurrency);
+        while let Some((key, state)) = results.try_next().await? {
+            states.insert(key, state);
+        }
     }
 
     let update_entry = async |(entry, ids): (&mut Entry, &TransferIds)| {
         if let Some((payment, instruction_id, key)) = derive_key(session, entry, ids)
-            && kinds.get(&key) == Some(&!has_sole_id(&payment.details))
-            && let Some(status) = find_status(session, payment, instruction_id, options).await?
+            && let Some(status) =
+                find_status(session, payment, instruction_id, states[&key], options).await?
         {
             entry.status = status;
         }
@@ -87,7 +99,8 @@ pub async fn reserve_instruction_ids(
         .await
 }
 
-fn has_sole_id(details: &PaymentDetails) -> bool {
+/// Returns whether the `InstrId` is the only id of a transaction.
+pub fn has_sole_id(details: &PaymentDetails) -> bool {
     get_attribute(details, INSTRUCTION_ID_ATTRIBUTE).is_some()
 }
 
@@ -112,72 +125,97 @@ fn derive_key<'a>(
         return None;
     }
     let content = encode(&(&instruction_id, &details.end_to_end_id));
-    let key = (
-        details.member,
-        derive_reference("instrid", &content),
-        session.get_business_date(details),
-    );
+    let key = ReservationKey {
+        payer: payment.payer,
+        member: details.member,
+        reference: derive_reference("instrid", &content),
+        business_date: session.get_business_date(details),
+    };
     Some((payment, instruction_id, key))
 }
 
-/// Reserves `key` for the kind of `payment`. The result is whether it is reserved for [`SOLE_ID_KIND`].
-fn reserve_id(
+/// Finds the reservation that binds the payer of `key`. If there is none, it makes the one of `request`,
+/// which has whether that is of [`SOLE_ID_KIND`], and the payer's key.
+async fn resolve_reservation(
     session: Arc<Session>,
     key: ReservationKey,
-    payment: &Payment,
-    secret_key: SigningKey,
-) -> impl Future<Output = Result<(ReservationKey, bool)>> + use<> {
-    let (payer, is_sole_id) = (payment.payer, has_sole_id(&payment.details));
-    let attributes = payment.details.attributes.iter();
-    let details = PaymentDetails {
-        member: key.0,
-        reference: Some(key.1.clone()),
-        // The business date derives from it.
-        attributes: (attributes.filter(|(name, _)| name == SETTLEMENT_DATE_ATTRIBUTE))
-            .cloned()
-            .collect(),
-        ..PaymentDetails::default()
-    };
-    async move {
-        let instruction = Instruction {
-            payer,
-            operation: Operation::ReserveId,
-            details: Some(&details),
-            remittance: if is_sole_id {
-                SOLE_ID_KIND
-            } else {
-                OTHER_ID_KIND
-            },
+    request: Option<(bool, SigningKey)>,
+) -> Result<(ReservationKey, ReservationState)> {
+    let (mut reference, mut has_other_payer) = (key.reference.clone(), false);
+    let is_sole_id = loop {
+        let details = PaymentDetails {
+            member: key.member,
+            reference: Some(reference.clone()),
+            business_date: key.business_date,
+            ..PaymentDetails::default()
         };
-        let first = submit_reservation(&session, instruction, &secret_key, "InstrId").await?;
-        let remittance = (first.as_ref()).map(|receipt| receipt.transaction.get_remittance());
-        Ok((
-            key,
-            remittance.unwrap_or(instruction.remittance) == SOLE_ID_KIND,
-        ))
-    }
+        let first = match &request {
+            Some((is_sole_id, secret_key)) => {
+                let instruction = Instruction {
+                    payer: key.payer,
+                    operation: Operation::ReserveId,
+                    details: Some(&details),
+                    remittance: if *is_sole_id {
+                        SOLE_ID_KIND
+                    } else {
+                        OTHER_ID_KIND
+                    },
+                };
+                submit_reservation(&session, instruction, 0, secret_key, "InstrId").await?
+            }
+            None => {
+                let claim = create_claim(key.member, reference.clone());
+                session.find_settlement(claim, &details).await?
+            }
+        };
+        let Some(first) = first.map(|receipt| receipt.transaction) else {
+            break request.map(|(is_sole_id, _)| is_sole_id);
+        };
+        let is_sole_id = first.get_remittance() == SOLE_ID_KIND;
+        if !is_sole_id || first.get_body().payer == key.payer {
+            break Some(is_sole_id);
+        }
+        has_other_payer = true;
+        reference = derive_reference("instrid-payer", &encode(&(reference, key.payer)));
+    };
+    Ok((
+        key,
+        ReservationState {
+            is_sole_id,
+            has_other_payer,
+        },
+    ))
 }
 
-/// Returns the status of `payment`, whose `InstrId` is reserved for the other kind, or `None` if no
-/// payment of that kind can settle.
+/// Returns the status of `payment` if a transaction of the other kind has settled or can settle.
 async fn find_status(
     session: &Session,
     payment: &Payment,
     instruction_id: Reference,
+    state: ReservationState,
     options: RunOptions<'_>,
 ) -> Result<Option<Status>> {
+    let own = &payment.details;
+    let is_other_kind = state.is_sole_id == Some(!has_sole_id(own));
+    if !is_other_kind && (has_sole_id(own) || !state.has_other_payer) {
+        return Ok(None);
+    }
     let own_status =
         look_up_payment(session, payment.clone(), options.is_unpaid_before_upgrade).await?;
     if own_status.as_ref().is_some_and(Status::is_final) {
         return Ok(own_status);
     }
-    let own = &payment.details;
     let claim = create_claim(own.member, instruction_id);
     if !has_sole_id(own)
-        && let Some(settled) = session.find_settlement(claim, own).await?
+        && let Some(receipt) = session.find_settlement(claim, own).await?
     {
-        let first = FirstOutcome::from_receipt(&settled.receipt);
+        let (first, payer) = (
+            FirstOutcome::from_receipt(&receipt),
+            receipt.transaction.get_body().payer,
+        );
+        // A payer whose key is elsewhere belongs to another sender, whose `InstrId`s are its own.
         let is_paid = first.outcome == Outcome::Settled
+            && (payer == payment.payer || session.keys.check_key_exists(payer).is_ok())
             && (first.transaction.get_details())
                 .is_some_and(|other| other.end_to_end_id == own.end_to_end_id);
         return Ok(
@@ -189,8 +227,5 @@ async fn find_status(
         "a transaction {other_ids} a UETR or a TxId has its InstrId and EndToEndId, and may be this \
          one; rerun that file to see its outcome or, if this one is new, give it another InstrId"
     );
-    Ok(Some(Status::Duplicate(
-        Duplication::Possible,
-        description.into(),
-    )))
+    Ok(is_other_kind.then(|| Status::Duplicate(Duplication::Possible, description.into())))
 }

@@ -48,14 +48,12 @@ pub async fn look_up_payment(
     mut payment: Payment,
     is_unpaid_before_upgrade: bool,
 ) -> Result<Option<Status>, ReadError> {
-    let date = session.get_business_date(&payment.details);
-    let look_up_claim = async |claim| session.get_reader().get_dated_settlement(claim, date).await;
     let mut status = None;
     for claim in (payment.iter_claims()).filter(|claim| matches!(claim, Claim::Payment { .. })) {
-        let Some(settled) = look_up_claim(claim).await? else {
+        let Some(receipt) = session.find_settlement(claim, &payment.details).await? else {
             continue;
         };
-        let first = FirstOutcome::from_receipt(&settled.receipt);
+        let first = FirstOutcome::from_receipt(&receipt);
         if !payment.has_reused_reference(first.transaction, is_unpaid_before_upgrade) {
             status = Some(payment.classify_outcome(&session.genesis, &first));
         }
@@ -63,9 +61,9 @@ pub async fn look_up_payment(
         if !status.as_ref().is_some_and(Status::is_final) && payment.is_reference_reusable {
             payment.qualify_reference();
             if let Some(claim) = payment.iter_claims().last()
-                && let Some(settled) = look_up_claim(claim).await?
+                && let Some(receipt) = session.find_settlement(claim, &payment.details).await?
             {
-                let first = FirstOutcome::from_receipt(&settled.receipt);
+                let first = FirstOutcome::from_receipt(&receipt);
                 if status.is_none() || payment.has_same_transfer(first.transaction) {
                     status = Some(payment.classify_outcome(&session.genesis, &first));
                 }
@@ -91,12 +89,11 @@ async fn look_up_transfer(
                 member,
                 id: id.clone(),
             };
-            let settled = match session.find_settlement(claim, details).await {
+            let receipt = match session.find_settlement(claim, details).await {
                 Err(error) if error.is_access_denied() => None,
                 result => result?,
             };
-            let first =
-                (settled.as_ref()).map(|settled| FirstOutcome::from_receipt(&settled.receipt));
+            let first = receipt.as_ref().map(FirstOutcome::from_receipt);
             if let Some(status) =
                 first.and_then(|first| classify_transfer(&session.genesis, transfer, &first))
             {
@@ -198,8 +195,8 @@ pub async fn find_by_substitute_id(
             member: own.member,
             id: PaymentId::Reference(reference),
         };
-        if let Some(settled) = session.find_settlement(claim, own).await?
-            && let first = FirstOutcome::from_receipt(&settled.receipt)
+        if let Some(receipt) = session.find_settlement(claim, own).await?
+            && let first = FirstOutcome::from_receipt(&receipt)
             && let Some(other) = first.transaction.get_details()
             && first.outcome == Outcome::Settled
             && is_undated_message(other)

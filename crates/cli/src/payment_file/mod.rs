@@ -2,7 +2,7 @@
 //!
 //! A run resolves the rows against the ledger's accounts, gives each an identity, sends them and
 //! reports. It keeps no local state. The ledger executes each identity at most once, and answers a
-//! repetition with the first receipt. Reads decide only whether an earlier version has paid a row.
+//! repetition with the first receipt. Reads decide only which rows to withhold.
 
 mod first_outcomes;
 mod identity;
@@ -13,6 +13,7 @@ mod plan;
 mod report;
 mod send;
 mod upgrade;
+mod withholding;
 
 use anyhow::{Context, Result, ensure};
 use vatrena_payment_file::PaymentFile;
@@ -63,12 +64,7 @@ pub async fn pay_rows(
         (plan.entries.iter()).map(|entry| matches!(entry.status, Status::Duplicate(..))),
     );
     if session.may_have_legacy_payments() {
-        upgrade::withhold_rows(
-            &mut plan,
-            &file.messages,
-            batch_id,
-            is_unpaid_before_upgrade,
-        );
+        upgrade::withhold_rows(session, &mut plan, &file.messages, options).await?;
     }
 
     let mut may_have_outcomes = true;
@@ -79,6 +75,10 @@ pub async fn pay_rows(
     if may_have_outcomes {
         first_outcomes::find_in_log(session, &mut plan.entries).await?;
     }
+    if is_csv && batch_id.is_none() {
+        withholding::withhold_batch_payers(session, &mut plan.entries).await?;
+    }
+    withholding::withhold_forgettable_rows(session, &mut plan.entries, &file.messages);
     // A row that this run does not send may have been paid by a run that did.
     let entries = plan.entries.iter_mut().zip(was_duplicate);
     let unsent_entries = entries.filter(|(entry, was_duplicate)| match &entry.status {
@@ -97,12 +97,19 @@ pub async fn pay_rows(
     );
     instruction_ids::reserve_instruction_ids(session, &mut plan, &file.messages, options).await?;
     if !is_dry_run {
+        if matches!(scheme, Scheme::Batch(_)) {
+            withholding::mark_batch_payers(session, &plan).await?;
+        }
+        if session.may_have_legacy_payments() {
+            upgrade::reserve_legacy_names(session, &plan, &file.messages, batch_id).await?;
+        }
         for payment in plan.entries.iter_mut().flat_map(|entry| &mut entry.payment) {
             if payment.details.creditor_agent.is_none() {
                 payment.details.creditor_agent = session.find_settling_agent(payment.payee).await?;
             }
         }
         send::send_payments(session, &mut plan, is_unpaid_before_upgrade).await?;
+        send::reserve_added_ids(session, &mut plan).await;
     }
     Ok(plan.entries)
 }

@@ -4,11 +4,12 @@ use vatrena_payment_file::{
     INSTRUCTION_ID_ATTRIBUTE, Refusal, SETTLEMENT_DATE_ATTRIBUTE, Transfer,
 };
 use vatrena_types::{
-    AccountId, Claim, CurrencyCode, Genesis, Height, Operation, Outcome, PaymentDetails,
+    AccountId, Claim, CurrencyCode, Genesis, Height, Operation, Outcome, PaymentDetails, PaymentId,
     SettlementReceipt, Transaction, encode,
 };
 
 use super::identity::derive_reference;
+use crate::added_ids::parse_original_id;
 use crate::describe::{describe_claims, describe_outcome, describe_transaction};
 use crate::output::format_timestamp;
 use crate::session::Instruction;
@@ -35,6 +36,14 @@ impl Entry {
         self.status == Status::NotSent
     }
 
+    /// Keeps the row from being sent, and from being reported as rejected, since it may have been paid.
+    pub fn withhold_row(&mut self, mut description: String) {
+        if let Some(reason) = self.status.get_reason() {
+            description += &format!("; it is also invalid: {reason}");
+        }
+        self.status = Status::Duplicate(Duplication::Possible, description.into());
+    }
+
     pub fn get_details_mut(&mut self) -> Option<&mut PaymentDetails> {
         match &mut self.payment {
             Some(payment) => Some(&mut payment.details),
@@ -55,13 +64,15 @@ pub enum Status {
         height: Height,
         /// Whether another run obtained the outcome.
         is_repeated: bool,
+        /// An id under which it has settled, if the row has one that it then lacked.
+        original_id: Option<Box<PaymentId>>,
     },
     /// This run did not pay the row, because of the payment that is described here.
     Duplicate(Duplication, Box<str>),
 }
 
 /// What is known about the payment that stands in the way of a row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Duplication {
     /// It has one of the row's ids, and moves another amount or concerns other accounts.
     OtherSettled,
@@ -69,11 +80,22 @@ pub enum Duplication {
     OtherRejected,
     /// It may be the row's payment, so the row is neither settled nor rejected.
     Possible,
+    /// The same, and the row has an id that it lacks. It has settled under this id.
+    PossibleOriginal(Box<PaymentId>),
 }
 
 impl Status {
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Final { .. })
+    }
+
+    /// Returns an id of the settled payment to which the row has added one.
+    pub fn get_original_id(&self) -> Option<&PaymentId> {
+        match self {
+            Self::Final { original_id, .. } => original_id.as_deref(),
+            Self::Duplicate(Duplication::PossibleOriginal(id), _) => Some(id),
+            _ => None,
+        }
     }
 }
 
@@ -137,12 +159,22 @@ impl Payment {
             && first.transaction.get_remittance() == self.remittance.as_bytes()
             && (first.transaction.get_details()).is_some_and(|other| self.is_repetition(other))
         {
-            return first.convert_to_status();
+            return Status::Final {
+                outcome: first.outcome,
+                height: first.height,
+                is_repeated: true,
+                original_id: self.find_original_id(first),
+            };
         }
         let (duplication, subject) = match first.outcome {
             Outcome::Settled if has_same_transfer => (
-                Duplication::Possible,
+                (self.find_original_id(first))
+                    .map_or(Duplication::Possible, Duplication::PossibleOriginal),
                 "an equal payment from another file, or with other details, which may be this one",
+            ),
+            Outcome::Settled if parse_original_id(first.transaction).is_some() => (
+                Duplication::Possible,
+                "a settled payment to which it was added, and which may be this one",
             ),
             Outcome::Settled => (Duplication::OtherSettled, "another payment"),
             _ => (
@@ -155,6 +187,24 @@ impl Payment {
             first.describe_outcome(genesis)
         );
         Status::Duplicate(duplication, description.into())
+    }
+
+    /// Returns an id of `first` if that has settled, and lacks one of this payment's ids. Another UETR is
+    /// not an added one.
+    fn find_original_id(&self, first: &FirstOutcome) -> Option<Box<PaymentId>> {
+        let (own, other) = (&*self.details, first.transaction.get_details()?);
+        let other_references = [
+            other.reference.as_ref().map(|reference| reference.as_str()),
+            get_attribute(other, REUSED_REFERENCE_ATTRIBUTE),
+        ];
+        let has_added_id = match (own.uetr, other.uetr) {
+            (Some(own_uetr), Some(other_uetr)) if own_uetr != other_uetr => false,
+            (Some(_), None) => true,
+            _ => (own.reference.as_ref())
+                .is_some_and(|reference| !other_references.contains(&Some(reference.as_str()))),
+        };
+        let original_id = other.iter_ids().next()?;
+        (has_added_id && first.outcome == Outcome::Settled).then(|| original_id.into())
     }
 
     /// Returns the status of this payment, given that `first` settled with `id_name` as its reference.
@@ -277,15 +327,6 @@ impl<'a> FirstOutcome<'a> {
             outcome: receipt.proof.outcome,
             height: receipt.proof.header.height,
             timestamp_ms: receipt.proof.header.timestamp_ms,
-        }
-    }
-
-    /// Returns the status of a row that is this very payment.
-    pub fn convert_to_status(&self) -> Status {
-        Status::Final {
-            outcome: self.outcome,
-            height: self.height,
-            is_repeated: true,
         }
     }
 

@@ -164,6 +164,7 @@ impl Status {
                 outcome: Outcome::Settled,
                 height,
                 is_repeated,
+                ..
             } => {
                 let remark = is_repeated.then(|| {
                     format!("settled by an earlier run at height {height}, and not again")
@@ -172,7 +173,10 @@ impl Status {
             }
             Self::Final { outcome, .. } => get_reason_code(*outcome),
             Self::Refused(refusals) => refusals[0].code,
-            Self::Duplicate(Duplication::Possible, description) => {
+            Self::Duplicate(
+                Duplication::Possible | Duplication::PossibleOriginal(_),
+                description,
+            ) => {
                 return TransferStatus::Pending(Some(
                     ReasonCode::Duplication.with_message(description),
                 ));

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures_util::{StreamExt, stream};
 use tokio::task::JoinSet;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
 use vatrena_types::encode;
 
 use super::lookups::look_up_payment;
-use super::payment::{FirstOutcome, Payment, Status};
-use super::plan::Plan;
+use super::payment::{Entry, FirstOutcome, Payment, Status};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan};
 use crate::output::{create_progress_bar, print_diagnostic};
 use crate::session::{Resolution, Session};
 
@@ -93,6 +94,34 @@ pub async fn send_payments(
     Ok(())
 }
 
+/// Reserves the ids that rows have added to settled payments. After a failure, the remaining such rows
+/// are reported as unknown, so that the command is repeated.
+pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
+    let (payers, stop_cause) = (&plan.payers, std::sync::OnceLock::new());
+    let reserve_ids = async |entry: &mut Entry| {
+        let (Some(payment), Some(original_id)) = (&entry.payment, entry.status.get_original_id())
+        else {
+            return;
+        };
+        let Ok(key) = &payers[&payment.payer].key else {
+            return;
+        };
+        if stop_cause.get().is_none() {
+            match (session.reserve_added_ids(payment.get_instruction(), original_id, key)).await {
+                Ok(()) => return,
+                Err(error) => _ = stop_cause.set(format!("line {}: {error}", entry.line)),
+            }
+        }
+        entry.status = Status::Unknown;
+    };
+    let entries =
+        (plan.entries.iter_mut()).filter(|entry| entry.status.get_original_id().is_some());
+    (stream::iter(entries).for_each_concurrent(MAX_READS_IN_FLIGHT, reserve_ids)).await;
+    if let Some(cause) = stop_cause.get() {
+        print_diagnostic(format_args!("stopped: {cause}"));
+    }
+}
+
 /// Returns the final status of `payment`, or its provisional status and why it has no other.
 async fn send_payment(
     session: Arc<Session>,
@@ -111,6 +140,7 @@ async fn send_payment(
                     outcome: receipt.proof.outcome,
                     height: receipt.proof.header.height,
                     is_repeated: false,
+                    original_id: None,
                 });
             }
             Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {

@@ -33,17 +33,14 @@ fn a_row_is_paid_once_and_never_settled_on_the_receipt_of_another() {
         "--batch-id payroll",
         45,
     );
+    network.assert_runs(&[("sequence.csv", 0), ("sequence-with-id.csv", 1)], "", 43);
     for (date, exit_code) in [("2024-01-02", 0), ("2024-02-01", 1), ("02.01.2024", 0)] {
         let rows = format!("payer,payee,amount,date\nacme,emma,1,{date}");
         network
             .pay_text(&rows, "--batch-id dated")
             .assert_exit(exit_code);
     }
-    network.assert_runs(
-        &[("sequence.csv", 0), ("sequence-with-id.csv", 1)],
-        "",
-        1 + 43,
-    );
+    network.assert_credits(&[("emma", 1)]);
     network.assert_runs(
         &[("date-like-id.csv", 1), ("date-like-id-resaved.csv", 1)],
         "",

@@ -1,5 +1,6 @@
 //! The files of `data/payments`, each of which once moved money wrongly or was wrongly refused.
 
+mod added_ids;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
@@ -141,9 +142,9 @@ fn read_euros(devnet: &Devnet, account: &str) -> u64 {
 #[test]
 fn no_edit_race_or_fault_pays_a_row_twice() {
     let mut network = Network::start();
+    reuse_sequences(&mut network);
     edit_a_paid_batch(&mut network);
     race_two_versions_of_a_batch(&mut network);
-    reuse_sequences(&mut network);
     edit_rows_with_ids(&mut network);
     ask_a_validator_that_missed_the_first_run(&mut network);
 }

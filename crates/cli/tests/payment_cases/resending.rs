@@ -6,7 +6,7 @@ use crate::{Network, create_uetr, read_case};
 const DATE: &str = "<IntrBkSttlmDt>2024-01-08</IntrBkSttlmDt>";
 
 /// Returns a message in which acme pays emma. Each transaction has the content of `PmtId` and an amount.
-fn create_message(transactions: &[(&str, u64)]) -> String {
+pub fn create_message(transactions: &[(&str, u64)]) -> String {
     let template = read_case("end-to-end-id.xml");
     let start = template.find("<CdtTrfTxInf>").unwrap();
     let end = template.find("</FIToFICstmrCdtTrf>").unwrap();
@@ -19,14 +19,14 @@ fn create_message(transactions: &[(&str, u64)]) -> String {
     header + &String::from_iter(body) + &template[end..]
 }
 
-fn format_ids(transaction_id: &str, uetr_number: u64) -> String {
+pub fn format_ids(transaction_id: &str, uetr_number: u64) -> String {
     let uetr = create_uetr(uetr_number);
     format!("<TxId>{transaction_id}</TxId><UETR>{uetr}</UETR>")
 }
 
 impl Network {
     #[track_caller]
-    fn assert_message(&self, transactions: &[(&str, u64)], options: &str, statuses: &[&str]) {
+    pub fn assert_message(&self, transactions: &[(&str, u64)], options: &str, statuses: &[&str]) {
         self.pay_text(&create_message(transactions), options);
         assert_eq!(self.read_report_fields("TxSts"), statuses);
     }

@@ -93,6 +93,23 @@ fn what_version_0_1_0_may_have_paid_is_neither_paid_nor_settled_nor_rejected() {
 }
 
 #[test]
+fn a_batch_id_takes_the_sequence_at_which_version_0_1_0_would_start() {
+    let mut network = start_fixture("0.1.0", 1);
+    for arguments in ["account open acme3", "issue acme3 --amount 1000"] {
+        network.devnet.run_command(arguments).assert_exit(0);
+    }
+    // The reservations are not taken for payments of that version.
+    let rows = read_case("payroll.csv").replace("acme", "acme3");
+    for batch_id in ["payroll-2027-01", "payroll-2027-01", "payroll-2027-02"] {
+        (network.pay_text(&rows, &format!("--batch-id {batch_id}"))).assert_exit(0);
+    }
+    network.assert_credits(&[("emma", 200), ("finn", 400)]);
+    // A test of that version has this start for the first name.
+    let lookup = "lookup --payer acme3 --sequence 427796085642350";
+    (network.devnet.run_command(lookup).assert_exit(3)).assert_contains("0.1.0 must not pay");
+}
+
+#[test]
 fn what_version_0_2_0_paid_under_a_derived_id_is_not_paid_again() {
     let mut network = start_fixture("0.2.0", 2);
     let runs = [
