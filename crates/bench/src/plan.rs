@@ -11,7 +11,7 @@ use vatrena_node::setup::PortBlock;
 use crate::workload::Workload;
 
 /// The version of `plan.json` and of result files.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// A process may be limited to 20,000 open files, and a migrating client briefly has two connections.
 const MAX_CLIENTS_PER_PROCESS: usize = 9_000;

@@ -13,12 +13,15 @@ use crate::host::{LogInspection, Observations};
 use crate::load::LoadResult;
 use crate::plan::Plan;
 use crate::schedule::FaultSchedule;
-use crate::system::{CpuShares, Hardware, ResourceUsage};
+use crate::system::{CpuShares, Hardware, MinutePeaks, ResourceUsage};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ValidatorResult {
     pub index: usize,
     pub usage: ResourceUsage,
+    pub disk_bytes: MinutePeaks,
+    /// Of the host's process, which checks the log.
+    pub checker_rss_bytes: MinutePeaks,
     pub observations: Observations,
     pub lie_counts: Counters,
     pub unexpected_exit: Option<String>,

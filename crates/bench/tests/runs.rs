@@ -114,8 +114,42 @@ fn smoke_workload_resolves_every_payment_and_can_be_plotted() {
     );
 }
 
-/// A partition that the leader bridges breaks the assumption on Δ, so its equivocation forks the
-/// log. This shows that the lies can do harm and that the checker sees it.
+#[test]
+fn archived_and_discarded_log_is_fully_checked() {
+    let fixture = Fixture::new();
+    let workload = SMALL_WORKLOAD
+        .replace("size = 256", "size = 30000")
+        .replace("log_readers = 1", "");
+    fixture.write_file("archive.toml", &workload);
+    fixture.run_command(
+        "run archive.toml --dir run --report report.json --with archive=true --linger-s 8 \
+         --set segment_mib=1 --set snapshot_interval_blocks=1",
+        0,
+    );
+    let report = fixture.read_report();
+    assert_fully_checked(&report);
+    let segments = fixture
+        .get_path("run/validator-0/data/batches/segments")
+        .read_dir()
+        .unwrap();
+    assert!(
+        segments
+            .map(|entry| entry.unwrap().path())
+            .any(|path| path.is_symlink() && !path.exists())
+    );
+    let [minute] = &report.minutes[..] else {
+        panic!("expected 1 entry in {:?}", report.minutes);
+    };
+    assert_eq!(minute.submitted, report.submitted);
+    assert!(
+        minute
+            .validator_rss_bytes
+            .min(minute.validator_disk_bytes)
+            .min(minute.load_rss_bytes)
+            > 0
+    );
+}
+
 #[test]
 fn payments_with_ids_settle_once_and_are_found_by_id() {
     let fixture = Fixture::new();
@@ -131,6 +165,8 @@ fn payments_with_ids_settle_once_and_are_found_by_id() {
     assert_fully_checked(&fixture.read_report());
 }
 
+/// A partition that the leader bridges breaks the assumption on Δ, so its equivocation forks the
+/// log. This shows that the lies can do harm and that the checker sees it.
 #[test]
 fn fork_outside_the_fault_model_is_reported() {
     let fixture = Fixture::new();

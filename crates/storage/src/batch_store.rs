@@ -114,6 +114,16 @@ impl BatchStore {
         ))
     }
 
+    /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.
+    pub fn open_checkpointed(directory: &Path, lane_count: usize) -> Result<(BatchReader, Height)> {
+        let (shared, recovered, _) = Shared::load_checkpoint(directory, lane_count, false)?;
+        let reader = BatchReader {
+            shared: Arc::new(shared),
+            _lock: None,
+        };
+        Ok((reader, recovered.assembled_height))
+    }
+
     /// Opens the store of a stopped node without modifying any file.
     pub fn open_read_only(directory: &Path, lane_count: usize) -> Result<(BatchReader, Recovered)> {
         let lock = Arc::new(DirectoryLock::acquire_shared(directory)?);

@@ -17,7 +17,8 @@ pub struct CheckCoverage {
     /// Copies of a payment in the log after its first, none of which may move money.
     pub repeated_count: u64,
     pub audited_validators: Vec<usize>,
-    /// Set if scattered unresolved payments made the checker compare only part of the receipts.
+    /// Set if scattered unresolved payments made the checker compare only part of the receipts,
+    /// or if it no longer had the first occurrence of a copy.
     pub is_approximate: bool,
 }
 
@@ -36,6 +37,7 @@ pub fn check_history(
             log_count: logs.len(),
             log_height: replay.height,
             repeated_count: replay.repeated_count,
+            is_approximate: replay.has_uncompared_copy,
             client_block_count: clients.blocks.len(),
             ..CheckCoverage::default()
         },

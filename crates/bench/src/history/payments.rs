@@ -129,8 +129,9 @@ impl PaymentRecorder {
         self.get_stream(tag).submitted_count += 1;
     }
 
-    pub fn record_commit(&mut self, tag: PaymentTag) {
-        self.get_stream(tag).committed.insert_serial(tag.serial);
+    /// Returns whether it is the first commit of `tag`.
+    pub fn record_commit(&mut self, tag: PaymentTag) -> bool {
+        self.get_stream(tag).committed.insert_serial(tag.serial)
     }
 
     /// Records that `payment` took effect at `height`. Call it once per payment.

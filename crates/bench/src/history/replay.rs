@@ -1,20 +1,21 @@
 //! A reference ledger for the generated payments, independent of the product's.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::payments::{PaymentRecorder, StreamHistory};
+use super::payments::{BUCKET_SIZE, PaymentRecorder, StreamHistory};
 use super::serials::Approximation;
-use super::{PaymentRecord, PaymentTag, Verdict};
+use super::{PaymentClass, PaymentRecord, PaymentTag, Verdict};
 
 /// Every account's genesis balance in minor units. It covers all funded payments of a run.
 pub const INITIAL_BALANCE: u64 = 100_000_000_000;
 
 /// How many of the busiest accounts, and how many evenly spaced ones, have their balance checked.
 const TRACKED_ACCOUNT_COUNT: u32 = 128;
+
+/// Bounds the checksums that a replay keeps of one stream, to minutes of its highest rate.
+const MAX_BUCKET_COUNT: usize = 256;
 
 /// Returns the accounts whose final balance clients read and the replay reports.
 pub fn list_tracked_accounts(account_count: u32) -> impl Iterator<Item = u32> {
@@ -38,6 +39,8 @@ pub struct Replay {
     /// Transactions that no load process can have generated, including those that repeat the tag of
     /// an earlier payment with other content.
     pub(super) foreign_count: u64,
+    /// Set if a copy came so late that its content was not compared with the first occurrence.
+    pub(super) has_uncompared_copy: bool,
     pub(super) streams: Vec<StreamHistory>,
     pub(super) accounts: BTreeMap<u32, AccountState>,
 }
@@ -45,8 +48,9 @@ pub struct Replay {
 pub struct Replayer {
     accounts: Vec<AccountState>,
     payments: PaymentRecorder,
-    /// The checksum of the first occurrence of each tag.
-    checksums: HashMap<PaymentTag, u64>,
+    /// By stream, bucket and serial: the checksum of the first occurrence of each recent tag.
+    checksums: BTreeMap<(u16, PaymentClass), BTreeMap<u32, Vec<u64>>>,
+    has_uncompared_copy: bool,
     height: u64,
     repeated_count: u64,
     foreign_count: u64,
@@ -61,7 +65,8 @@ impl Replayer {
         Self {
             accounts: vec![initial_state; account_count as usize],
             payments: PaymentRecorder::default(),
-            checksums: HashMap::default(),
+            checksums: BTreeMap::new(),
+            has_uncompared_copy: false,
             height: 0,
             repeated_count: 0,
             foreign_count: 0,
@@ -83,12 +88,28 @@ impl Replayer {
     fn apply_payment(&mut self, payment: &PaymentRecord) {
         // The generator assigns tags and (payer, sequence) pairs one to one.
         let checksum = payment.compute_checksum();
-        match self.checksums.entry(payment.tag) {
-            Entry::Occupied(first) if *first.get() == checksum => return self.repeated_count += 1,
-            Entry::Occupied(_) => return self.foreign_count += 1,
-            Entry::Vacant(entry) => entry.insert(checksum),
-        };
-        self.payments.record_commit(payment.tag);
+        let PaymentTag {
+            process,
+            class,
+            serial,
+        } = payment.tag;
+        let (bucket_index, offset) = (serial / BUCKET_SIZE, (serial % BUCKET_SIZE) as usize);
+        let buckets = self.checksums.entry((process, class)).or_default();
+        if !self.payments.record_commit(payment.tag) {
+            let first_checksum = buckets.get(&bucket_index).map(|bucket| bucket[offset]);
+            self.has_uncompared_copy |= first_checksum.is_none();
+            return match first_checksum {
+                Some(first_checksum) if first_checksum != checksum => self.foreign_count += 1,
+                _ => self.repeated_count += 1,
+            };
+        }
+        let bucket = buckets
+            .entry(bucket_index)
+            .or_insert_with(|| vec![0; BUCKET_SIZE as usize]);
+        bucket[offset] = checksum;
+        if buckets.len() > MAX_BUCKET_COUNT {
+            buckets.pop_first();
+        }
         let payer = &mut self.accounts[payment.payer as usize];
         let verdict = if payer.balance < payment.amount {
             Verdict::InsufficientFunds
@@ -109,10 +130,47 @@ impl Replayer {
             height: self.height,
             repeated_count: self.repeated_count,
             foreign_count: self.foreign_count,
+            has_uncompared_copy: self.has_uncompared_copy,
             streams: self.payments.build_history(Approximation::Superset),
             accounts: list_tracked_accounts(self.accounts.len() as u32)
                 .map(|index| (index, self.accounts[index as usize]))
                 .collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_beyond_the_retained_checksums_moves_no_money_and_is_reported() {
+        let create_payment = |bucket_index: u32, amount| {
+            let tag = PaymentTag {
+                process: 0,
+                class: PaymentClass::Funded,
+                serial: bucket_index * BUCKET_SIZE,
+            };
+            Some(PaymentRecord {
+                tag,
+                payer: 0,
+                payee: 1,
+                amount,
+                sequence: 0,
+                fingerprint: 0,
+            })
+        };
+        let (mut replayer, payment_count) = (Replayer::new(2), MAX_BUCKET_COUNT as u32 + 1);
+        replayer.apply_block((0..payment_count).map(|index| create_payment(index, 1)));
+        replayer.apply_block([create_payment(1, 1), create_payment(1, 2)]);
+        assert_eq!((replayer.repeated_count, replayer.foreign_count), (1, 1));
+        assert!(!replayer.has_uncompared_copy);
+
+        replayer.apply_block([create_payment(0, 1)]);
+        assert!(replayer.has_uncompared_copy);
+        assert_eq!(
+            replayer.accounts[1].balance,
+            INITIAL_BALANCE + u64::from(payment_count)
+        );
     }
 }

@@ -1,4 +1,4 @@
-//! Images of a running validator's data directory, for `rollback_disk`.
+//! The size of a running validator's data directory, and images of it for `rollback_disk`.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -43,6 +43,20 @@ pub fn capture_directory(source: &Path, destination: &Path) -> io::Result<Vec<De
         }
     }
     Ok(deferred)
+}
+
+/// Returns the size of the files below `path`, without following links. A file that vanishes counts as empty.
+pub fn measure_directory(path: &Path) -> u64 {
+    let measure_entry = |entry: fs::DirEntry| match entry.file_type() {
+        Ok(file_type) if file_type.is_dir() => measure_directory(&entry.path()),
+        Ok(file_type) if file_type.is_file() => {
+            entry.metadata().map_or(0, |metadata| metadata.len())
+        }
+        _ => 0,
+    };
+    (fs::read_dir(path).into_iter().flatten().flatten())
+        .map(measure_entry)
+        .sum()
 }
 
 /// Removes the file or tree at `path` if it exists.

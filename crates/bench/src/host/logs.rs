@@ -1,5 +1,6 @@
-//! Reads the stopped validators' logs from their disks.
+//! Reads the validators' logs from their disks.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -7,13 +8,15 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vatrena_execution::audit::audit_log;
-use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location};
+use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location, NodeDirectory};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, ValidatorIndex,
 };
 
 use super::HostState;
-use crate::history::{LogSummary, PaymentRecord, Replay, Replayer, Violations, get_hash_prefix};
+use crate::history::{
+    HashPrefix, LogSummary, PaymentRecord, Replay, Replayer, Violations, get_hash_prefix,
+};
 use crate::load::describe_payment;
 
 /// Blocks whose bodies are verified in parallel before they are replayed in order.
@@ -42,16 +45,12 @@ struct BlockBody {
     size_bytes: u64,
 }
 
-/// The outcome of reading one log.
-struct LogScan {
-    summary: LogSummary,
-    replay: Option<(Replay, LogSizes)>,
-}
-
+/// Finishes the scans of `scanners`, and reads the logs of the other `validators` from their start.
 pub(super) fn inspect_logs(
     host: &HostState,
     validators: Range<usize>,
     genesis: &Genesis,
+    mut scanners: Vec<LogScanner>,
 ) -> LogInspection {
     let committee = genesis.build_committee();
     let mut inspection = LogInspection::default();
@@ -60,29 +59,68 @@ pub(super) fn inspect_logs(
         .filter(|&v| !host.schedule.read().is_byzantine(v))
         .collect();
     let opened: Vec<_> = (honest.par_iter())
-        .map(|&validator| StoredLog::open_log(host, validator, &committee))
+        .map(|&validator| {
+            StoredLog::open_stopped(
+                &host.directory.get_node_directory(validator),
+                committee.get_size(),
+            )
+        })
         .collect();
+    let mut report_failure = |validator, error: anyhow::Error| {
+        // A validator that was left down may have no data at all.
+        if !host.is_left_down(validator) {
+            let message = format!("cannot read the log of validator {validator}: {error:#}");
+            inspection.violations.add_violation("P1", message);
+        }
+    };
     for (&validator, log) in honest.iter().zip(opened) {
         match log {
-            Ok(log) => logs.push(log),
-            // A validator that was left down may have no data at all.
-            Err(_) if host.is_left_down(validator) => {}
-            Err(error) => {
-                let message = format!("cannot read the log of validator {validator}: {error:#}");
-                inspection.violations.add_violation("P1", message);
-            }
+            Ok(log) => logs.push((validator, log)),
+            Err(error) => report_failure(validator, error),
         }
     }
     // Only the longest log is replayed; equal block hashes extend the result to the others.
-    logs.sort_by_key(|log| std::cmp::Reverse((log.assembled_height, log.headers.len())));
-    let scans: Vec<_> = (logs.par_iter().enumerate())
-        .map(|(index, log)| log.scan_bodies(host, index == 0))
+    logs.sort_by_key(|(_, log)| {
+        Reverse((log.assembled_height, log.blocks.get_contiguous_height()))
+    });
+    let has_replay = !scanners.is_empty();
+    let scans: Vec<_> = (logs.into_iter().enumerate())
+        .map(|(index, (validator, log))| {
+            let scanner = match scanners
+                .iter()
+                .position(|scanner| scanner.validator == validator)
+            {
+                Some(position) => scanners.swap_remove(position),
+                None => LogScanner::new(host, validator, &committee, index == 0 && !has_replay),
+            };
+            (scanner, log)
+        })
         .collect();
-    for scan in scans {
-        inspection.summaries.push(scan.summary);
-        inspection.replay = inspection.replay.or(scan.replay);
+    let scans: Vec<_> = (scans.into_par_iter())
+        .map(|(mut scanner, log)| {
+            (
+                scanner.scan_blocks(&log, log.blocks.get_contiguous_height()),
+                scanner,
+            )
+        })
+        .collect();
+    for (result, scanner) in scans {
+        let validator = scanner.validator;
+        if let Err(error) = result {
+            report_failure(validator, error);
+            continue;
+        }
+        inspection.summaries.push(LogSummary {
+            validator,
+            block_hashes: scanner.block_hashes,
+            complete_height: scanner.block_sizes.len() as u64,
+            is_left_down: host.is_left_down(validator),
+        });
+        if let Some(replayer) = scanner.replayer {
+            let sizes = summarize_sizes(scanner.block_sizes);
+            inspection.replay = Some((replayer.build_replay(validator), sizes));
+        }
     }
-    drop(logs);
     for validator in honest {
         if host.plan.workload.audit.contains(&validator) {
             inspection.audited_validators.push(validator);
@@ -107,81 +145,106 @@ fn audit_validator(host: &HostState, validator: usize, genesis: &Genesis) -> Res
     .map(drop)
 }
 
-struct StoredLog {
+/// Reads one log in order, in any number of steps, and keeps 12 bytes per block.
+pub(super) struct LogScanner {
     validator: usize,
+    last_header: BlockHeader,
     /// Heights 1 and up, each extending the previous one.
-    headers: Vec<BlockHeader>,
+    block_hashes: Vec<HashPrefix>,
+    /// Up to the first body that is missing or damaged.
+    block_sizes: Vec<u64>,
+    replayer: Option<Replayer>,
+}
+
+impl LogScanner {
+    pub fn new(
+        host: &HostState,
+        validator: usize,
+        committee: &Committee,
+        is_replayed: bool,
+    ) -> Self {
+        Self {
+            validator,
+            last_header: BlockHeader::create_genesis(committee),
+            block_hashes: Vec::new(),
+            block_sizes: Vec::new(),
+            replayer: is_replayed.then(|| Replayer::new(host.plan.workload.accounts)),
+        }
+    }
+
+    /// Reads the blocks up to the last checkpoint of the node's batches.
+    pub fn scan_running_node(&mut self, directory: &NodeDirectory) -> Result<()> {
+        let lane_count = self.last_header.lanes.len();
+        let (batches, assembled_height) =
+            BatchStore::open_checkpointed(&directory.get_batches_directory(), lane_count)?;
+        let log = StoredLog {
+            blocks: BlockStore::open_unlocked(&directory.get_blocks_directory())?,
+            assembled_height,
+            batches,
+            pending: HashMap::new(),
+        };
+        self.scan_blocks(
+            &log,
+            assembled_height.min(log.blocks.get_contiguous_height()),
+        )
+    }
+
+    /// Verifies the links of the headers up to `last_height`, and the bodies against them.
+    fn scan_blocks(&mut self, log: &StoredLog, last_height: Height) -> Result<()> {
+        while self.last_header.height < last_height {
+            let is_complete = self.block_sizes.len() == self.block_hashes.len();
+            let heights = Height::iter_range(self.last_header.height + 1..=last_height);
+            let mut headers = Vec::new();
+            for height in heights.take(WINDOW_BLOCK_COUNT) {
+                let block = (log.blocks.get_block(height)?)
+                    .with_context(|| format!("block {height} is missing"))?;
+                ensure!(
+                    block.header.extends_header(&self.last_header),
+                    "block {height} does not extend its parent"
+                );
+                self.block_hashes
+                    .push(get_hash_prefix(&block.header.get_hash().0));
+                self.last_header = block.header.clone();
+                headers.push(block.header);
+            }
+            if !is_complete {
+                continue;
+            }
+            let bodies: Vec<_> = (headers.par_iter())
+                .map(|header| log.read_body(header, self.replayer.is_some()))
+                .collect();
+            for body in bodies.into_iter().map_while(|body| body) {
+                self.block_sizes.push(body.size_bytes);
+                if let Some(replayer) = &mut self.replayer {
+                    replayer.apply_block(body.payments);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+struct StoredLog {
+    blocks: BlockStore,
     /// The height up to which the last checkpoint indexes the batches.
-    assembled_height: u64,
+    assembled_height: Height,
     batches: BatchReader,
     /// The batches that are not indexed.
     pending: HashMap<Digest, Location>,
 }
 
 impl StoredLog {
-    fn open_log(host: &HostState, validator: usize, committee: &Committee) -> Result<Self> {
-        let directory = host.directory.get_node_directory(validator);
-        let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
-        let mut headers = Vec::new();
-        let mut parent = BlockHeader::create_genesis(committee);
-        for height in Height::iter_range(Height(1)..=blocks.get_contiguous_height()) {
-            let block = blocks
-                .get_block(height)?
-                .with_context(|| format!("block {height} is missing"))?;
-            ensure!(
-                block.header.extends_header(&parent),
-                "block {height} does not extend its parent"
-            );
-            parent = block.header.clone();
-            headers.push(block.header);
-        }
+    fn open_stopped(directory: &NodeDirectory, lane_count: usize) -> Result<Self> {
         let (batches, recovered) =
-            BatchStore::open_read_only(&directory.get_batches_directory(), committee.get_size())?;
+            BatchStore::open_read_only(&directory.get_batches_directory(), lane_count)?;
         let pending = (recovered.pending.into_iter())
             .map(|(signed, location)| (signed.header.compute_id().digest, location));
         Ok(Self {
-            validator,
-            headers,
-            assembled_height: u64::from(recovered.assembled_height),
+            blocks: BlockStore::open_read_only(&directory.get_blocks_directory())?,
+            assembled_height: recovered.assembled_height,
             batches,
             pending: pending.collect(),
         })
-    }
-
-    /// Verifies bodies against their headers, up to the first that is missing or damaged.
-    fn scan_bodies(&self, host: &HostState, is_replayed: bool) -> LogScan {
-        let mut replayer = is_replayed.then(|| Replayer::new(host.plan.workload.accounts));
-        let mut block_sizes = Vec::new();
-        'windows: for window in self.headers.chunks(WINDOW_BLOCK_COUNT) {
-            let bodies: Vec<_> = (window.par_iter())
-                .map(|header| self.read_body(header, is_replayed))
-                .collect();
-            for body in bodies {
-                let Some(body) = body else { break 'windows };
-                block_sizes.push(body.size_bytes);
-                if let Some(replayer) = &mut replayer {
-                    replayer.apply_block(body.payments);
-                }
-            }
-        }
-        let hashes = self
-            .headers
-            .iter()
-            .map(|header| get_hash_prefix(&header.get_hash().0));
-        LogScan {
-            summary: LogSummary {
-                validator: self.validator,
-                block_hashes: hashes.collect(),
-                complete_height: block_sizes.len() as u64,
-                is_left_down: host.is_left_down(self.validator),
-            },
-            replay: replayer.map(|replayer| {
-                (
-                    replayer.build_replay(self.validator),
-                    summarize_sizes(block_sizes),
-                )
-            }),
-        }
     }
 
     fn read_body(&self, header: &BlockHeader, keeps_payments: bool) -> Option<BlockBody> {

@@ -1,5 +1,6 @@
 //! One host's share of a run: its validators, its load processes and its faults.
 
+mod archiver;
 mod disk;
 mod drain;
 mod logs;
@@ -23,6 +24,7 @@ pub use disk::remove_path;
 pub use logs::{LogInspection, LogSizes};
 pub use monitor::{ControlDelays, Observations};
 
+use self::archiver::ArchiverHandle;
 use self::process::ChildProcess;
 use self::supervisor::{Instruction, SupervisorHandle};
 use crate::clock::{RunClock, get_unix_time_s};
@@ -99,6 +101,7 @@ struct Host {
     share: HostShare,
     committee: Committee,
     supervisors: Vec<SupervisorHandle>,
+    archivers: Vec<ArchiverHandle>,
     /// At the start of the first phase and at the end of the last.
     cpu_ticks: [OnceLock<CpuTicks>; 2],
 }
@@ -134,9 +137,16 @@ pub fn run_host(
     });
     let supervisors = (share.validators.clone())
         .map(|validator| SupervisorHandle::spawn_supervisor(&state, validator));
+    let committee = genesis.build_committee();
+    let archivers = (share.validators.clone().enumerate())
+        .filter(|_| state.plan.workload.archive)
+        .map(|(index, validator)| {
+            ArchiverHandle::spawn_archiver(&state, validator, &committee, index == 0)
+        });
     let host = Host {
+        archivers: archivers.collect::<Result<_>>()?,
         supervisors: supervisors.collect::<Result<_>>()?,
-        committee: genesis.build_committee(),
+        committee,
         cpu_ticks: Default::default(),
         state,
         share,
@@ -317,6 +327,11 @@ impl Host {
     ) -> Result<HostResult> {
         // A supervisor's error is the cause of any other.
         let validators = SupervisorHandle::stop_validators(self.supervisors)?;
+        let scanners = self
+            .archivers
+            .into_iter()
+            .map(ArchiverHandle::stop_archiver);
+        let scanners = scanners.collect::<Result<_>>()?;
         let load = load?.into_iter().reduce(LoadResult::merge_with);
         let state = &self.state;
         let [start_ticks, end_ticks] = self
@@ -324,7 +339,7 @@ impl Host {
             .map(|ticks| ticks.into_inner().unwrap_or_default());
         Ok(HostResult {
             cpu_shares: end_ticks.compute_shares_since(&start_ticks),
-            logs: logs::inspect_logs(state, self.share.validators, genesis),
+            logs: logs::inspect_logs(state, self.share.validators, genesis, scanners),
             plan: state.plan.clone(),
             name: self.share.name,
             hardware: Hardware::detect_hardware(&state.directory.0)?,

@@ -12,20 +12,17 @@ use rustix::process::Signal;
 use vatrena_node::operator::StatusReport;
 
 use super::HostState;
-use super::disk::{DeferredCopy, capture_directory, remove_path};
+use super::disk::{DeferredCopy, capture_directory, measure_directory, remove_path};
 use super::monitor::Monitor;
 use super::process::ChildProcess;
 use super::status::StatusClient;
 use crate::result::ValidatorResult;
 use crate::schedule::ScheduledFault;
-use crate::system::UsageMeter;
+use crate::system::{MinutePeaks, USAGE_INTERVAL, UsageMeter, read_rss_bytes};
 use crate::validator::read_lie_counts;
 use crate::workload::FaultKind;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The CPU time of a killed process is known only up to its last sample.
-const USAGE_INTERVAL: Duration = Duration::from_secs(2);
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -76,6 +73,8 @@ impl SupervisorHandle {
             is_paused: false,
             counts_cpu: false,
             meter: UsageMeter::default(),
+            disk_bytes: MinutePeaks::default(),
+            checker_rss_bytes: MinutePeaks::default(),
             monitor: Monitor::new(validator),
         };
         let thread = std::thread::Builder::new().name(format!("supervisor-{validator}"));
@@ -125,6 +124,8 @@ struct Supervisor {
     is_paused: bool,
     counts_cpu: bool,
     meter: UsageMeter,
+    disk_bytes: MinutePeaks,
+    checker_rss_bytes: MinutePeaks,
     monitor: Monitor,
 }
 
@@ -305,6 +306,13 @@ impl Supervisor {
     fn sample_usage(&mut self) {
         if let Some(process) = &self.process {
             self.meter.sample_process(process.get_id(), self.counts_cpu);
+            if let Some(clock) = self.host.clock.get() {
+                let node = self.host.directory.get_node_directory(self.validator);
+                (self.meter.usage.rss_bytes).record_value(clock, read_rss_bytes(process.get_id()));
+                (self.disk_bytes)
+                    .record_value(clock, measure_directory(&node.get_data_directory()));
+                (self.checker_rss_bytes).record_value(clock, read_rss_bytes(std::process::id()));
+            }
         }
     }
 
@@ -324,6 +332,8 @@ impl Supervisor {
         Ok(ValidatorResult {
             index: self.validator,
             usage: self.meter.usage,
+            disk_bytes: self.disk_bytes,
+            checker_rss_bytes: self.checker_rss_bytes,
             observations: self
                 .monitor
                 .build_observations(&self.host.schedule.read(), &log),

@@ -24,7 +24,7 @@ use vatrena_node::config::read_genesis;
 use vatrena_types::Genesis;
 
 pub use signing::describe_payment;
-pub use statistics::LoadStatistics;
+pub use statistics::{LoadStatistics, PaymentLatencies};
 pub use tail::TailReport;
 
 use self::clients::ClientPool;
@@ -32,7 +32,9 @@ use self::signing::PaymentSigner;
 use crate::clock::RunClock;
 use crate::history::{ClientHistory, ClientRecorder};
 use crate::plan::{Plan, RunDirectory};
-use crate::system::{ResourceUsage, UsageMeter, raise_session_priority};
+use crate::system::{
+    ResourceUsage, USAGE_INTERVAL, UsageMeter, raise_session_priority, read_rss_bytes,
+};
 
 /// A payment without a receipt this long after the last phase is unresolved.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -209,7 +211,13 @@ async fn run_until_start(start: &StartSignal, lead_s: f64, task: impl Future<Out
 async fn measure_usage(context: Arc<LoadContext>) -> ResourceUsage {
     let mut meter = UsageMeter::default();
     for (time_s, counts_cpu) in [(0.0, false), (context.run_duration.as_secs_f64(), true)] {
-        tokio::time::sleep(context.clock.get_remaining(time_s)).await;
+        while let remaining = context.clock.get_remaining(time_s)
+            && !remaining.is_zero()
+        {
+            (meter.usage.rss_bytes)
+                .record_value(&context.clock, read_rss_bytes(std::process::id()));
+            tokio::time::sleep(remaining.min(USAGE_INTERVAL)).await;
+        }
         meter.sample_process(std::process::id(), counts_cpu);
     }
     meter.usage

@@ -32,7 +32,7 @@ impl PaymentLatencies {
         }
     }
 
-    fn merge_from(&mut self, other: &Self) {
+    pub fn merge_from(&mut self, other: &Self) {
         self.submitted_count += other.submitted_count;
         self.commit.merge_from(&other.commit);
         self.settle.merge_from(&other.settle);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 
+use super::minutes::build_minutes;
 use super::views::{FaultHistory, check_leader_stability};
 use super::{BlockBytes, HardwareGroup, LoadReport, Report, TimelineEntry, ValidatorReport};
 use crate::counters::Counters;
@@ -129,6 +130,7 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
             false => "vatrena node".into(),
         },
         workload: workload.clone(),
+        minutes: build_minutes(&load, &honest),
         timeline: build_timeline(&load.statistics, &honest, &faults, &untimely_by_second),
         validators: validators
             .iter()

@@ -1,6 +1,7 @@
 //! The JSON report of a run. `docs/benchmark.md` defines every field.
 
 mod merge;
+mod minutes;
 mod summary;
 mod timeliness;
 mod views;
@@ -12,6 +13,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 pub use merge::merge_results;
+pub use minutes::MinuteEntry;
 pub use views::ViewChange;
 
 use crate::counters::Counters;
@@ -62,6 +64,8 @@ pub struct Report {
     /// The program in which the validators ran.
     pub validator_program: String,
     pub workload: Workload,
+    #[serde(default)]
+    pub minutes: Vec<MinuteEntry>,
     pub timeline: Vec<TimelineEntry>,
     pub validators: Vec<ValidatorReport>,
 }

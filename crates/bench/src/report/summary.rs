@@ -230,6 +230,9 @@ impl Display for Report {
                 write_row("warning", format!("Byzantine {message}"))?;
             }
         }
+        for entry in self.minutes.iter().filter(|_| self.minutes.len() > 1) {
+            write_row(&format!("minute {}", entry.minute), entry.to_string())?;
+        }
         if !self.lies.is_empty() {
             write_row("lies", self.lies.to_string())?;
         }

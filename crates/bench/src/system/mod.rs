@@ -12,7 +12,9 @@ use rustix::process::{
 };
 
 pub use hardware::Hardware;
-pub use usage::{CpuShares, CpuTicks, ResourceUsage, UsageMeter};
+pub use usage::{
+    CpuShares, CpuTicks, MinutePeaks, ResourceUsage, USAGE_INTERVAL, UsageMeter, read_rss_bytes,
+};
 
 /// Raises the soft limit of open files to the hard limit. Child processes inherit it.
 pub fn raise_open_file_limit() -> Result<()> {

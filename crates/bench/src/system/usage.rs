@@ -1,10 +1,41 @@
 //! CPU time and memory of a process, accumulated over its restarts, and CPU time of the host.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use procfs::process::{Process, Stat};
 use procfs::{CurrentSI, KernelStats, ProcResult};
 use serde::{Deserialize, Serialize};
+
+use crate::clock::RunClock;
+
+/// The CPU time of a killed process is known only up to its last sample.
+pub const USAGE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The highest sample of each minute of the run.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct MinutePeaks(BTreeMap<usize, u64>);
+
+impl MinutePeaks {
+    /// A sample before the start counts in minute 0.
+    pub fn record_value(&mut self, clock: &RunClock, value: u64) {
+        self.raise_peak((clock.get_time_s() / 60.0) as usize, value);
+    }
+
+    pub fn get_peak(&self, minute: usize) -> u64 {
+        self.0.get(&minute).copied().unwrap_or(0)
+    }
+
+    fn raise_peak(&mut self, minute: usize, value: u64) {
+        self.0.insert(minute, self.get_peak(minute).max(value));
+    }
+}
+
+/// Returns the resident memory of a process, or 0 if it has exited.
+pub fn read_rss_bytes(process_id: u32) -> u64 {
+    let statm = Process::new(process_id as i32).and_then(|process| process.statm());
+    statm.map_or(0, |statm| statm.resident * procfs::page_size())
+}
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ResourceUsage {
@@ -14,6 +45,7 @@ pub struct ResourceUsage {
     /// The time for which threads were runnable but had no core. It shows an overloaded host.
     pub run_queue_seconds: f64,
     pub peak_rss_bytes: u64,
+    pub rss_bytes: MinutePeaks,
 }
 
 impl ResourceUsage {
@@ -24,6 +56,9 @@ impl ResourceUsage {
             *self.thread_cpu_seconds.entry(name.clone()).or_default() += cpu_seconds;
         }
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+        for (&minute, &size_bytes) in &other.rss_bytes.0 {
+            self.rss_bytes.raise_peak(minute, size_bytes);
+        }
     }
 }
 

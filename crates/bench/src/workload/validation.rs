@@ -30,6 +30,10 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
         workload.max_wait_ms.unwrap_or(0.0),
         DELAY_RANGE_MS,
     )?;
+    ensure!(
+        !workload.archive || workload.audit.is_empty() && workload.faults.is_empty(),
+        "archive discards the old log, so it excludes audit and [[fault]]"
+    );
     validate_traffic(&workload.traffic)?;
     ensure!(!workload.phases.is_empty(), "there is no [[phase]]");
     for phase in &workload.phases {

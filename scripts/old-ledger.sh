@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Measures execution and restart of one validator whose index has OLD_ID_COUNT payment ids; see docs/ledger.md.
+# Usage: scripts/old-ledger.sh DIRECTORY OLD_ID_COUNT [BASE_PORT]
+# The old ids take 19 bytes each in OLD_ID_DIRECTORY (default DIRECTORY), and the log 2 GB in DIRECTORY.
+# Needs `cargo build --release`, curl and jq.
+set -euo pipefail
+repository=$(realpath "$(dirname "$0")/..")
+binaries=${BINARY_DIRECTORY:-$repository/target/release}
+directory=$(realpath --canonicalize-missing "$1") old_id_count=$2 base_port=${3:-7400}
+old_id_directory=$(realpath --canonicalize-missing "${OLD_ID_DIRECTORY:-$directory}")/old
+node=$directory/run/validator-0
+workload=("$repository/workloads/old-ledger.toml" --base-port "$base_port")
+
+get_time_ms() { date +%s%3N; }
+read_status() { curl --silent --noproxy '*' "http://127.0.0.1:$((base_port + 3))/status" | jq "$1"; }
+
+start_node() {
+  # Evicts the index from the page cache, unless it is on tmpfs.
+  find -L "$node/data" -name '*.run' -exec dd if={} iflag=nocache count=0 status=none \;
+  start_ms=$(get_time_ms)
+  "$binaries/vatrena" node --dir "$node" 2>>"$directory/node.log" &
+  node_pid=$!
+}
+
+kill_node() {
+  peak_mib=$(awk '/VmHWM/ { print int($2 / 1024) }' "/proc/$node_pid/status")
+  kill -KILL "$node_pid"
+  wait "$node_pid" 2>/dev/null || true
+}
+
+wait_for_height() {
+  local height
+  until height=$(read_status .executed.height) && ((${height:-0} >= $1)); do
+    kill -0 "$node_pid"
+    sleep 0.02
+  done
+}
+
+trap 'kill "${node_pid:-}" 2>/dev/null || true' EXIT
+mkdir -p "$directory"
+echo 'localhost both' >"$directory/hosts.txt"
+"$binaries/vatrena-bench" generate "${workload[@]}" --with "old_id_count=$old_id_count" --hosts "$directory/hosts.txt" --dir "$old_id_directory"
+"$binaries/vatrena-bench" run "${workload[@]}" --dir "$directory/run" --report "$directory/report.json" >/dev/null
+payment_count=$(jq .committed "$directory/report.json") last_height=$(jq .checked.log_height "$directory/report.json")
+
+for id_count in 0 "$old_id_count" 0 "$old_id_count" 0 "$old_id_count"; do
+  # Without results, every id is looked up, as for new payments.
+  rm -rf "$node"/data/{snapshots,results,sequence-index}
+  mkdir "$node/data/sequence-index"
+  ((id_count == 0)) || ln -s "$old_id_directory/old-ids-$id_count"/*.run "$node/data/sequence-index/"
+  start_node
+  wait_for_height 1
+  first_block_ms=$(get_time_ms)
+  wait_for_height "$last_height"
+  rate=$((payment_count * 1000 / ($(get_time_ms) - first_block_ms)))
+  kill_node
+  echo -n "$id_count old ids: $rate payments/s in $peak_mib MiB; "
+  start_node
+  wait_for_height "$last_height"
+  restart_ms=$(($(get_time_ms) - start_ms))
+  kill_node
+  echo "restart after SIGKILL $restart_ms ms; load average $(cut -d' ' -f1 /proc/loadavg)"
+done
