@@ -120,7 +120,9 @@ fn archived_and_discarded_log_is_fully_checked() {
     let workload = SMALL_WORKLOAD
         .replace("size = 256", "size = 30000")
         .replace("log_readers = 1", "");
-    fixture.write_file("archive.toml", &workload);
+    // A segment is archived only below a run of the sequence index, which a restart writes early.
+    let fault = "[[fault]]\nkind = \"kill\"\nat_s = 2.9\nduration_s = 0.1\nvalidators = [0]";
+    fixture.write_file("archive.toml", &(workload + fault));
     fixture.run_command(
         "run archive.toml --dir run --report report.json --with archive=true --linger-s 8 \
          --set segment_mib=1 --set snapshot_interval_blocks=1",
