@@ -150,7 +150,8 @@ impl Principal {
             | Operation::Redeem { account, .. } => Some(account),
             Operation::ApproveDirectory
             | Operation::ReserveId
-            | Operation::RevokeCredential { .. } => None,
+            | Operation::RevokeCredential { .. }
+            | Operation::SetSecondKey { .. } => None,
         };
         let mut names = std::iter::once(&body.payer).chain(target.filter(|_| is_settled));
         names.any(|name| self.can_read_own(ledger, name))

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use vatrena_types::{
     Claim, CurrencyCode, Directory, Genesis, Operation, Outcome, SettlementReceipt, Transaction,
-    decode,
+    TransactionBody, decode,
 };
 
 use crate::output::{Exit, format_timestamp};
@@ -16,9 +16,8 @@ pub fn format_amount(genesis: &Genesis, code: CurrencyCode, amount: impl Into<i1
     vatrena_types::format_amount(amount, decimals)
 }
 
-/// Returns the currency of the amount in `transaction`: that of the payment, or of the issuer.
-fn find_currency(genesis: &Genesis, transaction: &Transaction) -> Option<CurrencyCode> {
-    let body = transaction.get_body();
+/// Returns the currency of the amount in `body`: that of the payment, or of the issuer.
+fn find_currency(genesis: &Genesis, body: &TransactionBody) -> Option<CurrencyCode> {
     match body.operation {
         Operation::Pay { currency, .. } => Some(currency),
         _ => {
@@ -32,13 +31,12 @@ fn find_currency(genesis: &Genesis, transaction: &Transaction) -> Option<Currenc
     }
 }
 
-/// Describes what `transaction` asks for, such as `alice pays 12.50 EUR to bob`.
-pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> String {
-    let format_money = |amount: u64| match find_currency(genesis, transaction) {
+/// Describes what `body` asks for, such as `alice pays 12.50 EUR to bob`.
+pub fn describe_operation(genesis: &Genesis, body: &TransactionBody) -> String {
+    let format_money = |amount: u64| match find_currency(genesis, body) {
         Some(code) => format!("{} {code}", format_amount(genesis, code, amount)),
         None => format!("{amount} minor units"),
     };
-    let body = transaction.get_body();
     let action = match body.operation {
         Operation::Pay { payee, amount, .. } => format!("pays {} to {payee}", format_money(amount)),
         Operation::OpenAccount {
@@ -67,26 +65,32 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
         Operation::Redeem { account, amount } => {
             format!("redeems {} from {account}", format_money(amount))
         }
-        Operation::ApproveDirectory => {
-            // The remittance is the encoded directory.
-            return match decode::<Directory>(transaction.get_remittance()) {
-                Ok(directory) => format!(
-                    "{} approves directory {}",
-                    body.payer,
-                    directory.compute_digest()
-                ),
-                Err(_) => format!("{} approves a malformed directory", body.payer),
-            };
-        }
+        Operation::ApproveDirectory => "approves a directory".to_owned(),
         Operation::ReserveId => "reserves an id".to_owned(),
         Operation::RevokeCredential { serial } => format!("revokes credential {serial}"),
+        Operation::SetSecondKey { key: Some(key) } => format!("sets its second key to {key}"),
+        Operation::SetSecondKey { key: None } => "removes its second key".to_owned(),
     };
-    match transaction.get_remittance() {
-        [] => format!("{} {action}", body.payer),
+    format!("{} {action}", body.payer)
+}
+
+/// Like [`describe_operation`], with the remittance.
+pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> String {
+    let body = transaction.get_body();
+    match (body.operation, transaction.get_remittance()) {
+        (Operation::ApproveDirectory, bytes) => match decode::<Directory>(bytes) {
+            Ok(directory) => format!(
+                "{} approves directory {}",
+                body.payer,
+                directory.compute_digest()
+            ),
+            Err(_) => format!("{} approves a malformed directory", body.payer),
+        },
+        (_, []) => describe_operation(genesis, body),
         // Debug formatting escapes terminal control sequences.
-        bytes => format!(
-            "{} {action} for {:?}",
-            body.payer,
+        (_, bytes) => format!(
+            "{} for {:?}",
+            describe_operation(genesis, body),
             String::from_utf8_lossy(bytes)
         ),
     }
@@ -94,7 +98,7 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
 
 /// Returns the fields of `transaction` as a JSON object. Amounts are decimal strings.
 pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction) -> Value {
-    let currency = find_currency(genesis, transaction);
+    let currency = find_currency(genesis, transaction.get_body());
     let describe_amount = |name: &str, account_field: &str, account, amount: u64| {
         let amount = currency.map_or(amount.to_string(), |code| {
             format_amount(genesis, code, amount)
@@ -135,6 +139,7 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
         Operation::RevokeCredential { serial } => {
             json!({ "operation": "revoke_credential", "serial": serial })
         }
+        Operation::SetSecondKey { key } => json!({ "operation": "set_second_key", "key": key }),
     };
     if let Some(details) = transaction.get_details() {
         let member = genesis.validators.get(usize::from(details.member));

@@ -355,6 +355,12 @@ impl Session {
         }
     }
 
+    /// Returns the Unix time at which a transaction without a deadline expires.
+    pub fn compute_default_expiry_ms(&self) -> Result<u64> {
+        let time = (SystemTime::now() + self.timeout + EXPIRY_MARGIN).duration_since(UNIX_EPOCH)?;
+        Ok(time.as_millis().try_into()?)
+    }
+
     /// Signs and submits `instruction`, and waits for its verified outcome.
     pub async fn submit_instruction(
         &self,
@@ -375,10 +381,8 @@ impl Session {
         key: &SigningKey,
         deadline_ms: Option<u64>,
     ) -> Result<Resolution> {
-        let default_expiry =
-            (SystemTime::now() + self.timeout + EXPIRY_MARGIN).duration_since(UNIX_EPOCH)?;
         let body = TransactionBody {
-            expires_at_ms: deadline_ms.unwrap_or(default_expiry.as_millis().try_into()?),
+            expires_at_ms: deadline_ms.unwrap_or(self.compute_default_expiry_ms()?),
             ..instruction.create_body(self.chain_id, key, sequence)
         };
         let business_date = instruction

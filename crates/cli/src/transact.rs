@@ -71,7 +71,7 @@ impl Deadline {
         })
     }
 
-    fn get_unix_ms(self) -> u64 {
+    pub fn get_unix_ms(self) -> u64 {
         self.time.as_millisecond().unsigned_abs()
     }
 }

@@ -122,3 +122,83 @@ fn a_rotated_key_replaces_the_old_one() {
         .assert_exit(2)
         .assert_contains("small order");
 }
+
+#[test]
+fn issuer_with_a_second_key_needs_an_approval_for_each_transaction() {
+    let devnet = Devnet::start(1);
+    let generate_key = |name: &str| {
+        let output = devnet
+            .run_command(&format!("key generate {name}"))
+            .assert_exit(0);
+        output.stdout.trim().to_owned()
+    };
+    // The approver has no key but the second one.
+    devnet.write_file("approver.toml", "key_directory = \"none\"");
+    let add_approval = |arguments: &str| {
+        let command = format!("{arguments} --config approver.toml --approve-with second.key");
+        let output = devnet.run_command(&command).assert_exit(0);
+        format!("{arguments} {}", output.stdout.lines().last().unwrap())
+    };
+    let assert_error = |arguments: &str, expected| {
+        devnet
+            .run_command(arguments)
+            .assert_exit(1)
+            .assert_contains(expected);
+    };
+    let set_key = format!(
+        "account set-second-key issuer-eur --public-key {}",
+        generate_key("second.key")
+    );
+    assert_error(&set_key, "needs an approval");
+    let send_approved = |arguments: &str| {
+        let command = add_approval(arguments);
+        devnet.run_command(&command).assert_exit(0);
+        // Waits for a certified state with this transaction, which the approver's next command reads.
+        devnet.read_balance("issuer-eur");
+        command
+    };
+    send_approved(&set_key);
+
+    let issue = "issue alice --amount 7";
+    for arguments in [
+        issue,
+        "account set-limit alice --amount 7",
+        "account rotate-key issuer-eur",
+    ] {
+        assert_error(arguments, "needs an approval");
+    }
+    assert_error(
+        &format!("{issue} --approve-with keys/issuer-eur.key"),
+        "--approve-with has the key",
+    );
+    assert_error(
+        &add_approval(issue).replace("--amount 7", "--amount 8"),
+        "is not a signature",
+    );
+    let expired = add_approval(&format!("{issue} --deadline 2020-01-01T00:00:00Z"));
+    assert_error(
+        &expired.replace("--deadline 2020-01-01T00:00:00Z", ""),
+        "the approval expires",
+    );
+    let read_cents = || {
+        devnet
+            .read_balance("alice")
+            .replace('.', "")
+            .parse::<u64>()
+            .unwrap()
+    };
+    let initial_cents = read_cents();
+    (devnet.run_command(&send_approved(issue)))
+        .assert_exit(0)
+        .assert_contains("nothing was done twice");
+    assert_eq!(read_cents(), initial_cents + 700);
+
+    let next_key = devnet
+        .run_command("key show keys/issuer-eur.key.next")
+        .stdout;
+    send_approved(&format!(
+        "account rotate-key issuer-eur --public-key {next_key}"
+    ));
+    send_approved("account set-second-key issuer-eur --remove");
+    devnet.run_command(issue).assert_exit(0);
+}

@@ -1,8 +1,8 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
 use vatrena_types::{
-    AccountId, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey, Role, Transaction,
-    ValidatorIndex,
+    AccountId, AccountStatus, Approval, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey,
+    Role, Transaction, ValidatorIndex,
 };
 
 use crate::{AccountIndex, AccountState, Ledger, members, salts};
@@ -20,7 +20,15 @@ pub(crate) fn apply_operation(
         !ledger.get_account(signer).status.is_frozen(),
         Outcome::PayerFrozen,
     )?;
-    match transaction.get_body().operation {
+    let body = transaction.get_body();
+    let account = ledger.get_account(signer);
+    let is_issuer = matches!(account.role, Role::Issuer { .. });
+    if is_issuer && let Some(second_key) = body.operation.find_approver(&account.status) {
+        let approval = Approval::read_transaction(transaction);
+        let is_approved = approval.is_some_and(|approval| approval.verify_body(body, second_key));
+        check_condition(is_approved, Outcome::NotApproved)?;
+    }
+    match body.operation {
         Operation::Pay {
             payee,
             currency,
@@ -72,6 +80,8 @@ pub(crate) fn apply_operation(
                 signer.id == target.id || is_member_of(signer, target)
             })?;
             check_key(&key)?;
+            let second_key = ledger.get_account(target).status.get_second_key();
+            check_condition(second_key != Some(key), Outcome::InvalidKey)?;
             ledger.edit_account(target).key = key;
             Ok(())
         }
@@ -106,6 +116,16 @@ pub(crate) fn apply_operation(
         Operation::RevokeCredential { serial } => {
             let member = get_signing_member(ledger, signer)?;
             members::revoke_credential(ledger, member, serial)
+        }
+        Operation::SetSecondKey { key } => {
+            check_condition(is_issuer, Outcome::NotPermitted)?;
+            key.iter().try_for_each(check_key)?;
+            check_condition(key != Some(body.key), Outcome::InvalidKey)?;
+            ledger.edit_account(signer).status =
+                key.map_or(AccountStatus::Active, |key| AccountStatus::Issuer {
+                    second_key: key.into(),
+                });
+            Ok(())
         }
     }
 }

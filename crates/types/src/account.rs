@@ -235,6 +235,10 @@ pub enum AccountStatus {
         is_frozen: bool,
         salt: [u8; 16],
     },
+    /// An issuer's account whose every transaction needs an [`Approval`](crate::Approval) by `second_key`.
+    Issuer {
+        second_key: Arc<PublicKey>,
+    },
 }
 
 impl AccountStatus {
@@ -262,7 +266,15 @@ impl AccountStatus {
     pub fn get_member_record(&self) -> Option<&MemberRecord> {
         match self {
             Self::Member(record) => Some(record),
-            Self::Active | Self::Frozen | Self::Salted { .. } => None,
+            Self::Active | Self::Frozen | Self::Salted { .. } | Self::Issuer { .. } => None,
+        }
+    }
+
+    #[inline]
+    pub fn get_second_key(&self) -> Option<PublicKey> {
+        match self {
+            Self::Issuer { second_key } => Some(**second_key),
+            _ => None,
         }
     }
 }

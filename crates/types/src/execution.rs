@@ -42,7 +42,7 @@ pub enum Outcome {
     NotPermitted = 7,
     /// An account with that name exists.
     AccountExists = 8,
-    /// The new key has small order.
+    /// The new key has small order, or is the issuer's other key.
     InvalidKey = 9,
     /// The genesis file does not list the currency.
     UnknownCurrency = 10,
@@ -56,6 +56,8 @@ pub enum Outcome {
     MemberLimit = 14,
     /// The directory is malformed, lists a stranger or has overlapping profiles.
     InvalidDirectory = 15,
+    /// The remittance is not a valid [`Approval`](crate::Approval) by the issuer's second key.
+    NotApproved = 16,
     /// An earlier transaction, possibly the same one, consumed the sequence.
     SequenceUsed = 128,
     /// The payer's account does not exist.

@@ -7,6 +7,7 @@
 
 mod account;
 mod amount;
+mod approval;
 mod batch;
 mod block;
 mod certificate;
@@ -40,6 +41,7 @@ mod validator_set;
 
 pub use account::{Account, AccountId, AccountStatus, CurrencyCode, NameError, Role};
 pub use amount::{AmountError, format_amount, parse_amount};
+pub use approval::Approval;
 pub use batch::{Batch, BatchError, BatchHeader, BatchId, MAX_BATCH_BYTES, SignedBatchHeader};
 pub use block::{
     BlockFields, BlockHeader, BlockRef, BlockSummary, CommitCertificate, CommitVote,

@@ -120,6 +120,9 @@ pub enum Operation {
     ReserveId,
     /// Signed by the member bank that issued the API credential.
     RevokeCredential { serial: u64 },
+    /// Signed by an issuer. While it has a second key, each of its transactions needs an
+    /// [`Approval`](crate::Approval), this one included. The first second key approves its own addition.
+    SetSecondKey { key: Option<PublicKey> },
 }
 
 /// The structured fields of a transaction.

@@ -40,6 +40,7 @@ from .transaction import (
     RotateKey,
     SetCreditLimit,
     SetFrozen,
+    SetSecondKey,
     Transaction,
     TransactionBody,
 )
@@ -81,6 +82,7 @@ __all__ = [
     "SecretKey",
     "SetCreditLimit",
     "SetFrozen",
+    "SetSecondKey",
     "Settlement",
     "SettlementReceipt",
     "Transaction",

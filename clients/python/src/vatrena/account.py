@@ -52,6 +52,13 @@ class Salted:
 
 
 @dataclass(frozen=True)
+class SecondKey:
+    """The status of an issuer whose every transaction needs an approval by `key`."""
+
+    key: Bytes32
+
+
+@dataclass(frozen=True)
 class Account:
     """The state of an account. Amounts are in minor units."""
 
@@ -60,7 +67,7 @@ class Account:
     key: Bytes32
     balance: I64
     credit_limit: U64
-    status: Active | Frozen | MemberRecord | Salted
+    status: Active | Frozen | MemberRecord | Salted | SecondKey
     sequences_digest: Bytes32
 
     @property

@@ -108,6 +108,13 @@ class RevokeCredential:
     serial: U64
 
 
+@dataclass(frozen=True)
+class SetSecondKey:
+    """Signed by an issuer, whose transactions then need an approval by `key` as their remittance."""
+
+    key: Bytes32 | None
+
+
 # The order of the members defines the encoded tags.
 Operation = (
     Pay
@@ -120,6 +127,7 @@ Operation = (
     | ApproveDirectory
     | ReserveId
     | RevokeCredential
+    | SetSecondKey
 )
 
 

@@ -31,7 +31,9 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
         DELAY_RANGE_MS,
     )?;
     ensure!(
-        !workload.archive || workload.audit.is_empty() && (workload.faults.iter()).all(|fault| fault.kind == FaultKind::Kill),
+        !workload.archive
+            || workload.audit.is_empty()
+                && (workload.faults.iter()).all(|fault| fault.kind == FaultKind::Kill),
         "archive discards the old log, so it excludes audit and every fault but kill"
     );
     validate_traffic(&workload.traffic)?;

@@ -5,10 +5,11 @@
 use anyhow::{Context, Result, bail};
 use vatrena_types::{Account, AccountId, CurrencyCode, Operation, PublicKey, Role};
 
+use super::approval::{ApprovalArguments, send_or_approve};
 use super::credential::wait_for_revocation;
 use crate::output::{Exit, UsageError, print_diagnostic, warn_on_error};
-use crate::session::{Instruction, Session, check_amount_syntax, parse_amount_argument};
-use crate::transact::{TransactionArguments, send_instruction};
+use crate::session::{Session, check_amount_syntax, parse_amount_argument};
+use crate::transact::TransactionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +23,8 @@ pub enum Command {
     RotateKey(RotateKeyArguments),
     /// Set how far the balance may go below zero; signed by the currency's issuer
     SetLimit(AmountArguments),
+    /// Make every transaction of an issuer need the approval of a second key; signed by the issuer
+    SetSecondKey(SecondKeyArguments),
 }
 
 #[derive(clap::Args)]
@@ -57,6 +60,22 @@ pub struct RotateKeyArguments {
     /// Sign as the account's member bank, because the current key is lost or compromised
     #[arg(long)]
     as_member: bool,
+    #[command(flatten)]
+    approval: ApprovalArguments,
+}
+
+#[derive(clap::Args)]
+pub struct SecondKeyArguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    /// The public second key
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key, required_unless_present = "remove")]
+    public_key: Option<PublicKey>,
+    /// Let the issuer key sign alone again
+    #[arg(long, conflicts_with = "public_key")]
+    remove: bool,
+    #[command(flatten)]
+    approval: ApprovalArguments,
 }
 
 #[derive(clap::Args)]
@@ -66,6 +85,8 @@ pub struct AmountArguments {
     /// The amount in the account's currency, such as 12.50
     #[arg(long, value_parser = check_amount_syntax, allow_negative_numbers = true)]
     amount: String,
+    #[command(flatten)]
+    approval: ApprovalArguments,
 }
 
 fn parse_public_key(text: &str) -> Result<PublicKey> {
@@ -84,6 +105,7 @@ pub async fn run_command(command: Command) -> Result<Exit> {
         Command::Freeze(target) => set_frozen(target, true).await,
         Command::Unfreeze(target) => set_frozen(target, false).await,
         Command::RotateKey(arguments) => rotate_key(arguments).await,
+        Command::SetSecondKey(arguments) => set_second_key(arguments).await,
         Command::SetLimit(arguments) => {
             send_as_issuer(arguments, |account, credit_limit| {
                 Operation::SetCreditLimit {
@@ -172,16 +194,26 @@ async fn rotate_key(arguments: RotateKeyArguments) -> Result<Exit> {
     };
     // An earlier rotation may have taken effect after its command ended.
     session.keys.promote_next_key(account.id, account.key)?;
+    let is_approving = arguments.approval.approve_with.is_some();
     let key = match arguments.public_key {
         Some(key) => key,
+        None if is_approving => bail!(UsageError(
+            "--approve-with needs the new key in --public-key".into()
+        )),
         None => session.keys.prepare_next_key(account.id)?,
     };
     let operation = Operation::RotateKey {
         account: account.id,
         key,
     };
-    let exit = send_operation(&session, target, signer, operation).await?;
-    if exit == Exit::Success {
+    let exit = send_or_approve(
+        &session,
+        (&target.transaction, &arguments.approval),
+        signer,
+        operation,
+    )
+    .await?;
+    if exit == Exit::Success && !is_approving {
         warn_on_error(session.keys.promote_next_key(account.id, key));
         if matches!(account.role, Role::Member { .. }) {
             wait_for_revocation(&session, "the credentials of the previous key").await;
@@ -190,6 +222,30 @@ async fn rotate_key(arguments: RotateKeyArguments) -> Result<Exit> {
         print_diagnostic("both keys are kept; later commands use the one that the ledger has");
     }
     Ok(exit)
+}
+
+async fn set_second_key(arguments: SecondKeyArguments) -> Result<Exit> {
+    let SecondKeyArguments {
+        target,
+        public_key,
+        approval,
+        ..
+    } = &arguments;
+    let session = Session::open_config(&target.transaction.connection)?;
+    if !matches!(
+        session.read_account(target.account).await?.account.role,
+        Role::Issuer { .. }
+    ) {
+        bail!("{} is not an issuer", target.account);
+    }
+    let operation = Operation::SetSecondKey { key: *public_key };
+    send_or_approve(
+        &session,
+        (&target.transaction, approval),
+        target.account,
+        operation,
+    )
+    .await
 }
 
 async fn send_as_issuer(
@@ -204,7 +260,8 @@ async fn send_as_issuer(
         account.id,
         parse_amount_argument(&arguments.amount, currency)?,
     );
-    send_operation(&session, target, currency.issuer, operation).await
+    let arguments = (&target.transaction, &arguments.approval);
+    send_or_approve(&session, arguments, currency.issuer, operation).await
 }
 
 /// Returns the administrative account of the bank that holds a customer's account.
@@ -224,12 +281,6 @@ async fn send_operation(
     signer: AccountId,
     operation: Operation,
 ) -> Result<Exit> {
-    let (_, key) = session.load_signer(signer).await?;
-    let instruction = Instruction {
-        details: None,
-        payer: signer,
-        operation,
-        remittance: &[],
-    };
-    send_instruction(session, &target.transaction, instruction, &key).await
+    let arguments = (&target.transaction, &ApprovalArguments::default());
+    send_or_approve(session, arguments, signer, operation).await
 }

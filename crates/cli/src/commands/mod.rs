@@ -1,6 +1,7 @@
 //! One module per subcommand, each with its arguments and `run_command`.
 
 pub mod account;
+mod approval;
 pub mod archive;
 pub mod audit;
 pub mod balance;

@@ -5,6 +5,7 @@ mod directory;
 mod payment_ids;
 mod properties;
 mod rules;
+mod second_key;
 
 use std::sync::LazyLock;
 

@@ -1,0 +1,125 @@
+//! The second key of an issuer: approving a transaction, and sending it with that approval.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use vatrena_keys::SigningKey;
+use vatrena_types::{AccountId, Approval, Operation, Role, TransactionBody};
+
+use crate::describe::describe_operation;
+use crate::output::{Exit, UsageError, format_timestamp, print_line};
+use crate::session::{Instruction, Session};
+use crate::transact::{Deadline, TransactionArguments, send_instruction};
+
+const DEFAULT_VALIDITY_MS: u64 = 86_400_000;
+
+#[derive(clap::Args, Default)]
+pub struct ApprovalArguments {
+    /// Send nothing, but print an approval by the issuer's second key in FILE, valid for a day or until --deadline
+    #[arg(long, value_name = "FILE", conflicts_with = "approval")]
+    pub approve_with: Option<PathBuf>,
+    /// The approval that the holder of the issuer's second key printed for this command
+    #[arg(long, value_name = "TEXT", requires = "sequence")]
+    approval: Option<Approval>,
+}
+
+/// Sends `operation` on the authority of `signer`, with an approval if that account needs one. With
+/// `--approve-with`, it only prints that approval.
+pub async fn send_or_approve(
+    session: &Session,
+    (arguments, approval_arguments): (&TransactionArguments, &ApprovalArguments),
+    signer: AccountId,
+    operation: Operation,
+) -> Result<Exit> {
+    let ApprovalArguments {
+        approve_with,
+        approval,
+    } = approval_arguments;
+    let (mut account, key) = match approve_with {
+        Some(path) => (
+            session.read_account(signer).await?.account,
+            SigningKey::read_file(path)?,
+        ),
+        None => session.load_signer(signer).await?,
+    };
+    if matches!(account.role, Role::Issuer { .. }) {
+        // The previous command may have changed the second key.
+        account = session.read_account(signer).await?.account;
+    }
+    let deadline_ms = arguments.deadline.map(Deadline::get_unix_ms);
+    let mut body = TransactionBody {
+        chain_id: session.chain_id,
+        key: account.key,
+        payer: signer,
+        sequence: arguments.sequence.unwrap_or(0),
+        expires_at_ms: deadline_ms.unwrap_or(session.compute_default_expiry_ms()?),
+        operation,
+    };
+    match (operation.find_approver(&account.status), approval) {
+        (None, None) if approve_with.is_none() => {}
+        (None, _) => bail!(UsageError(format!(
+            "{signer} has no second key, so it needs no approval"
+        ))),
+        (Some(second_key), _) if approve_with.is_some() => {
+            ensure!(
+                key.get_public_key() == second_key,
+                "--approve-with has the key {}, expected {second_key}",
+                key.get_public_key()
+            );
+            if arguments.sequence.is_none() {
+                body.sequence = session.state_file.reserve_sequence(signer)?;
+            }
+            body.expires_at_ms =
+                deadline_ms.unwrap_or(vatrena_node::get_unix_time_ms() + DEFAULT_VALIDITY_MS);
+            return print_approval(session, &body, &key, arguments.json);
+        }
+        (Some(second_key), _) => {
+            let approval = approval.with_context(|| format!(
+                "{signer} needs an approval by the key {second_key}; its holder runs this command with --approve-with"
+            ))?;
+            ensure!(
+                body.expires_at_ms <= approval.expires_at_ms,
+                "the approval expires at {}, before the transaction would; check with `vatrena lookup` that its sequence is unused, and pass an earlier --deadline or a new approval",
+                format_timestamp(approval.expires_at_ms)
+            );
+            ensure!(
+                approval.verify_body(&body, second_key),
+                "the approval is not a signature by {second_key} of: {} (sequence {})",
+                describe_operation(&session.genesis, &body),
+                body.sequence
+            );
+        }
+    }
+    let remittance = approval
+        .map(|approval| approval.to_string())
+        .unwrap_or_default();
+    let instruction = Instruction {
+        details: None,
+        payer: signer,
+        operation,
+        remittance: remittance.as_bytes(),
+    };
+    send_instruction(session, arguments, instruction, &key).await
+}
+
+fn print_approval(
+    session: &Session,
+    body: &TransactionBody,
+    key: &SigningKey,
+    is_json: bool,
+) -> Result<Exit> {
+    let (approval, sequence) = (Approval::sign_body(body, key)?, body.sequence);
+    let description = describe_operation(&session.genesis, body);
+    if is_json {
+        print_line(
+            json!({ "description": description, "sequence": sequence, "approval": approval.to_string() }),
+        )?;
+    } else {
+        print_line(format_args!(
+            "approved until {}: {description}\nthe holder of the issuer key runs the same command with\n--sequence {sequence} --approval {approval}",
+            format_timestamp(body.expires_at_ms)
+        ))?;
+    }
+    Ok(Exit::Success)
+}

@@ -1,0 +1,187 @@
+//! An issuer with a second key.
+
+use vatrena_types::{Approval, Outcome};
+
+use super::*;
+
+const ISSUER: &str = "issuer-eur";
+
+fn create_issue(amount: u64) -> Operation {
+    Operation::Issue {
+        account: parse_account("carol"),
+        amount,
+    }
+}
+
+fn create_key_change(label: Option<&str>) -> Operation {
+    Operation::SetSecondKey {
+        key: label.map(|label| derive_key(label).get_public_key()),
+    }
+}
+
+fn sign_approval(body: &TransactionBody, label: &str) -> String {
+    Approval::sign_body(body, &derive_key(label))
+        .unwrap()
+        .to_string()
+}
+
+fn execute_body(ledger: &mut Ledger, body: TransactionBody, remittance: &str) -> Outcome {
+    let transaction = Transaction::sign_body(body, remittance.as_bytes(), &SIGNING_KEY).unwrap();
+    ledger
+        .execute_transaction(&transaction, 1, &mut UsedIds::default())
+        .outcome
+}
+
+#[test]
+fn every_operation_of_the_issuer_needs_the_current_second_key() {
+    let (mut ledger, account) = (create_ledger(), parse_account("alice"));
+    let mut sequences = 0..;
+    let mut execute_operation = |payer, operation, approver: Option<&str>| {
+        let body = create_body(payer, sequences.next().unwrap(), operation);
+        let remittance = approver.map(|label| sign_approval(&body, label));
+        execute_body(&mut ledger, body, &remittance.unwrap_or_default())
+    };
+    for payer in ["alice", "member-0"] {
+        assert_eq!(
+            execute_operation(payer, create_key_change(Some("first")), Some("first")),
+            Outcome::NotPermitted
+        );
+    }
+    assert_eq!(
+        execute_operation(ISSUER, create_key_change(Some("first")), None),
+        Outcome::NotApproved
+    );
+    assert_eq!(
+        execute_operation(ISSUER, create_key_change(Some("first")), Some("first")),
+        Outcome::Settled
+    );
+    let own_key = derive_public_key(ISSUER);
+    for (operation, expected) in [
+        (create_issue(5), Outcome::Settled),
+        (Operation::Redeem { account, amount: 1 }, Outcome::Settled),
+        (
+            Operation::SetCreditLimit {
+                account,
+                credit_limit: 1,
+            },
+            Outcome::Settled,
+        ),
+        (
+            Operation::RotateKey {
+                account: parse_account(ISSUER),
+                key: own_key,
+            },
+            Outcome::Settled,
+        ),
+        // One key must not be both.
+        (
+            Operation::RotateKey {
+                account: parse_account(ISSUER),
+                key: derive_key("first").get_public_key(),
+            },
+            Outcome::InvalidKey,
+        ),
+        (
+            Operation::SetSecondKey { key: Some(own_key) },
+            Outcome::InvalidKey,
+        ),
+        (
+            Operation::SetSecondKey {
+                key: Some(PublicKey([0; 32])),
+            },
+            Outcome::InvalidKey,
+        ),
+        (create_key_change(Some("next")), Outcome::Settled),
+    ] {
+        for approver in [None, Some("next")] {
+            assert_eq!(
+                execute_operation(ISSUER, operation, approver),
+                Outcome::NotApproved,
+                "{operation:?}"
+            );
+        }
+        assert_eq!(
+            execute_operation(ISSUER, operation, Some("first")),
+            expected,
+            "{operation:?}"
+        );
+    }
+    assert_eq!(
+        execute_operation(ISSUER, create_key_change(None), Some("first")),
+        Outcome::NotApproved
+    );
+    assert_eq!(
+        execute_operation(ISSUER, create_key_change(None), Some("next")),
+        Outcome::Settled
+    );
+    assert_eq!(
+        execute_operation(ISSUER, create_issue(2), None),
+        Outcome::Settled
+    );
+    assert_eq!(
+        ledger
+            .find_account(&parse_account("carol"))
+            .unwrap()
+            .1
+            .balance,
+        7
+    );
+}
+
+#[test]
+fn approval_covers_one_transaction_until_it_expires() {
+    let approved = TransactionBody {
+        expires_at_ms: 100,
+        ..create_body(ISSUER, 1, create_issue(5))
+    };
+    let approval = sign_approval(&approved, "first");
+    let create_protected_ledger = || {
+        let (mut ledger, body) = (
+            create_ledger(),
+            create_body(ISSUER, 0, create_key_change(Some("first"))),
+        );
+        assert_eq!(
+            execute_body(&mut ledger, body, &sign_approval(&body, "first")),
+            Outcome::Settled
+        );
+        ledger
+    };
+    for body in [
+        TransactionBody {
+            operation: create_issue(6),
+            ..approved
+        },
+        TransactionBody {
+            sequence: 2,
+            ..approved
+        },
+        TransactionBody {
+            chain_id: Digest([1; 32]),
+            ..approved
+        },
+        TransactionBody {
+            expires_at_ms: 101,
+            ..approved
+        },
+    ] {
+        assert_eq!(
+            execute_body(&mut create_protected_ledger(), body, &approval),
+            Outcome::NotApproved,
+            "{body:?}"
+        );
+    }
+    let extended = approval.replace(":100:", ":101:");
+    assert_eq!(
+        execute_body(&mut create_protected_ledger(), approved, &extended),
+        Outcome::NotApproved
+    );
+
+    let mut ledger = create_protected_ledger();
+    for (expires_at_ms, expected) in [(99, Outcome::Settled), (100, Outcome::SequenceUsed)] {
+        let body = TransactionBody {
+            expires_at_ms,
+            ..approved
+        };
+        assert_eq!(execute_body(&mut ledger, body, &approval), expected);
+    }
+}

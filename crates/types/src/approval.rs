@@ -1,0 +1,89 @@
+//! The consent of an issuer's second key to one transaction.
+
+use std::{fmt, str::FromStr};
+
+use crate::{
+    AccountStatus, DecodeError, MessageSigner, Operation, PublicKey, Signature, SigningError,
+    Transaction, TransactionBody, encode,
+};
+
+const DOMAIN: &str = "vatrena/4/second-key";
+
+/// Its text, `approval:EXPIRES_AT_MS:SIGNATURE`, is the remittance of the approved transaction. It covers
+/// the sequence, so it takes effect at most once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Approval {
+    /// Unix time. The transaction must not expire later, but each attempt may expire earlier.
+    pub expires_at_ms: u64,
+    pub signature: Signature,
+}
+
+impl Approval {
+    /// Approves `body`, until it expires.
+    pub fn sign_body(
+        body: &TransactionBody,
+        second_key: &impl MessageSigner,
+    ) -> Result<Self, SigningError> {
+        Ok(Self {
+            expires_at_ms: body.expires_at_ms,
+            signature: second_key.try_sign_message(DOMAIN, &encode(body))?,
+        })
+    }
+
+    /// Returns the approval that `transaction` carries, unverified.
+    pub fn read_transaction(transaction: &Transaction) -> Option<Self> {
+        str::from_utf8(transaction.get_remittance())
+            .ok()?
+            .parse()
+            .ok()
+    }
+
+    /// Returns whether `second_key` has approved `body`.
+    #[must_use]
+    pub fn verify_body(&self, body: &TransactionBody, second_key: PublicKey) -> bool {
+        let approved = TransactionBody {
+            expires_at_ms: self.expires_at_ms,
+            ..*body
+        };
+        body.expires_at_ms <= self.expires_at_ms
+            && second_key.verify_message(DOMAIN, &encode(&approved), &self.signature)
+    }
+}
+
+impl fmt::Display for Approval {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "approval:{}:{}",
+            self.expires_at_ms, self.signature
+        )
+    }
+}
+
+impl FromStr for Approval {
+    type Err = DecodeError;
+
+    /// Accepts only what `Display` writes, since the result of execution depends on it.
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let parse_fields = || {
+            let (time, signature) = text.strip_prefix("approval:")?.split_once(':')?;
+            Some(Self {
+                expires_at_ms: time.parse().ok()?,
+                signature: signature.parse().ok()?,
+            })
+        };
+        (parse_fields().filter(|approval| approval.to_string() == text))
+            .ok_or_else(|| DecodeError::new::<Self>("expected approval:EXPIRES_AT_MS:SIGNATURE"))
+    }
+}
+
+impl Operation {
+    /// Returns the key that must approve this operation by an account with `status`.
+    #[inline]
+    pub fn find_approver(&self, status: &AccountStatus) -> Option<PublicKey> {
+        status.get_second_key().or(match self {
+            Self::SetSecondKey { key } => *key,
+            _ => None,
+        })
+    }
+}
