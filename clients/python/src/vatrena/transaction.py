@@ -110,7 +110,7 @@ class RevokeCredential:
 
 @dataclass(frozen=True)
 class SetSecondKey:
-    """Signed by an issuer, whose transactions then need an approval by `key` as their remittance."""
+    """Signed by an issuer. Its later transactions need an approval by `key` as remittance."""
 
     key: Bytes32 | None
 
