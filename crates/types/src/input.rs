@@ -5,7 +5,7 @@
 
 use std::str::FromStr;
 
-use iban::{Iban, IbanLike};
+use iban::{BaseIban, Iban};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::directory::has_iban_shape;
@@ -22,6 +22,19 @@ fn normalize_input(text: &str) -> String {
         text if text.is_ascii() => text.to_owned(),
         text => text.nfc().collect(),
     }
+}
+
+/// Checks ASCII `text` against the IBAN registry, of which the library lacks Honduras and Pakistan.
+fn is_valid_iban(text: &str) -> bool {
+    let (bank_code, number) = text.as_bytes()[4..].split_at(4);
+    let has_country_format = match &text[..2] {
+        "HN" => number.len() == 20 && number.iter().all(u8::is_ascii_digit),
+        "PK" => number.len() == 16,
+        _ => return text.parse::<Iban>().is_ok(),
+    };
+    has_country_format
+        && bank_code.iter().all(u8::is_ascii_alphabetic)
+        && text.parse::<BaseIban>().is_ok()
 }
 
 fn check_spelling(actual: &str, expected: &str) -> Result<(), NameError> {
@@ -78,17 +91,19 @@ impl AccountId {
         if !has_iban_shape(compact.as_bytes()) {
             return text.parse();
         }
-        match compact.parse::<Iban>() {
-            Ok(iban) => iban.electronic_str().parse(),
-            Err(_) => Err(NameError::Iban(text)),
+        match is_valid_iban(&compact) {
+            true => compact.parse(),
+            false => Err(NameError::Iban(text)),
         }
     }
 
     /// Like [`Self::parse_input`], for a field that holds nothing but an IBAN.
     pub fn parse_iban(text: &str) -> Result<Self, NameError> {
         let account = Self::parse_input(text).ok();
-        (account.filter(|account| account.as_str().parse::<Iban>().is_ok()))
-            .ok_or_else(|| NameError::Iban(text.to_owned()))
+        (account.filter(|account| {
+            has_iban_shape(account.as_bytes()) && is_valid_iban(account.as_str())
+        }))
+        .ok_or_else(|| NameError::Iban(text.to_owned()))
     }
 }
 

@@ -341,3 +341,17 @@ fn the_chain_id_covers_the_retention_of_ids() {
     assert_ne!(week.compute_chain_id(), genesis.compute_chain_id());
     assert!(parse_with(0).is_err());
 }
+
+#[test]
+fn ibans_have_the_format_of_their_country() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../test-vectors/ibans.json")).unwrap();
+    for (name, is_valid) in [("valid", true), ("invalid", false)] {
+        for text in vectors[name].as_array().unwrap() {
+            let text = text.as_str().unwrap();
+            let account = vatrena_types::AccountId::parse_iban(&text.to_lowercase());
+            let actual = account.ok().map(|account| account.to_string());
+            assert_eq!(actual.as_deref(), is_valid.then_some(text), "{text}");
+        }
+    }
+}

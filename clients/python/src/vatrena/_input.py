@@ -17,34 +17,56 @@ from .transaction import (
     SetFrozen,
 )
 
-# Each country of the IBAN registry, with the length of its IBANs.
-_IBAN_LENGTHS = (
-    "AD24 AE23 AL28 AT20 AZ28 BA20 BE16 BG22 BH22 BI27 BR29 BY28 CH21 CR22 CY28 CZ24 DE22 DJ27 "
-    "DK18 DO28 EE20 EG29 ES24 FI18 FK18 FO18 FR27 GB22 GE22 GI23 GL18 GR27 GT28 HR21 HU28 IE22 "
-    "IL23 IQ23 IS26 IT27 JO30 KW30 KZ20 LB28 LC32 LI21 LT20 LU20 LV21 LY25 MC27 MD24 ME22 MK19 "
-    "MN20 MR27 MT31 MU30 NI28 NL18 NO15 OM23 PL28 PS29 PT25 QA29 RO24 RS22 RU33 SA24 SC31 SD18 "
-    "SE24 SI19 SK24 SM27 SO23 ST25 SV28 TL23 TN24 TR26 UA29 VA22 VG24 XK20 YE30 "
+# Each country of the IBAN registry, with its account number as counts of digits (n), letters (a)
+# and either (c).
+_IBAN_FORMATS = (
+    "AD8n12c AE19n AL8n16c AT16n AZ4a20c BA16n BE12n BG4a6n8c BH4a14c BI23n BR23n1a1c BY4c4n16c "
+    "CH5n12c CR18n CY8n16c CZ20n DE18n DJ23n DK14n DO4c20n EE16n EG25n ES20n FI14n FK2a12n FO14n "
+    "FR10n11c2n GB4a14n GE2a16n GI4a15c GL14n GR7n16c GT24c HN4a20n HR17n HU24n IE4a14n IL19n "
+    "IQ4a15n IS22n IT1a10n12c JO4a4n18c KW4a22c KZ3n13c LB4n20c LC4a24c LI5n12c LT16n LU3n13c "
+    "LV4a13c LY21n MC10n11c2n MD20c ME18n MK3n10c2n MN16n MR23n MT4a5n18c MU4a19n3a NI4a20n "
+    "NL4a10n NO11n OM3n16c PK4a16c PL24n PS4a21c PT21n QA4a21c RO4a16c RS18n RU14n15c SA2n18c "
+    "SC4a20n3a SD14n SE20n SI15n SK20n SM1a10n12c SO19n ST21n SV4a20n TL19n TN20n TR6n16c UA6n19c "
+    "VA18n VG4a16n XK16n YE4a4n18c "
 )
-_IBAN_SHAPE = re.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{11,}")
+_CHARACTER_CLASSES = {"n": "[0-9]", "a": "[A-Z]", "c": "[A-Z0-9]"}
+_ACCOUNT_NUMBER_PATTERNS = {
+    entry[:2]: re.sub(
+        "([0-9]+)([nac])", lambda run: f"{_CHARACTER_CLASSES[run[2]]}{{{run[1]}}}", entry[2:]
+    )
+    for entry in _IBAN_FORMATS.split()
+}
+_IBAN_SHAPE = re.compile("[A-Za-z]{2}[0-9]{2}[A-Za-z0-9]{11,}")
+# Unicode's White_Space. `str.strip` would also drop four control characters.
+_WHITESPACE = (
+    "\t\n\v\f\r \x85\xa0\u1680\u2028\u2029\u202f\u205f\u3000"
+    "\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"
+)
 _INVISIBLE_CHARACTER = re.compile(r"[^\S ]|[\u00ad\u200b-\u200f\ufeff]")
 
 
 def _normalize_text(text: str) -> str:
-    return unicodedata.normalize("NFC", text.strip())
+    return unicodedata.normalize("NFC", text.strip(_WHITESPACE))
+
+
+def _is_valid_iban(iban: str) -> bool:
+    pattern = _ACCOUNT_NUMBER_PATTERNS.get(iban[:2])
+    if pattern is None or not re.fullmatch(pattern, iban[4:]) or iban[2:4] in ("00", "01"):
+        return False
+    return int("".join(str(int(character, 36)) for character in iban[4:] + iban[:4])) % 97 == 1
 
 
 def normalize_account(name: str) -> str:
     """Return `name`, or the electronic form of an IBAN. A leading `=` takes the rest as it is."""
     name = _normalize_text(name)
-    compact = "".join(name.split()).upper()
+    compact = "".join(character for character in name if character not in _WHITESPACE)
     if not _IBAN_SHAPE.fullmatch(compact):
         return name.removeprefix("=")
-    number = int("".join(str(int(character, 36)) for character in compact[4:] + compact[:4]))
-    if f"{compact[:2]}{len(compact)} " not in _IBAN_LENGTHS or number % 97 != 1:
+    if not _is_valid_iban(compact.upper()):
         raise FormatError(
-            f"invalid IBAN {name!r}: expected the length of its country and valid check digits"
+            f"invalid IBAN {name!r}: expected the format of its country and valid check digits"
         )
-    return compact
+    return compact.upper()
 
 
 def normalize_operation(operation: Operation) -> Operation:
