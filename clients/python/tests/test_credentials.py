@@ -10,7 +10,15 @@ from pathlib import Path
 import pytest
 from conftest import run_devnet
 
-from vatrena import AccessDeniedError, Client, FormatError, Pay, SecretKey
+from vatrena import (
+    AccessDeniedError,
+    Client,
+    ExpiredError,
+    FormatError,
+    Pay,
+    RevokeCredential,
+    SecretKey,
+)
 
 _REVOCATION_TIMEOUT_S = 120
 
@@ -60,6 +68,31 @@ def test_a_submitter_that_repeats_a_payment_after_its_deadline_gets_the_first_ou
         repetition = client.submit_until_final(copy)
     assert repetition.is_settled
     assert repetition.receipt.transaction == first.receipt.transaction
+
+
+def test_a_submitter_learns_that_its_payment_has_expired(
+    network: Path, run_command: Callable[[str], None]
+) -> None:
+    run_command("credential issue late --member member-0 --scope submit")
+    key, deadline = SecretKey.load_file(network / "keys/alice.key"), datetime.now(UTC)
+    with Client(network / "genesis.toml", credential=network / "late.pem") as client:
+        payment = Pay("bob", "EUR", 1)
+        late = client.sign_operation(key, "alice", 200, payment, b"x" * 2_000, deadline=deadline)
+        with pytest.raises(ExpiredError):
+            client.submit_until_final(late)
+
+
+def test_a_revocation_returns_once_it_is_in_force(
+    network: Path, run_command: Callable[[str], None]
+) -> None:
+    run_command("credential issue revoker --member member-2 --scope submit")
+    key = SecretKey.load_file(network / "keys/member-2.key")
+    with Client(network / "genesis.toml", credential=network / "revoker.pem") as client:
+        revocation = client.sign_operation(key, "member-2", 1, RevokeCredential(1))
+        started_at_s = time.monotonic()
+        assert client.submit_transactions([revocation])[0].is_settled
+        elapsed_ms = (time.monotonic() - started_at_s) * 1000
+        assert elapsed_ms >= client.genesis.parameters.compute_revocation_delay_ms()
 
 
 def test_scopes_and_revocation(network: Path, run_command: Callable[[str], None]) -> None:

@@ -192,7 +192,7 @@ async fn serve_calls(
     let routes = api.standard_services.routes.clone();
     let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
         let method = find_method(&request);
-        let limit_bytes = if method == "Submit" {
+        let limit_bytes = if matches!(method, "Submit" | "GetSettlement") {
             MAX_SUBMIT_REQUEST_BYTES
         } else {
             MAX_READ_REQUEST_BYTES

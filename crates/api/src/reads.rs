@@ -5,6 +5,7 @@
 
 use std::{fmt::Display, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -14,7 +15,7 @@ use vatrena_client::{
     Scope,
     proto::{self, get_account_response, get_settlement_response},
 };
-use vatrena_types::{AccountId, Claim, Day, Height, NameError, Outcome, encode};
+use vatrena_types::{AccountId, Claim, Day, Height, NameError, Outcome, Transaction, encode};
 
 use crate::{ApiState, access::Principal, settlements::encode_settlement};
 
@@ -76,9 +77,11 @@ impl<'a> Read<'a> {
         })?;
         let look_up = |reports_absence: bool| {
             let (claim, submitted_id) = (claim.clone(), request.transaction_id.clone());
+            let submitted_bytes = request.transaction.clone();
             self.api
                 .read_pool
                 .run_read(self.principal, move |api, principal| {
+                    let submitted = verify_submission(api, principal, submitted_bytes, &claim);
                     // The height is read first, so that the lookup covers at least the blocks up to it.
                     let height = api.settlements.get_certified_height();
                     let receipt = api
@@ -91,10 +94,15 @@ impl<'a> Read<'a> {
                             principal.can_read_transaction(ledger, &receipt.transaction, is_settled)
                                 || (principal.has_scope(Scope::Submit)
                                     && submitted_id == receipt.transaction.get_id().0[..])
+                                || submitted.as_ref().is_some_and(|submitted| {
+                                    principal.can_learn_conflict(
+                                        ledger,
+                                        submitted,
+                                        &receipt.transaction,
+                                    )
+                                })
                         }
-                        None => {
-                            can_read_absence(ledger, principal, &claim, !submitted_id.is_empty())
-                        }
+                        None => can_read_absence(ledger, principal, &claim, submitted.as_ref()),
                     });
                     match receipt {
                         Some(receipt) if is_visible => {
@@ -205,15 +213,35 @@ impl<'a> Read<'a> {
     }
 }
 
-/// A submitter needs the absence of its own member's claims to conclude that a payment has expired.
+/// Returns the transaction in `bytes` if the principal may submit it, and it is validly signed and has `claim`.
+fn verify_submission(
+    api: &ApiState,
+    principal: &Principal,
+    bytes: Bytes,
+    claim: &Claim,
+) -> Option<Transaction> {
+    if bytes.is_empty() || !principal.has_scope(Scope::Submit) {
+        return None;
+    }
+    let chain_id = api.context.committee.get_chain_id();
+    (Transaction::decode(bytes).ok()).filter(|submitted| {
+        submitted.has_claim(claim) && submitted.verify_signature(chain_id).is_ok()
+    })
+}
+
+/// A submitter needs the absence of a claim to conclude that its payment has expired. Without the
+/// payer's key, it could test which sequences and ids are used.
 fn can_read_absence(
     ledger: &vatrena_ledger::Ledger,
     principal: &Principal,
     claim: &Claim,
-    names_submission: bool,
+    submitted: Option<&Transaction>,
 ) -> bool {
-    let has_scope = principal.has_scope(Scope::ReadOwn)
-        || (principal.has_scope(Scope::Submit) && names_submission);
+    let is_own_submission = submitted.is_some_and(|submitted| {
+        principal.owns_account(ledger, &submitted.get_body().payer)
+            && principal.can_learn_outcome(ledger, submitted)
+    });
+    let has_scope = principal.has_scope(Scope::ReadOwn) || is_own_submission;
     principal.has_scope(Scope::ReadAll) || (has_scope && principal.owns_claim(ledger, claim))
 }
 

@@ -13,7 +13,10 @@ use rand::{
 };
 use tokio::time::Instant;
 use vatrena_load_control::FailoverPolicy;
-use vatrena_types::{CommitVote, Committee, Genesis, ResultHeader, StateHeader, Transaction};
+use vatrena_types::{
+    CommitVote, Committee, Genesis, Operation, Outcome, ResultHeader, SettlementReceipt,
+    StateHeader, Transaction,
+};
 
 use crate::{
     NodeError, NodeIndex, backlog::Backlog, certificates::CertificateCache,
@@ -24,6 +27,8 @@ pub(crate) struct GroupContext {
     pub committee: Arc<Committee>,
     /// The account whose record holds the directory of members.
     pub directory_holder: vatrena_types::AccountId,
+    member_names: Vec<vatrena_types::AccountId>,
+    revocation_delay: Duration,
     pub max_clock_skew: Duration,
     pub max_state_age: Duration,
     pub id_retention: vatrena_types::IdRetention,
@@ -78,6 +83,8 @@ impl GroupContext {
             id_retention: genesis.parameters.id_retention_days,
             has_only_checked_ids: genesis.has_only_checked_ids(),
             directory_holder: genesis.validators[0].name,
+            member_names: genesis.validators.iter().map(|entry| entry.name).collect(),
+            revocation_delay: crate::get_revocation_delay(&genesis.parameters),
             committee,
             endpoints,
         }
@@ -89,6 +96,17 @@ impl GroupContext {
         let transaction = Transaction::decode(encoded.clone())?;
         transaction.verify_signature(self.committee.get_chain_id())?;
         Ok(transaction)
+    }
+
+    /// Returns [`crate::get_revocation_delay`] if the transaction of `receipt` has ended credentials.
+    pub fn find_revocation_delay(&self, receipt: &SettlementReceipt) -> Option<Duration> {
+        let ends_credentials = match &receipt.transaction.get_body().operation {
+            Operation::RevokeCredential { .. } => true,
+            Operation::RotateKey { account, .. } => self.member_names.contains(account),
+            _ => false,
+        };
+        (ends_credentials && receipt.proof.outcome == Outcome::Settled)
+            .then_some(self.revocation_delay)
     }
 
     /// Draws from `range` with the group's generator. The caller must not hold the policy's lock.

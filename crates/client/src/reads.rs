@@ -9,12 +9,12 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Day, Digest, Directory,
-    Height, ProofError, SettlementReceipt, ValidatorIndex, ValidatorSet, decode,
+    AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Day, Directory, Height,
+    ProofError, SettlementReceipt, Transaction, ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
-    Client, NodeError, NodeIndex, ReadError, Settled,
+    Client, NodeError, NodeIndex, ReadError, Scope, Settled,
     connection::Connection,
     error::Denials,
     proto::{
@@ -40,12 +40,12 @@ pub(crate) enum Answer<T> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose {
+pub(crate) enum Purpose<'a> {
     /// A read that the application asked for.
     Query,
     /// The lookup of a submitted transaction, which does not wait behind queries.
     Submission {
-        transaction_id: Digest,
+        transaction: &'a Transaction,
         /// The validator whose settlement is overdue.
         late_validator: Option<NodeIndex>,
     },
@@ -229,18 +229,24 @@ impl Client {
         claim: &Claim,
         business_date: Option<Day>,
         freshness: Freshness,
-        purpose: Purpose,
+        purpose: Purpose<'_>,
     ) -> Result<Answer<Settled>, ReadError> {
-        let submitted_id = match purpose {
+        let submitted = match purpose {
             Purpose::Query => None,
-            Purpose::Submission { transaction_id, .. } => Some(transaction_id),
+            Purpose::Submission { transaction, .. } => Some(transaction),
         };
+        // Only the payer's signature lets such a credential learn an absence.
+        let cannot_read = (self.get_group().get_grant()).is_some_and(|grant| {
+            !grant.has_scope(Scope::ReadOwn) && !grant.has_scope(Scope::ReadAll)
+        });
         let context = &self.get_group().context;
         let hedge_delay = context.policy.lock().get_timeout(Stage::Settlement);
         let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
             let request = GetSettlementRequest {
-                transaction_id: submitted_id
-                    .map_or_else(Default::default, |id| id.0.to_vec().into()),
+                transaction_id: submitted
+                    .map_or_else(Default::default, |own| own.get_id().0.to_vec().into()),
+                transaction: (submitted.filter(|_| cannot_read))
+                    .map_or_else(Default::default, |own| own.get_bytes().clone()),
                 business_date: business_date.map_or(0, |date| date.0.into()),
                 ..GetSettlementRequest::from_claim(claim, freshness.minimum_height)
             };
@@ -332,7 +338,7 @@ impl Client {
     async fn read_hedged<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
         &self,
         hedge_delay: Duration,
-        purpose: Purpose,
+        purpose: Purpose<'_>,
         ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let deadline = Instant::now() + self.get_timeout();
@@ -358,7 +364,7 @@ impl Client {
         &self,
         deadline: Instant,
         hedge_delay: Duration,
-        purpose: Purpose,
+        purpose: Purpose<'_>,
         ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());

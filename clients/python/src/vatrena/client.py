@@ -7,7 +7,7 @@ import random
 import time
 import unicodedata
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import date, datetime
 from decimal import Decimal
@@ -47,7 +47,15 @@ from .genesis import Genesis
 from .log import Block, verify_blocks, verify_settlements
 from .payment import Claim, PaymentClaim, PaymentDetails, SequenceClaim
 from .receipt import Outcome, SettlementProof, SettlementReceipt
-from .transaction import EPOCH, Operation, Pay, Transaction, TransactionBody
+from .transaction import (
+    EPOCH,
+    Operation,
+    Pay,
+    RevokeCredential,
+    RotateKey,
+    Transaction,
+    TransactionBody,
+)
 from .v1 import ledger_pb2
 
 # One validator gets this long, or 20 delta if that is longer, before the next one is asked.
@@ -333,7 +341,7 @@ class Client:
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
         except AccessDeniedError:
-            # The scope `submit` gets the receipt of an earlier copy only in answer to a submission.
+            # The scope `submit` learns of another payer's payment only in answer to a submission.
             (result,) = self._settle_group([transaction])
             if isinstance(result, Settlement):
                 return result
@@ -346,7 +354,22 @@ class Client:
             raise ExpiredError(f"the transaction for {claim} expired without effect")
         if not is_receipt_final(self.genesis.id_retention_days, transaction, receipt):
             raise OutcomeUnknownError(_FORGOTTEN_ID_MESSAGE)
-        return _create_settlement(transaction, receipt)
+        settlement = _create_settlement(transaction, receipt)
+        self._wait_for_revocations([settlement])
+        return settlement
+
+    def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
+        """Wait until every correct node refuses the credentials that `results` have ended."""
+        for result in results:
+            if not isinstance(result, Settlement) or not result.is_settled:
+                continue
+            operation = result.receipt.transaction.body.operation
+            if isinstance(operation, RevokeCredential) or (
+                isinstance(operation, RotateKey)
+                and any(entry.name == operation.account for entry in self.genesis.validators)
+            ):
+                time.sleep(self.genesis.parameters.compute_revocation_delay_ms() / 1000)
+                return
 
     def find_receipt(self, payer: str, sequence: int) -> SettlementReceipt | None:
         """Return the receipt of the transaction that consumed a sequence, or `None` if none has."""
@@ -377,6 +400,7 @@ class Client:
         request = _create_lookup_request(claim)
         if submitted is not None:
             request.transaction_id = submitted.id
+            request.transaction = submitted.encode_bytes()
             request.business_date = ((submitted.business_date or EPOCH) - EPOCH).days
         request.minimum_height = self.high_water_mark
 
@@ -507,6 +531,7 @@ class Client:
             error: VatrenaError = error_type(self._describe_timeout("outcome"))
         except AccessDeniedError as denial:
             error = denial
+        self._wait_for_revocations(results.values())
         return [results.get(tag, error) for tag in range(len(transactions))]
 
     def _submit_to_validator(

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use vatrena_types::{Account, AccountId, CurrencyCode, Operation, PublicKey, Role};
 
 use super::approval::{ApprovalArguments, send_or_approve};
-use super::credential::wait_for_revocation;
+use super::credential::print_revocation_delay;
 use crate::output::{Exit, UsageError, print_diagnostic, warn_on_error};
 use crate::session::{Session, check_amount_syntax, parse_amount_argument};
 use crate::transact::TransactionArguments;
@@ -206,6 +206,9 @@ async fn rotate_key(arguments: RotateKeyArguments) -> Result<Exit> {
         account: account.id,
         key,
     };
+    if matches!(account.role, Role::Member { .. }) && !is_approving {
+        print_revocation_delay(&session, "the credentials of the previous key");
+    }
     let exit = send_or_approve(
         &session,
         (&target.transaction, &arguments.approval),
@@ -215,9 +218,6 @@ async fn rotate_key(arguments: RotateKeyArguments) -> Result<Exit> {
     .await?;
     if exit == Exit::Success && !is_approving {
         warn_on_error(session.keys.promote_next_key(account.id, key));
-        if matches!(account.role, Role::Member { .. }) {
-            wait_for_revocation(&session, "the credentials of the previous key").await;
-        }
     } else if exit == Exit::Unknown && arguments.public_key.is_none() {
         print_diagnostic("both keys are kept; later commands use the one that the ledger has");
     }

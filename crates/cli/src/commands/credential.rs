@@ -131,20 +131,16 @@ async fn revoke_credential(arguments: RevokeArguments) -> Result<Exit> {
         details: None,
         remittance: &[],
     };
-    let exit = send_instruction(&session, &arguments.transaction, instruction, &key).await?;
-    if matches!(exit, Exit::Success) {
-        wait_for_revocation(&session, "the credential").await;
-    }
-    Ok(exit)
+    print_revocation_delay(&session, "the credential");
+    send_instruction(&session, &arguments.transaction, instruction, &key).await
 }
 
-/// Waits until every correct node refuses `credentials`, which a settled transaction has ended.
-pub async fn wait_for_revocation(session: &Session, credentials: &str) {
+/// Explains why the outcome of a transaction that ends `credentials` takes long.
+pub fn print_revocation_delay(session: &Session, credentials: &str) {
     let delay = get_revocation_delay(&session.genesis.parameters);
     print_diagnostic(format_args!(
-        "waiting {delay:.0?}, after which even a node that is behind refuses {credentials}"
+        "this takes {delay:.0?}, after which even a node that is behind refuses {credentials}"
     ));
-    tokio::time::sleep(delay).await;
 }
 
 /// Returns the member and the serial. Credentials are issued offline, so the ledger accepts any

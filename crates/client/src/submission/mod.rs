@@ -57,6 +57,8 @@ pub struct Submission {
     id_conflict_reporters: ValidatorSet,
     committed: Option<Box<Committed>>,
     settled: Option<Box<Settled>>,
+    /// When every correct node refuses the credentials that the settlement has ended.
+    revocation_effective_at: Option<Instant>,
     reported_outcome: Option<Outcome>,
     /// Whether an absence ends the wait only after the expiry.
     needs_final_outcome: bool,
@@ -116,6 +118,7 @@ impl Submission {
             last_error: (client.get_preferred_validator(), NodeError::NoAnswer),
             committed: None,
             settled: None,
+            revocation_effective_at: None,
             reported_outcome: None,
             needs_final_outcome: false,
             is_waiting_for_expiry: false,
@@ -168,12 +171,17 @@ impl Submission {
     }
 
     /// Waits for the verified, final outcome of the transaction's (payer, sequence).
+    ///
+    /// If that ends credentials, it also waits [`crate::get_revocation_delay`], beyond the deadline if necessary.
     pub async fn wait_for_settlement(&mut self) -> Result<&Settled, SubmitError> {
         let result = self
             .run_until(|submission| submission.settled.is_some())
             .await;
         self.check_conclusive(&result)?;
         result?;
+        if let Some(time) = self.revocation_effective_at {
+            sleep_until(time).await;
+        }
         Ok(self
             .settled
             .as_deref()
@@ -414,6 +422,9 @@ impl Submission {
         if settled.get_outcome() == Outcome::Settled {
             self.score_false_objections();
         }
+        if let Some(delay) = self.get_context().find_revocation_delay(&settled.receipt) {
+            (self.revocation_effective_at).get_or_insert_with(|| Instant::now() + delay);
+        }
         self.client.raise_high_water_mark(settled.get_height());
         self.settled.get_or_insert(settled);
     }
@@ -441,12 +452,13 @@ impl Submission {
             .iter()
             .find(|live| live.is_committed)
             .map(|live| live.copy.get_validator_index());
-        let purpose = Purpose::Submission {
-            transaction_id: self.get_transaction().get_id(),
-            late_validator,
-        };
-        let date = self.get_transaction().get_business_date();
+        let transaction = self.get_transaction().clone();
+        let date = transaction.get_business_date();
         Box::pin(async move {
+            let purpose = Purpose::Submission {
+                transaction: &transaction,
+                late_validator,
+            };
             client
                 .find_settlement(&claim, date, freshness, purpose)
                 .await

@@ -448,6 +448,57 @@ async fn a_submitter_learns_only_the_outcomes_of_what_it_submits() {
         );
     }
 
+    // Only the payer's signature shows that a sequence is unused.
+    let unsent = cluster.network.sign_payment("carol", 2, "bob", 1);
+    let sign_with = |key, signer| {
+        let body = TransactionBody {
+            key,
+            ..*unsent.get_body()
+        };
+        Transaction::sign_body(body, &[], &derive_key(signer)).unwrap()
+    };
+    for (sequence, transaction, is_answered) in [
+        (2, unsent.clone(), true),
+        (3, unsent.clone(), false),
+        (2, sign_with(unsent.get_body().key, "mallory"), false),
+        (
+            2,
+            sign_with(derive_key("mallory").get_public_key(), "mallory"),
+            false,
+        ),
+    ] {
+        let request = GetSettlementRequest {
+            transaction: transaction.get_bytes().clone(),
+            ..name_submission(request_settlement("carol", sequence), transaction.get_id())
+        };
+        let result = rpc_client.get_settlement(request).await;
+        let expected = (!is_answered).then_some(Code::PermissionDenied);
+        assert_eq!(result.err().map(|status| status.code()), expected);
+    }
+    // Expired copies: of a settled payment, and of one that was never sent.
+    for (transaction, is_settled) in [(&payment, true), (&unsent, false)] {
+        let body = TransactionBody {
+            expires_at_ms: 1,
+            ..*transaction.get_body()
+        };
+        let copy = Transaction::sign_body(body, &[], &derive_key("carol")).unwrap();
+        let mut submission = cluster.create_client(&credential).submit(copy);
+        match submission.wait_for_final_outcome().await {
+            Ok(settled) => assert!(is_settled && settled.get_transaction() == transaction),
+            Err(error) => assert!(
+                !is_settled
+                    && matches!(
+                        error,
+                        vatrena_client::SubmitError::NoEffect {
+                            is_expired: true,
+                            ..
+                        }
+                    ),
+                "{error}"
+            ),
+        }
+    }
+
     // Signed with the submitter's own key: a used sequence, an unused one and an unknown payer.
     let probes = [("alice", 1), ("alice", 9), ("nobody", 1)].map(|(payer, sequence)| {
         let body = TransactionBody {
@@ -501,12 +552,14 @@ async fn a_revocation_ends_open_streams_on_every_node_and_survives_a_lost_disk()
             .push(open_streams(cluster.connect_with(index, &revoked).await, "has revoked").await);
     }
     // A member can revoke only its own credentials.
-    for (member, credential) in [("member-2", &kept), ("member-1", &revoked)] {
+    let started_at = std::time::Instant::now();
+    let revocations = [("member-2", &kept), ("member-1", &revoked)].map(|(member, credential)| {
         let serial = credential.get_grant().serial;
-        cluster
-            .settle_operation(member, 1, Operation::RevokeCredential { serial })
-            .await;
-    }
+        cluster.settle_operation(member, 1, Operation::RevokeCredential { serial })
+    });
+    futures_util::future::join_all(revocations).await;
+    let delay = vatrena_client::get_revocation_delay(&cluster.network.genesis.parameters);
+    assert!(started_at.elapsed() >= delay);
     futures_util::future::join_all(endings).await;
     let alice = parse_account("alice");
     assert!(

@@ -24,19 +24,19 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17vatrena/v1/ledger.proto\x12\nvatrena.v1\"1\n\rSubmitRequest\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x13\n\x0btransaction\x18\x02 \x01(\x0c\"\xfd\x01\n\x0eSubmitResponse\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12&\n\x07refusal\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.RefusalH\x00\x12$\n\x06\x63ommit\x18\x03 \x01(\x0b\x32\x12.vatrena.v1.CommitH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12\x1b\n\x11\x65xpected_delay_ms\x18\x05 \x01(\rH\x00\x12\x1b\n\x11non_final_outcome\x18\x06 \x01(\rH\x00\x12\x1f\n\x15unreadable_settlement\x18\x07 \x01(\tH\x00\x42\x07\n\x05\x65vent\"[\n\x07Refusal\x12\'\n\x05\x63\x61use\x18\x01 \x01(\x0e\x32\x18.vatrena.v1.RefusalCause\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\",\n\x06\x43ommit\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\"E\n\nSettlement\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\x12\x13\n\x0btransaction\x18\x03 \x01(\x0c\"R\n\x15GetCertificateRequest\x12)\n\x04kind\x18\x01 \x01(\x0e\x32\x1b.vatrena.v1.CertificateKind\x12\x0e\n\x06height\x18\x02 \x01(\x04\"-\n\x16GetCertificateResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\"\xaf\x01\n\x14GetSettlementRequest\x12\r\n\x05payer\x18\x01 \x01(\t\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x16\n\x0eminimum_height\x18\x03 \x01(\x04\x12\x0e\n\x06member\x18\x04 \x01(\r\x12\x0c\n\x04uetr\x18\x05 \x01(\t\x12\x11\n\treference\x18\x06 \x01(\t\x12\x15\n\rbusiness_date\x18\x07 \x01(\r\x12\x16\n\x0etransaction_id\x18\x0f \x01(\x0c\"w\n\x15GetSettlementResponse\x12,\n\nsettlement\x18\x01 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"/\n\x07\x41\x62sence\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x02 \x01(\x04\"Q\n\x11GetAccountRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x16\n\x0eminimum_height\x18\x02 \x01(\x04\x12\x16\n\x0ewith_sequences\x18\x03 \x01(\x08\"W\n\x12GetAccountResponse\x12\x0f\n\x05proof\x18\x01 \x01(\x0cH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"(\n\x0eGetHeadRequest\x12\x16\n\x0eminimum_height\x18\x01 \x01(\x04\"5\n\x0fGetHeadResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\r\n\x05\x62lock\x18\x02 \x01(\x0c\"z\n\x0eReadLogRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\'\n\x07\x63ontent\x18\x02 \x01(\x0e\x32\x16.vatrena.v1.LogContent\x12\x14\n\x0cstripe_count\x18\x03 \x01(\r\x12\x14\n\x0cstripe_index\x18\x04 \x01(\r\"\xd4\x01\n\x0fReadLogResponse\x12\x0f\n\x05\x62lock\x18\x01 \x01(\x0cH\x00\x12\x0f\n\x05\x62\x61tch\x18\x02 \x01(\x0cH\x00\x12-\n\x08outcomes\x18\x03 \x01(\x0b\x32\x19.vatrena.v1.BlockOutcomesH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12:\n\x12\x65nd_of_settlements\x18\x05 \x01(\x0b\x32\x1c.vatrena.v1.EndOfSettlementsH\x00\x42\x06\n\x04item\"\x12\n\x10\x45ndOfSettlements\"6\n\rBlockOutcomes\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\x10\n\x08outcomes\x18\x02 \x01(\x0c\"\x12\n\x10GetStatusRequest\"\xc3\x01\n\x11GetStatusResponse\x12\x10\n\x08\x63hain_id\x18\x01 \x01(\x0c\x12\x18\n\x10\x66inalized_height\x18\x02 \x01(\x04\x12\x15\n\rstored_height\x18\x03 \x01(\x04\x12\x16\n\x0esettled_height\x18\x04 \x01(\x04\x12\x19\n\x11\x65xpected_delay_ms\x18\x05 \x01(\r\x12$\n\x07refusal\x18\x06 \x01(\x0b\x32\x13.vatrena.v1.Refusal\x12\x12\n\nis_current\x18\x07 \x01(\x08*\x94\x02\n\x0cRefusalCause\x12\x1d\n\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n\x17REFUSAL_CAUSE_MALFORMED\x10\x01\x12\x1f\n\x1bREFUSAL_CAUSE_WRONG_NETWORK\x10\x02\x12#\n\x1fREFUSAL_CAUSE_INVALID_SIGNATURE\x10\x03\x12\x1c\n\x18REFUSAL_CAUSE_OVERLOADED\x10\x04\x12\x1d\n\x19REFUSAL_CAUSE_UNAVAILABLE\x10\x05\x12\x1f\n\x1bREFUSAL_CAUSE_NOT_PERMITTED\x10\x06\x12$\n REFUSAL_CAUSE_EXPECTED_REJECTION\x10\x07*m\n\x0f\x43\x65rtificateKind\x12 \n\x1c\x43\x45RTIFICATE_KIND_UNSPECIFIED\x10\x00\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_COMMIT\x10\x01\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_RESULT\x10\x02*z\n\nLogContent\x12\x17\n\x13LOG_CONTENT_HEADERS\x10\x00\x12\x1c\n\x18LOG_CONTENT_TRANSACTIONS\x10\x01\x12\x18\n\x14LOG_CONTENT_OUTCOMES\x10\x02\x12\x1b\n\x17LOG_CONTENT_SETTLEMENTS\x10\x03\x32\x9d\x04\n\x06Ledger\x12\x43\n\x06Submit\x12\x19.vatrena.v1.SubmitRequest\x1a\x1a.vatrena.v1.SubmitResponse(\x01\x30\x01\x12W\n\x0eGetCertificate\x12!.vatrena.v1.GetCertificateRequest\x1a\".vatrena.v1.GetCertificateResponse\x12T\n\rGetSettlement\x12 .vatrena.v1.GetSettlementRequest\x1a!.vatrena.v1.GetSettlementResponse\x12K\n\nGetAccount\x12\x1d.vatrena.v1.GetAccountRequest\x1a\x1e.vatrena.v1.GetAccountResponse\x12\x42\n\x07GetHead\x12\x1a.vatrena.v1.GetHeadRequest\x1a\x1b.vatrena.v1.GetHeadResponse\x12\x44\n\x07ReadLog\x12\x1a.vatrena.v1.ReadLogRequest\x1a\x1b.vatrena.v1.ReadLogResponse0\x01\x12H\n\tGetStatus\x12\x1c.vatrena.v1.GetStatusRequest\x1a\x1d.vatrena.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17vatrena/v1/ledger.proto\x12\nvatrena.v1\"1\n\rSubmitRequest\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x13\n\x0btransaction\x18\x02 \x01(\x0c\"\xfd\x01\n\x0eSubmitResponse\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12&\n\x07refusal\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.RefusalH\x00\x12$\n\x06\x63ommit\x18\x03 \x01(\x0b\x32\x12.vatrena.v1.CommitH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12\x1b\n\x11\x65xpected_delay_ms\x18\x05 \x01(\rH\x00\x12\x1b\n\x11non_final_outcome\x18\x06 \x01(\rH\x00\x12\x1f\n\x15unreadable_settlement\x18\x07 \x01(\tH\x00\x42\x07\n\x05\x65vent\"[\n\x07Refusal\x12\'\n\x05\x63\x61use\x18\x01 \x01(\x0e\x32\x18.vatrena.v1.RefusalCause\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\",\n\x06\x43ommit\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\"E\n\nSettlement\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\x12\x13\n\x0btransaction\x18\x03 \x01(\x0c\"R\n\x15GetCertificateRequest\x12)\n\x04kind\x18\x01 \x01(\x0e\x32\x1b.vatrena.v1.CertificateKind\x12\x0e\n\x06height\x18\x02 \x01(\x04\"-\n\x16GetCertificateResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\"\xc4\x01\n\x14GetSettlementRequest\x12\r\n\x05payer\x18\x01 \x01(\t\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x16\n\x0eminimum_height\x18\x03 \x01(\x04\x12\x0e\n\x06member\x18\x04 \x01(\r\x12\x0c\n\x04uetr\x18\x05 \x01(\t\x12\x11\n\treference\x18\x06 \x01(\t\x12\x15\n\rbusiness_date\x18\x07 \x01(\r\x12\x13\n\x0btransaction\x18\x0e \x01(\x0c\x12\x16\n\x0etransaction_id\x18\x0f \x01(\x0c\"w\n\x15GetSettlementResponse\x12,\n\nsettlement\x18\x01 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"/\n\x07\x41\x62sence\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x02 \x01(\x04\"Q\n\x11GetAccountRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x16\n\x0eminimum_height\x18\x02 \x01(\x04\x12\x16\n\x0ewith_sequences\x18\x03 \x01(\x08\"W\n\x12GetAccountResponse\x12\x0f\n\x05proof\x18\x01 \x01(\x0cH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"(\n\x0eGetHeadRequest\x12\x16\n\x0eminimum_height\x18\x01 \x01(\x04\"5\n\x0fGetHeadResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\r\n\x05\x62lock\x18\x02 \x01(\x0c\"z\n\x0eReadLogRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\'\n\x07\x63ontent\x18\x02 \x01(\x0e\x32\x16.vatrena.v1.LogContent\x12\x14\n\x0cstripe_count\x18\x03 \x01(\r\x12\x14\n\x0cstripe_index\x18\x04 \x01(\r\"\xd4\x01\n\x0fReadLogResponse\x12\x0f\n\x05\x62lock\x18\x01 \x01(\x0cH\x00\x12\x0f\n\x05\x62\x61tch\x18\x02 \x01(\x0cH\x00\x12-\n\x08outcomes\x18\x03 \x01(\x0b\x32\x19.vatrena.v1.BlockOutcomesH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12:\n\x12\x65nd_of_settlements\x18\x05 \x01(\x0b\x32\x1c.vatrena.v1.EndOfSettlementsH\x00\x42\x06\n\x04item\"\x12\n\x10\x45ndOfSettlements\"6\n\rBlockOutcomes\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\x10\n\x08outcomes\x18\x02 \x01(\x0c\"\x12\n\x10GetStatusRequest\"\xc3\x01\n\x11GetStatusResponse\x12\x10\n\x08\x63hain_id\x18\x01 \x01(\x0c\x12\x18\n\x10\x66inalized_height\x18\x02 \x01(\x04\x12\x15\n\rstored_height\x18\x03 \x01(\x04\x12\x16\n\x0esettled_height\x18\x04 \x01(\x04\x12\x19\n\x11\x65xpected_delay_ms\x18\x05 \x01(\r\x12$\n\x07refusal\x18\x06 \x01(\x0b\x32\x13.vatrena.v1.Refusal\x12\x12\n\nis_current\x18\x07 \x01(\x08*\x94\x02\n\x0cRefusalCause\x12\x1d\n\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n\x17REFUSAL_CAUSE_MALFORMED\x10\x01\x12\x1f\n\x1bREFUSAL_CAUSE_WRONG_NETWORK\x10\x02\x12#\n\x1fREFUSAL_CAUSE_INVALID_SIGNATURE\x10\x03\x12\x1c\n\x18REFUSAL_CAUSE_OVERLOADED\x10\x04\x12\x1d\n\x19REFUSAL_CAUSE_UNAVAILABLE\x10\x05\x12\x1f\n\x1bREFUSAL_CAUSE_NOT_PERMITTED\x10\x06\x12$\n REFUSAL_CAUSE_EXPECTED_REJECTION\x10\x07*m\n\x0f\x43\x65rtificateKind\x12 \n\x1c\x43\x45RTIFICATE_KIND_UNSPECIFIED\x10\x00\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_COMMIT\x10\x01\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_RESULT\x10\x02*z\n\nLogContent\x12\x17\n\x13LOG_CONTENT_HEADERS\x10\x00\x12\x1c\n\x18LOG_CONTENT_TRANSACTIONS\x10\x01\x12\x18\n\x14LOG_CONTENT_OUTCOMES\x10\x02\x12\x1b\n\x17LOG_CONTENT_SETTLEMENTS\x10\x03\x32\x9d\x04\n\x06Ledger\x12\x43\n\x06Submit\x12\x19.vatrena.v1.SubmitRequest\x1a\x1a.vatrena.v1.SubmitResponse(\x01\x30\x01\x12W\n\x0eGetCertificate\x12!.vatrena.v1.GetCertificateRequest\x1a\".vatrena.v1.GetCertificateResponse\x12T\n\rGetSettlement\x12 .vatrena.v1.GetSettlementRequest\x1a!.vatrena.v1.GetSettlementResponse\x12K\n\nGetAccount\x12\x1d.vatrena.v1.GetAccountRequest\x1a\x1e.vatrena.v1.GetAccountResponse\x12\x42\n\x07GetHead\x12\x1a.vatrena.v1.GetHeadRequest\x1a\x1b.vatrena.v1.GetHeadResponse\x12\x44\n\x07ReadLog\x12\x1a.vatrena.v1.ReadLogRequest\x1a\x1b.vatrena.v1.ReadLogResponse0\x01\x12H\n\tGetStatus\x12\x1c.vatrena.v1.GetStatusRequest\x1a\x1d.vatrena.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'vatrena.v1.ledger_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_REFUSALCAUSE']._serialized_start=1938
-  _globals['_REFUSALCAUSE']._serialized_end=2214
-  _globals['_CERTIFICATEKIND']._serialized_start=2216
-  _globals['_CERTIFICATEKIND']._serialized_end=2325
-  _globals['_LOGCONTENT']._serialized_start=2327
-  _globals['_LOGCONTENT']._serialized_end=2449
+  _globals['_REFUSALCAUSE']._serialized_start=1959
+  _globals['_REFUSALCAUSE']._serialized_end=2235
+  _globals['_CERTIFICATEKIND']._serialized_start=2237
+  _globals['_CERTIFICATEKIND']._serialized_end=2346
+  _globals['_LOGCONTENT']._serialized_start=2348
+  _globals['_LOGCONTENT']._serialized_end=2470
   _globals['_SUBMITREQUEST']._serialized_start=39
   _globals['_SUBMITREQUEST']._serialized_end=88
   _globals['_SUBMITRESPONSE']._serialized_start=91
@@ -52,31 +52,31 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETCERTIFICATERESPONSE']._serialized_start=640
   _globals['_GETCERTIFICATERESPONSE']._serialized_end=685
   _globals['_GETSETTLEMENTREQUEST']._serialized_start=688
-  _globals['_GETSETTLEMENTREQUEST']._serialized_end=863
-  _globals['_GETSETTLEMENTRESPONSE']._serialized_start=865
-  _globals['_GETSETTLEMENTRESPONSE']._serialized_end=984
-  _globals['_ABSENCE']._serialized_start=986
-  _globals['_ABSENCE']._serialized_end=1033
-  _globals['_GETACCOUNTREQUEST']._serialized_start=1035
-  _globals['_GETACCOUNTREQUEST']._serialized_end=1116
-  _globals['_GETACCOUNTRESPONSE']._serialized_start=1118
-  _globals['_GETACCOUNTRESPONSE']._serialized_end=1205
-  _globals['_GETHEADREQUEST']._serialized_start=1207
-  _globals['_GETHEADREQUEST']._serialized_end=1247
-  _globals['_GETHEADRESPONSE']._serialized_start=1249
-  _globals['_GETHEADRESPONSE']._serialized_end=1302
-  _globals['_READLOGREQUEST']._serialized_start=1304
-  _globals['_READLOGREQUEST']._serialized_end=1426
-  _globals['_READLOGRESPONSE']._serialized_start=1429
-  _globals['_READLOGRESPONSE']._serialized_end=1641
-  _globals['_ENDOFSETTLEMENTS']._serialized_start=1643
-  _globals['_ENDOFSETTLEMENTS']._serialized_end=1661
-  _globals['_BLOCKOUTCOMES']._serialized_start=1663
-  _globals['_BLOCKOUTCOMES']._serialized_end=1717
-  _globals['_GETSTATUSREQUEST']._serialized_start=1719
-  _globals['_GETSTATUSREQUEST']._serialized_end=1737
-  _globals['_GETSTATUSRESPONSE']._serialized_start=1740
-  _globals['_GETSTATUSRESPONSE']._serialized_end=1935
-  _globals['_LEDGER']._serialized_start=2452
-  _globals['_LEDGER']._serialized_end=2993
+  _globals['_GETSETTLEMENTREQUEST']._serialized_end=884
+  _globals['_GETSETTLEMENTRESPONSE']._serialized_start=886
+  _globals['_GETSETTLEMENTRESPONSE']._serialized_end=1005
+  _globals['_ABSENCE']._serialized_start=1007
+  _globals['_ABSENCE']._serialized_end=1054
+  _globals['_GETACCOUNTREQUEST']._serialized_start=1056
+  _globals['_GETACCOUNTREQUEST']._serialized_end=1137
+  _globals['_GETACCOUNTRESPONSE']._serialized_start=1139
+  _globals['_GETACCOUNTRESPONSE']._serialized_end=1226
+  _globals['_GETHEADREQUEST']._serialized_start=1228
+  _globals['_GETHEADREQUEST']._serialized_end=1268
+  _globals['_GETHEADRESPONSE']._serialized_start=1270
+  _globals['_GETHEADRESPONSE']._serialized_end=1323
+  _globals['_READLOGREQUEST']._serialized_start=1325
+  _globals['_READLOGREQUEST']._serialized_end=1447
+  _globals['_READLOGRESPONSE']._serialized_start=1450
+  _globals['_READLOGRESPONSE']._serialized_end=1662
+  _globals['_ENDOFSETTLEMENTS']._serialized_start=1664
+  _globals['_ENDOFSETTLEMENTS']._serialized_end=1682
+  _globals['_BLOCKOUTCOMES']._serialized_start=1684
+  _globals['_BLOCKOUTCOMES']._serialized_end=1738
+  _globals['_GETSTATUSREQUEST']._serialized_start=1740
+  _globals['_GETSTATUSREQUEST']._serialized_end=1758
+  _globals['_GETSTATUSRESPONSE']._serialized_start=1761
+  _globals['_GETSTATUSRESPONSE']._serialized_end=1956
+  _globals['_LEDGER']._serialized_start=2473
+  _globals['_LEDGER']._serialized_end=3014
 # @@protoc_insertion_point(module_scope)

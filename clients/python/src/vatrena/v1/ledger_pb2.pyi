@@ -114,7 +114,7 @@ class GetCertificateResponse(_message.Message):
     def __init__(self, certificate: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementRequest(_message.Message):
-    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "transaction_id")
+    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "transaction", "transaction_id")
     PAYER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +122,7 @@ class GetSettlementRequest(_message.Message):
     UETR_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     BUSINESS_DATE_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     payer: str
     sequence: int
@@ -130,8 +131,9 @@ class GetSettlementRequest(_message.Message):
     uetr: str
     reference: str
     business_date: int
+    transaction: bytes
     transaction_id: bytes
-    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementResponse(_message.Message):
     __slots__ = ("settlement", "absence")
