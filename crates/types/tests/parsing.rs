@@ -158,7 +158,7 @@ fn genesis_errors_name_the_field() {
     for (original, replacement, expected) in [
         ("delta_ms", "detla_ms", "unknown field `detla_ms`"),
         ("delta_ms = 50", "delta_ms = 0", "delta_ms is 0"),
-        ("version = 2", "version = 4", "version 4 is not supported"),
+        ("version = 2", "version = 99", "version 99 is not supported"),
         ("member-1", "member-0", "account member-0 twice"),
         (&second_key, &first_key, "validator key"),
         (&second_key, &"0".repeat(64), "small order"),
