@@ -2,7 +2,7 @@
 
 from .account import Account, AccountProof, Customer, Issuer, Member
 from .client import Client, Settlement
-from .crypto import SecretKey
+from .crypto import SecretKey, SigningKey
 from .directory import Directory, MemberProfile, MemberRecord
 from .errors import (
     AccessDeniedError,
@@ -85,6 +85,7 @@ __all__ = [
     "SetSecondKey",
     "Settlement",
     "SettlementReceipt",
+    "SigningKey",
     "Transaction",
     "TransactionBody",
     "UnavailableError",

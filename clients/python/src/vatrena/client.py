@@ -28,7 +28,7 @@ from ._input import (
 from ._retention import find_date_error, is_receipt_final
 from .account import Account, AccountProof, Member
 from .certificate import ResultCertificate, ResultHeader, StateHeader
-from .crypto import SecretKey
+from .crypto import SigningKey
 from .directory import Directory, MemberRecord
 from .errors import (
     AccessDeniedError,
@@ -197,7 +197,7 @@ class Client:
 
     def send_payment(
         self,
-        key: SecretKey,
+        key: SigningKey,
         *,
         payer: str,
         payee: str,
@@ -242,7 +242,7 @@ class Client:
 
     def sign_operation(
         self,
-        key: SecretKey,
+        key: SigningKey,
         payer: str,
         sequence: int,
         operation: Operation,

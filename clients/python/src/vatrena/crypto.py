@@ -3,7 +3,7 @@
 import hashlib
 import os
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -13,18 +13,27 @@ from .errors import FormatError
 _KEY_FILE_PREFIX = "vatrena-secret-key-1:"
 
 
-def _frame_message(domain: str, message: bytes) -> bytes:
+def frame_message(domain: str, message: bytes) -> bytes:
+    """Return the bytes that are hashed or signed for `message` under `domain`."""
     return bytes([len(domain)]) + domain.encode() + message
 
 
 def hash_message(domain: str, message: bytes) -> bytes:
     """Return the SHA-256 of `message` under `domain`."""
-    return hashlib.sha256(_frame_message(domain, message)).digest()
+    return hashlib.sha256(frame_message(domain, message)).digest()
 
 
 def is_signed_by(public_key: bytes, domain: str, message: bytes, signature: bytes) -> bool:
     """Return whether `signature` on `message` under `domain` is valid under ZIP-215."""
-    return is_valid_signature(public_key, _frame_message(domain, message), signature)
+    return is_valid_signature(public_key, frame_message(domain, message), signature)
+
+
+class SigningKey(Protocol):
+    """A `SecretKey`, or a `vatrena.token.TokenKey`."""
+
+    public_key: bytes
+
+    def sign_message(self, domain: str, message: bytes) -> bytes: ...
 
 
 class SecretKey:
@@ -42,11 +51,13 @@ class SecretKey:
             _, digits = Path(path).read_text(encoding="ascii").split(_KEY_FILE_PREFIX)
             return cls(bytes.fromhex(digits))
         except ValueError:
-            message = f"key file {path} must hold {_KEY_FILE_PREFIX} and 64 hexadecimal digits"
-            raise FormatError(message) from None
+            raise FormatError(
+                f"key file {path} must hold {_KEY_FILE_PREFIX} and 64 hexadecimal digits; "
+                "vatrena.token.TokenKey loads one that refers to a token"
+            ) from None
 
     def sign_message(self, domain: str, message: bytes) -> bytes:
-        return self._private_key.sign(_frame_message(domain, message))
+        return self._private_key.sign(frame_message(domain, message))
 
     def __repr__(self) -> str:
         return f"SecretKey(public_key={self.public_key.hex()})"

@@ -17,7 +17,7 @@ from ._borsh import (
     Reader,
     encode_value,
 )
-from .crypto import SecretKey, hash_message, is_signed_by
+from .crypto import SigningKey, hash_message, is_signed_by
 from .errors import FormatError, VerificationError
 from .merkle import hash_leaf
 from .payment import Claim, PaymentDetails, SequenceClaim
@@ -156,7 +156,7 @@ class Transaction:
         cls,
         body: TransactionBody,
         remittance: bytes,
-        key: SecretKey,
+        key: SigningKey,
         details: PaymentDetails | None = None,
         business_date: date | None = None,
     ) -> Self:

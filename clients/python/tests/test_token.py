@@ -1,0 +1,43 @@
+"""Keys in a SoftHSM token, which Debian's package softhsm2 provides."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from vatrena import Client, FormatError, SecretKey
+from vatrena.token import TokenError, TokenKey
+
+_TOKEN = 'module = "/usr/lib/softhsm/libsofthsm2.so"\nlabel = "bank"\npin_file = "pin"\n'
+
+
+def test_token_key_pays(binary: str, devnet: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(devnet)
+    monkeypatch.setenv("SOFTHSM2_CONF", str(devnet / "softhsm2.conf"))
+    Path("tokens").mkdir()
+    for name, text in [
+        ("softhsm2.conf", f"directories.tokendir = {devnet}/tokens\n"),
+        ("keys/token.toml", _TOKEN),
+        ("keys/pin", "739154\n"),
+    ]:
+        Path(name).touch(0o600)
+        Path(name).write_text(text)
+    # The PIN of this temporary token is no secret.
+    options = ["--init-token", "--free", "--label=bank", "--so-pin=000000", "--pin=739154"]
+    subprocess.run(["softhsm2-util", *options], check=True)
+    subprocess.run([binary, "account", "rotate-key", "alice"], check=True)
+
+    with pytest.raises(FormatError, match="TokenKey"):
+        SecretKey.load_file("keys/alice.key")
+    with pytest.raises(TokenError, match="PinIncorrect"):
+        TokenKey.load_file("keys/alice.key", pin="111111")
+    key = TokenKey.load_file("keys/alice.key")
+    with Client("genesis.toml") as client:
+        settlement = client.send_payment(
+            key, payer="alice", payee="bob", amount="1.00", currency="EUR", sequence=1
+        )
+    assert settlement.is_settled
+
+    key.public_key = SecretKey.load_file("keys/bob.key").public_key
+    with pytest.raises(TokenError, match="not valid"):
+        key.sign_message("vatrena/1/transaction", b"")
