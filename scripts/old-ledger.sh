@@ -28,6 +28,11 @@ kill_node() {
   wait "$node_pid" 2>/dev/null || true
 }
 
+# Prints the CPU time in milliseconds of the node's threads whose name matches $1. Other jobs distort it less than wall time.
+read_cpu_ms() {
+  awk -v pattern="$1" -v tick_hz="$(getconf CLK_TCK)" '$2 ~ pattern { ticks += $14 + $15 } END { print int(ticks * 1000 / tick_hz) }' /proc/"$node_pid"/task/*/stat
+}
+
 wait_for_height() {
   local height
   until height=$(read_status .executed.height) && ((${height:-0} >= $1)); do
@@ -53,8 +58,12 @@ for id_count in 0 "$old_id_count" 0 "$old_id_count" 0 "$old_id_count"; do
   first_block_ms=$(get_time_ms)
   wait_for_height "$last_height"
   rate=$((payment_count * 1000 / ($(get_time_ms) - first_block_ms)))
+  echo -n "$id_count old ids: $rate payments/s; ns of CPU per payment:"
+  for thread in executor execution-read id-search index- state-hasher; do
+    echo -n " $thread $(($(read_cpu_ms "$thread") * 1000000 / payment_count))"
+  done
   kill_node
-  echo -n "$id_count old ids: $rate payments/s in $peak_mib MiB; "
+  echo -n "; $peak_mib MiB; "
   start_node
   wait_for_height "$last_height"
   restart_ms=$(($(get_time_ms) - start_ms))

@@ -7,6 +7,8 @@
 //! Nothing here performs IO or reads a clock. Every `now` is the time since an origin that the caller
 //! chooses.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod admission;
 mod failover;
 #[cfg(feature = "simulation")]

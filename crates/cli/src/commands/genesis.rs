@@ -96,6 +96,10 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
     }
     if let IdRetention(Some(day_count)) = genesis.parameters.id_retention_days {
         print_line(format_args!("ids are forgotten after {day_count} days"))?;
+    } else {
+        print_line(
+            "ids are never forgotten, so each takes about 20 bytes of every node's disk for good; see --id-retention-days",
+        )?;
     }
     print_line(format_args!("chain id {}", committee.get_chain_id()))
 }

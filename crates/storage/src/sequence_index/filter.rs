@@ -34,7 +34,7 @@ const LAYER_MULTIPLIERS: [u64; LAYER_COUNT] = [
     0x510e_527f_ade6_82d1,
 ];
 /// The words of this many keys are loaded before any is tested, so that their cache misses overlap.
-const PROBE_GROUP_SIZE: usize = 64;
+const LOOKUP_GROUP_SIZE: usize = 64;
 
 /// Returns the number of pages of each layer.
 pub fn count_layer_pages(id_count: u64) -> u64 {
@@ -77,7 +77,7 @@ fn select_word(key: Key, layer_index: usize) -> (usize, u64) {
 /// Allocates a segment outside the heap, so that dropping it returns its memory at once.
 pub fn allocate_segment(page_count: u64) -> io::Result<MmapMut> {
     let segment = MmapMut::map_anon(page_count as usize * PAGE_BYTES)?;
-    // Without huge pages, every probe also misses the TLB. A kernel may lack them.
+    // Without huge pages, every lookup also misses the TLB. A kernel may lack them.
     _ = segment.advise(memmap2::Advice::HugePage);
     Ok(segment)
 }
@@ -88,10 +88,10 @@ pub fn retain_candidates(segments: &[MmapMut], page_count: u64, keys: &mut Vec<K
     let layers = segments.chunks(page_count.div_ceil(SEGMENT_PAGE_COUNT) as usize);
     for (layer_index, layer) in layers.enumerate() {
         let mut retained_count = 0;
-        for start in (0..keys.len()).step_by(PROBE_GROUP_SIZE) {
-            let end = keys.len().min(start + PROBE_GROUP_SIZE);
-            let mut locations = [&[u8::MAX; WORD_BYTES]; PROBE_GROUP_SIZE];
-            let mut masks = [0; PROBE_GROUP_SIZE];
+        for start in (0..keys.len()).step_by(LOOKUP_GROUP_SIZE) {
+            let end = keys.len().min(start + LOOKUP_GROUP_SIZE);
+            let mut locations = [&[u8::MAX; WORD_BYTES]; LOOKUP_GROUP_SIZE];
+            let mut masks = [0; LOOKUP_GROUP_SIZE];
             for (index, &key) in keys[start..end].iter().enumerate() {
                 let page_index = select_page(key, page_count);
                 let (word_index, mask) = select_word(key, layer_index);
