@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use vatrena_simulator::simulation::{Scenario, measure_outage, run_scenario};
+use rayon::prelude::*;
+use vatrena_simulator::simulation::{BatchCommit, DelayProfile, Scenario, measure_outage, run_scenario};
 
 /// The first term has started, and its hop allowance has settled.
 const SETTLED_AT: Duration = Duration::from_secs(4);
@@ -15,8 +16,14 @@ pub struct LeaderArguments {
     #[arg(long = "seconds", default_value_t = 12, value_parser = clap::value_parser!(u64).range(6..))]
     duration_s: u64,
     /// Runs in which an honest leader is lost.
-    #[arg(long = "outages", default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long = "outages", default_value_t = 100)]
     outage_count: u64,
+    /// Runs of each scenario, with consecutive seeds. `RAYON_NUM_THREADS` limits the threads.
+    #[arg(long = "runs", default_value_t = 1)]
+    run_count: u64,
+    /// Runs only the scenarios whose name contains this text.
+    #[arg(long, default_value = "")]
+    filter: String,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -45,6 +52,14 @@ impl LeaderArguments {
                 },
             ),
             (
+                "starved hosts, links of 15 ms, f withhold".to_owned(),
+                Scenario {
+                    delay_profile: DelayProfile::Maximal,
+                    max_control_delay: Duration::from_millis(15),
+                    ..Scenario::create_noisy(self.seed, count, fault_limit, duration)
+                },
+            ),
+            (
                 "noisy hosts".to_owned(),
                 Scenario::create_noisy(self.seed, count, 0, duration),
             ),
@@ -64,27 +79,56 @@ impl LeaderArguments {
                 scenario,
             ));
         }
+        scenarios.retain(|(name, _)| name.contains(&self.filter));
         scenarios
     }
 
     /// Returns whether no run broke a promise.
     pub fn measure_leaders(&self) -> bool {
-        let mut has_passed = true;
-        for (name, scenario) in self.list_scenarios() {
-            let report = run_scenario(&scenario);
-            let [p50, p99] =
-                [50, 99].map(|percent| report.get_commit_percentile(percent, SETTLED_AT, None));
-            println!(
-                "{name}: commit p50 {p50:.0?}, p99 {p99:.0?}; terms began at {:.2?}",
-                report.term_starts
-            );
-            has_passed &= report
-                .outcome
-                .inspect_err(|failure| println!("{failure}"))
-                .is_ok();
+        let scenarios = self.list_scenarios();
+        let results: Vec<_> = (scenarios.par_iter())
+            .map(|(name, scenario)| self.measure_scenario(name, scenario))
+            .collect();
+        if self.outage_count > 0 {
+            self.measure_outages();
         }
-        let seeds = (0..self.outage_count).map(|offset| self.seed.wrapping_add(offset));
-        let (mut outages, term_counts): (Vec<_>, Vec<_>) = seeds
+        !results.contains(&false)
+    }
+
+    fn measure_scenario(&self, name: &str, scenario: &Scenario) -> bool {
+        let run_seed = |offset| {
+            run_scenario(&Scenario {
+                seed: self.seed.wrapping_add(offset),
+                ..scenario.clone()
+            })
+        };
+        let reports: Vec<_> = (0..self.run_count).into_par_iter().map(run_seed).collect();
+        let format_stage = |get_delay: fn(&BatchCommit) -> Duration| {
+            let commits = reports.iter().flat_map(|report| &report.commits);
+            let commits = commits.filter(|commit| commit.sealed_at >= SETTLED_AT);
+            let mut delays: Vec<_> = commits.map(get_delay).collect();
+            delays.sort_unstable();
+            let [p50, p99] = [50, 99].map(|percent| {
+                (delays.get(delays.len() * percent / 100)).map_or(0, Duration::as_millis)
+            });
+            format!("{p50} / {p99}")
+        };
+        let term_starts: Vec<_> = reports.iter().map(|report| &report.term_starts).collect();
+        println!(
+            "{name}: p50 / p99 in ms: commit {}, of which holding {}, ordering {}, voting {}; terms began at {term_starts:.2?}",
+            format_stage(|commit| commit.delay),
+            format_stage(|commit| commit.holding_delay),
+            format_stage(|commit| commit.proposal_delay.saturating_sub(commit.holding_delay)),
+            format_stage(|commit| commit.delay.saturating_sub(commit.proposal_delay)),
+        );
+        let failures = (reports.iter()).filter_map(|report| report.outcome.as_ref().err());
+        failures.inspect(|failure| println!("{failure}")).count() == 0
+    }
+
+    fn measure_outages(&self) {
+        let (mut outages, term_counts): (Vec<_>, Vec<_>) = (0..self.outage_count)
+            .into_par_iter()
+            .map(|offset| self.seed.wrapping_add(offset))
             .map(|seed| measure_outage(seed, self.validator_count.into()))
             .unzip();
         outages.sort_unstable();
@@ -96,6 +140,5 @@ impl LeaderArguments {
             outages[outages.len() * 99 / 100],
             outages[outages.len() - 1],
         );
-        has_passed
     }
 }

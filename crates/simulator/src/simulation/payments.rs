@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use vatrena_types::{BatchId, BlockHeader, ValidatorIndex};
 
-use super::{DelayProfile, Failure, World, host::HostIndex};
+use super::{DelayProfile, Failure, World, clock::get_true_wall_ms, host::HostIndex};
 
 // The values of "Reasons to blame" in `docs/protocol.md`. They are repeated here, so that a change to
 // the timeouts in the code fails the check.
@@ -44,6 +44,10 @@ pub struct BatchCommit {
     pub sealed_at: Duration,
     /// Until the lane's owner finalized the batch.
     pub delay: Duration,
+    /// Until the last honest validator that held the batch by then did so.
+    pub holding_delay: Duration,
+    /// Until the timestamp of its block.
+    pub proposal_delay: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -115,6 +119,10 @@ impl Payments {
                     lane: ValidatorIndex::from_usize(lane),
                     sealed_at: batch.sealed_at,
                     delay: now - batch.sealed_at,
+                    holding_delay: batch.held_at - batch.sealed_at,
+                    proposal_delay: Duration::from_millis(
+                        (header.timestamp_ms).saturating_sub(get_true_wall_ms(batch.sealed_at)),
+                    ),
                 });
             }
             if self
