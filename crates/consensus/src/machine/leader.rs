@@ -7,11 +7,7 @@ use vatrena_types::{
     VoteSetting,
 };
 
-use super::{
-    Consensus, Verdict,
-    leader_complaints::ComplaintQueue,
-    leader_polls::{PollOutcome, Polling},
-};
+use super::{Consensus, Verdict, leader_complaints::ComplaintQueue, leader_polls::Polling};
 use crate::{
     Message, Urgency, VoteCertificate,
     availability::AvailabilityCertificate,
@@ -103,37 +99,36 @@ impl Consensus {
         }
         let Some((parent, proposed_at)) = tip else {
             // Polling during the view change lets round 0 order the payments that have waited.
-            if !matches!(self.conclude_poll(), PollOutcome::Undecided) {
-                self.start_poll();
-            }
+            self.conclude_polls();
+            self.start_poll();
             self.propose_first_block();
             return;
         };
         let round = parent.round + 1;
-        match self.conclude_poll() {
-            PollOutcome::Undecided => {}
-            PollOutcome::Concluded(poll) => self.propose_block(&parent, round, Some(poll)),
-            PollOutcome::NotOpen => {
-                if !self.is_within_window(round, parent.height + 1) {
-                    return;
-                }
-                let interval = self.get_unpolled_block_interval();
-                if !self.start_poll() && self.clock.has_passed(proposed_at + interval) {
-                    self.propose_block(&parent, round, None);
-                }
-            }
+        if !self.is_within_window(round, parent.height + 1) {
+            return;
+        }
+        if let Some(poll) = self.conclude_polls() {
+            return self.propose_block(&parent, round, Some(poll));
+        }
+        self.start_poll();
+        if let Some(interval) = self.get_unpolled_block_interval()
+            && self.clock.has_passed(proposed_at + interval)
+        {
+            self.propose_block(&parent, round, None);
         }
     }
 
-    /// Returns the time between blocks that conclude no poll.
-    fn get_unpolled_block_interval(&self) -> Duration {
-        let has_tips = (self.view.leadership.as_ref())
-            .is_some_and(|leadership| leadership.polling.has_certified_tips());
-        // Abstention ends with a round number, so empty blocks bring restarted validators back.
-        if has_tips || self.count_abstainers() > 0 {
-            self.settings.get_min_block_interval()
+    /// Returns the time between blocks that conclude no poll, or `None` while a poll is open.
+    fn get_unpolled_block_interval(&self) -> Option<Duration> {
+        let polling = &self.view.leadership.as_ref()?.polling;
+        if polling.iter_open_tallies().next().is_some() {
+            None
+        } else if polling.has_certified_tips() || self.count_abstainers() > 0 {
+            // Abstention ends with a round number, so empty blocks bring restarted validators back.
+            Some(self.settings.get_min_block_interval())
         } else {
-            IDLE_BLOCK_INTERVAL
+            Some(IDLE_BLOCK_INTERVAL)
         }
     }
 
@@ -277,7 +272,7 @@ impl Consensus {
         }
     }
 
-    /// Repeats to a reconnected peer the proposals that still need votes, and the open poll.
+    /// Repeats to a reconnected peer the proposals that still need votes, and the open polls.
     pub(super) fn resend_proposals(&mut self, peer: ValidatorIndex) {
         let Some(leadership) = self.view.leadership.take() else {
             return;
@@ -303,7 +298,7 @@ impl Consensus {
                     },
                 );
             }
-            if let Some(tally) = leadership.polling.get_open_tally() {
+            for tally in leadership.polling.iter_open_tallies() {
                 for message in tally
                     .poll
                     .split_messages(self.settings.validator_count, |poll| Message::Poll { poll })

@@ -16,7 +16,7 @@ use crate::{
     config::Settings,
 };
 
-/// Concluded polls are kept for late answers.
+/// The open polls, and the concluded ones that are kept for late answers.
 const MAX_RETAINED_POLLS: usize = 8;
 /// S3: one conclusion verifies the answers of this many polls at most.
 const MAX_CERTIFICATES_PER_CONCLUSION: usize = 2;
@@ -26,8 +26,8 @@ pub(super) struct Polling {
     pub candidates: Candidates,
     /// The newest is first.
     tallies: VecDeque<PollTally>,
-    /// Whether the newest poll awaits its proposal.
-    is_open: bool,
+    /// How many of the newest polls await their proposal.
+    open_count: usize,
     /// Per lane, the highest certified tip that is not proposed yet.
     certified_tips: BTreeMap<ValidatorIndex, (BatchId, Arc<AvailabilityCertificate>)>,
     next_poll_at: Duration,
@@ -40,15 +40,16 @@ impl Polling {
         Self {
             candidates: Candidates::new(settings.validator_count, age_step),
             tallies: VecDeque::new(),
-            is_open: false,
+            open_count: 0,
             certified_tips: BTreeMap::new(),
             next_poll_at: Duration::ZERO,
             last_timestamp_ms: 0,
         }
     }
 
-    pub fn get_open_tally(&self) -> Option<&PollTally> {
-        self.tallies.front().filter(|_| self.is_open)
+    /// The oldest is first.
+    pub fn iter_open_tallies(&self) -> impl Iterator<Item = &PollTally> {
+        self.tallies.range(..self.open_count).rev()
     }
 
     pub fn has_certified_tips(&self) -> bool {
@@ -70,14 +71,6 @@ impl Polling {
     ) -> impl Iterator<Item = (BatchId, Arc<AvailabilityCertificate>)> + use<> {
         std::mem::take(&mut self.certified_tips).into_values()
     }
-}
-
-/// The state of the open poll.
-pub(super) enum PollOutcome {
-    NotOpen,
-    Undecided,
-    /// The leader must propose; the poll has this digest.
-    Concluded(Digest),
 }
 
 impl Consensus {
@@ -142,18 +135,19 @@ impl Consensus {
         Ok(())
     }
 
-    /// A2: polls the candidates if there are any and `block_interval` has passed. Returns whether it did.
-    pub(super) fn start_poll(&mut self) -> bool {
+    /// A2: polls the candidates if there are any and `block_interval` has passed, whether or not earlier
+    /// polls are open. Otherwise the slowest needed answer would also delay the next batches.
+    pub(super) fn start_poll(&mut self) {
         let Some(leadership) = &mut self.view.leadership else {
-            return false;
+            return;
         };
         let polling = &mut leadership.polling;
         let is_due = |clock: &mut Clock, polling: &Polling| {
             (polling.candidates.get_due_time())
                 .is_some_and(|due_at| clock.has_passed(due_at.max(polling.next_poll_at)))
         };
-        if !is_due(&mut self.clock, polling) {
-            return false;
+        if polling.open_count == MAX_RETAINED_POLLS || !is_due(&mut self.clock, polling) {
+            return;
         }
         let live = self.peers.get_live();
         let is_live = |owner| owner == self.index || live.contains(owner);
@@ -162,7 +156,8 @@ impl Consensus {
             .select_candidates(self.clock.now, is_live);
         if selection.is_empty() {
             // Schedules the tick for the corrected due time.
-            return is_due(&mut self.clock, polling);
+            is_due(&mut self.clock, polling);
+            return;
         }
         // Two polls with one digest would share their answers.
         let wall_ms = self.clock.wall_ms;
@@ -171,66 +166,61 @@ impl Consensus {
         let poll = tally.poll.clone();
         polling.tallies.truncate(MAX_RETAINED_POLLS);
         polling.tallies.push_front(tally);
-        polling.is_open = true;
+        polling.open_count += 1;
         polling.next_poll_at = self.clock.now + self.settings.block_interval;
         for message in
             poll.split_messages(self.settings.validator_count, |poll| Message::Poll { poll })
         {
             self.publish_message(message);
         }
-        true
     }
 
-    /// A4: concludes the open poll once further answers are not worth waiting for. It ends in a
-    /// proposal even without a quorum, so that no other validator can make the leader look slow.
-    pub(super) fn conclude_poll(&mut self) -> PollOutcome {
+    /// A4: concludes the open polls whose further answers are not worth waiting for, and returns the
+    /// digest of the newest. The leader must then propose, even without a quorum, so that no other
+    /// validator can make it look slow.
+    pub(super) fn conclude_polls(&mut self) -> Option<Digest> {
         let quorum = self.settings.quorum;
-        let Some(leadership) = &mut self.view.leadership else {
-            return PollOutcome::NotOpen;
-        };
-        let Some(tally) = leadership.polling.get_open_tally() else {
-            return PollOutcome::NotOpen;
-        };
+        let polling = &mut self.view.leadership.as_mut()?.polling;
         let participants = self.peers.get_participants();
-        // An early tip is not worth the slowest eighth of the answers: the next poll has it too.
-        let has_most_answers = 8 * tally.responders.len() >= 7 * (participants.len() + 1);
-        let timeout_at = tally.sent_at + self.timeouts.get_answer_timeout();
-        let deadline = (tally.get_grace_deadline(self.settings.block_interval / 4))
-            .map_or(timeout_at, |deadline| deadline.min(timeout_at));
-        let has_enough_answers = tally.responders.len() >= quorum
-            && (tally.has_quorum_for_all(quorum)
-                || (has_most_answers && tally.has_quorum_for_announced(quorum))
-                || tally.responders.contains_all(&participants));
-        if !has_enough_answers && !self.clock.has_expired(deadline) {
-            return PollOutcome::Undecided;
-        }
-        let digest = tally.digest;
-        let polling = &mut leadership.polling;
-        polling.is_open = false;
-        if let Some(tally) = polling
-            .tallies
-            .front()
-            .filter(|tally| tally.responders.len() >= quorum)
-        {
-            for (lane, age, has_quorum) in tally.iter_early_outcomes(quorum) {
-                polling.candidates.record_outcome(lane, age, has_quorum);
+        let mut concluded_poll = None;
+        while let Some(index) = polling.open_count.checked_sub(1) {
+            let tally = &polling.tallies[index];
+            // An early tip is not worth the slowest eighth of the answers: the next poll has it too.
+            let has_most_answers = 8 * tally.responders.len() >= 7 * (participants.len() + 1);
+            let timeout_at = tally.sent_at + self.timeouts.get_answer_timeout();
+            let deadline = (tally.get_grace_deadline(self.settings.block_interval / 4))
+                .map_or(timeout_at, |deadline| deadline.min(timeout_at));
+            let has_quorum = tally.responders.len() >= quorum;
+            let has_enough_answers = has_quorum
+                && (tally.has_quorum_for_all(quorum)
+                    || (has_most_answers && tally.has_quorum_for_announced(quorum))
+                    || tally.responders.contains_all(&participants));
+            if !has_enough_answers && !self.clock.has_expired(deadline) {
+                break;
             }
+            if has_quorum {
+                for (lane, age, has_quorum) in tally.iter_early_outcomes(quorum) {
+                    polling.candidates.record_outcome(lane, age, has_quorum);
+                }
+            }
+            polling.open_count = index;
+            concluded_poll = Some(tally.digest);
         }
-        self.certify_candidates();
-        PollOutcome::Concluded(digest)
+        concluded_poll.inspect(|_| self.certify_candidates())
     }
 
-    /// Extracts certificates from the retained polls, and drops those that can yield no more.
+    /// Extracts certificates from the concluded polls, and drops those that can yield no more.
     fn certify_candidates(&mut self) {
         let max_age_ms = self.get_max_adoption_age_ms();
         let Some(leadership) = &mut self.view.leadership else {
             return;
         };
         let polling = &mut leadership.polling;
-        (polling.tallies).retain(|tally| tally.poll.get_age_ms(self.clock.wall_ms) <= max_age_ms);
+        let mut concluded = polling.tallies.split_off(polling.open_count);
+        concluded.retain(|tally| tally.poll.get_age_ms(self.clock.wall_ms) <= max_age_ms);
         let mut offenders = ValidatorSet::default();
         let mut certificate_count = 0;
-        for mut tally in std::mem::take(&mut polling.tallies) {
+        for mut tally in concluded {
             // Identifying invalid signatures costs several times a certificate.
             if certificate_count < MAX_CERTIFICATES_PER_CONCLUSION && offenders.is_empty() {
                 let (certificate, invalid_signers) = tally
