@@ -76,6 +76,9 @@ pub struct MeshConfig {
     /// After a longer time without a poll, the mesh checks whether to report
     /// [`InputInterrupted`](crate::Event::InputInterrupted).
     pub stall_threshold: Option<Duration>,
+    /// The kernel memory for each peer's unread control input. `net.ipv4.tcp_rmem` caps it. A stall
+    /// interrupts no input while the receive limit admits less than three quarters of it.
+    pub control_receive_buffer_bytes: usize,
     /// Initial receive limit of every peer.
     pub receive_limit: Option<ReceiveLimit>,
     /// Counts the frame bytes of this mesh.
@@ -128,6 +131,7 @@ impl MeshConfig {
             turn_budget_bytes: 256 << 10,
             poll_budget_bytes: 2 << 20,
             stall_threshold: None,
+            control_receive_buffer_bytes: 16 << 20,
             receive_limit: None,
             usage_meter: UsageMeter::default(),
             handshake_timeout: Duration::from_secs(30),

@@ -99,7 +99,8 @@ impl Peer {
         }
     }
 
-    /// Whether the peer may have met a closed window although it sent within its limit.
+    /// Whether the peer may have met a closed window although it sent within its limit. An honest
+    /// sender charges each frame more than the kernel's memory for it, so the balance bounds that memory.
     pub(crate) fn is_window_at_risk(&self, now: Instant) -> bool {
         let Some(Connection { transport, .. }) = &self.connection else {
             return false;
@@ -107,7 +108,7 @@ impl Peer {
         let balance =
             (self.receive_budget.as_ref()).map_or(usize::MAX, |budget| budget.get_balance(now));
         self.throttled_until.is_none()
-            && transport.socket.is_receive_buffer_half_full()
+            && transport.socket.is_receive_buffer_filled(balance)
             && transport.get_unread_bytes().unwrap_or(0) <= balance as u64
     }
 

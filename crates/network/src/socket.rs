@@ -34,7 +34,7 @@ pub(crate) fn bind_listener(address: SocketAddr, config: &MeshConfig) -> io::Res
     let listener = bind_with_options(address, |socket, address| {
         configure_socket(&SockRef::from(socket), address, config)?;
         match config.plane {
-            Plane::Control => check_buffer_sizes(&SockRef::from(socket)),
+            Plane::Control => check_buffer_sizes(&SockRef::from(socket), config),
             Plane::Bulk => Ok(()),
         }
     })?;
@@ -86,9 +86,9 @@ impl Socket {
         self.is_readable = true;
     }
 
-    /// Whether unread segments occupy half of the receive buffer, from where the kernel starts to
-    /// close the window. Small segments occupy far more than their payload.
-    pub(crate) fn is_receive_buffer_half_full(&self) -> bool {
+    /// Whether unread segments occupy three quarters of the receive buffer, and `max_bytes` could. The
+    /// kernel closes the window at 15/16. Small segments occupy far more than their payload.
+    pub(crate) fn is_receive_buffer_filled(&self, max_bytes: usize) -> bool {
         let mut counters = [0_u32; 2];
         let mut length = size_of_val(&counters) as libc::socklen_t;
         // SAFETY: the kernel writes at most `length` bytes, which is the size of `counters`.
@@ -102,7 +102,7 @@ impl Socket {
             )
         };
         let [allocated_bytes, buffer_bytes] = counters;
-        result != 0 || allocated_bytes >= buffer_bytes / 2
+        result != 0 || max_bytes.min(allocated_bytes as usize) >= buffer_bytes as usize / 4 * 3
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Once;
 
 use socket2::SockRef;
@@ -15,9 +16,6 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Takes a whole state exchange at once on a new connection, before the kernel has tuned the
 /// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
 const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;
-/// Holds what an honest peer sends during a stall of this node. The kernel caps it at
-/// `net.core.rmem_max`, and then doubles it.
-const CONTROL_RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 /// `TC_PRIO_INTERACTIVE`, the highest priority that needs no privilege. It selects the first band of
 /// the host's own queueing discipline, which the DSCP alone does not.
 const CONTROL_SOCKET_PRIORITY: u32 = 6;
@@ -38,11 +36,36 @@ pub(crate) fn configure_socket(
     match config.plane {
         Plane::Control => {
             socket.set_send_buffer_size(CONTROL_SEND_BUFFER_BYTES)?;
-            socket.set_recv_buffer_size(CONTROL_RECEIVE_BUFFER_BYTES)?;
+            grow_receive_buffer(socket, config.control_receive_buffer_bytes)?;
             socket.set_priority(CONTROL_SOCKET_PRIORITY)
         }
         Plane::Bulk => socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES),
     }
+}
+
+/// Has the kernel tune the receive buffer up to `size_bytes` at once, within `net.ipv4.tcp_rmem`. It does
+/// so for twice a low-water mark, and keeps the size when the mark is reset. `SO_RCVBUF` would end the
+/// tuning, at a size that is 416 KiB by default.
+fn grow_receive_buffer(socket: &SockRef<'_>, size_bytes: usize) -> io::Result<()> {
+    for mark_bytes in [
+        libc::c_int::try_from(size_bytes / 2).unwrap_or(libc::c_int::MAX),
+        1,
+    ] {
+        // SAFETY: the kernel reads one `c_int`, which is the type of `mark_bytes`.
+        let result = unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                (&raw const mark_bytes).cast(),
+                size_of_val(&mark_bytes) as libc::socklen_t,
+            )
+        };
+        if result != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }
 
 /// A rate-based algorithm such as BBR paces the bursts of these mostly idle connections, which delays
@@ -59,14 +82,15 @@ fn select_congestion_control(socket: &SockRef<'_>) {
 }
 
 /// Logs if the kernel has capped the buffers of a configured control socket.
-pub(crate) fn check_buffer_sizes(socket: &SockRef<'_>) -> io::Result<()> {
+pub(crate) fn check_buffer_sizes(socket: &SockRef<'_>, config: &MeshConfig) -> io::Result<()> {
     let (send_bytes, receive_bytes) = (socket.send_buffer_size()?, socket.recv_buffer_size()?);
-    if send_bytes < CONTROL_SEND_BUFFER_BYTES || receive_bytes < CONTROL_RECEIVE_BUFFER_BYTES {
+    if send_bytes < CONTROL_SEND_BUFFER_BYTES || receive_bytes < config.control_receive_buffer_bytes
+    {
         info!(
             send_bytes,
             receive_bytes,
-            "net.core.wmem_max or rmem_max caps the control sockets, so a short stall can close \
-             connections; install deploy/90-vatrena.conf"
+            "net.core.wmem_max or net.ipv4.tcp_rmem caps the control sockets, so a short stall can \
+             close connections; install deploy/90-vatrena.conf"
         );
     }
     Ok(())

@@ -118,7 +118,10 @@ fn stall_interrupts_the_input_only_if_a_peer_within_its_limit_filled_its_window(
         (2 << 20, Some(low_limit), false),
         (2 << 20, None, true),
     ] {
-        let mut nodes = start_control_nodes(|config| config.stall_threshold = Some(threshold));
+        let mut nodes = start_control_nodes(|config| {
+            config.stall_threshold = Some(threshold);
+            config.control_receive_buffer_bytes = 256 << 10;
+        });
         nodes[0].mesh.set_receive_limit(1, limit);
         let frame = create_frame(0, frame_bytes);
         nodes[1].mesh.send_frame(0, Priority::Live, frame).unwrap();
@@ -128,6 +131,36 @@ fn stall_interrupts_the_input_only_if_a_peer_within_its_limit_filled_its_window(
         assert_eq!(
             nodes[0].events.contains(&Event::InputInterrupted),
             is_interruption_expected
+        );
+    }
+}
+
+/// The limit is that of 64 validators at Δ = 100 ms, frozen at the end of a stall of Δ. The smallest
+/// default of `net.ipv4.tcp_rmem` suffices for it.
+#[test]
+fn no_amount_of_input_turns_a_short_stall_into_an_interruption() {
+    let threshold = Duration::from_millis(20);
+    let limit = ReceiveLimit {
+        bytes_per_second: 1,
+        burst_bytes: 4_150_000,
+        handling_cost_bytes: 0,
+    };
+    for frame_count in [1, 2, 3, 4, 5, 8] {
+        let mut nodes = start_control_nodes(|config| {
+            config.stall_threshold = Some(threshold);
+            config.control_receive_buffer_bytes = 6 << 20;
+        });
+        nodes[0].mesh.set_receive_limit(1, Some(limit));
+        for _ in 0..frame_count {
+            let frame = create_frame(0, 1_000_000);
+            nodes[1].mesh.send_frame(0, Priority::Live, frame).unwrap();
+        }
+        poll_for(&mut nodes[1..], 10 * threshold);
+        let id = nodes[0].mesh.begin_barrier();
+        pass_barrier(&mut nodes[0], id);
+        assert!(
+            !nodes[0].events.contains(&Event::InputInterrupted),
+            "{frame_count} MB"
         );
     }
 }
