@@ -203,6 +203,12 @@ impl Settings {
     pub fn get_max_proposal_age_ms(&self) -> u64 {
         self.max_clock_skew_ms + 14 * self.delta.as_millis() as u64
     }
+
+    /// Returns by how much the time that a new commit proves can be behind the true time: the age of
+    /// its proposal, the skew of its timestamp, and as many Δ again for the commit.
+    pub fn get_max_ledger_time_lag_ms(&self) -> u64 {
+        2 * self.get_max_proposal_age_ms()
+    }
 }
 
 /// Returns the setting of the round after `parent_choice`'s block. Rival blocks of round 0 can have

@@ -218,6 +218,8 @@ pub struct ConsensusStatus {
     pub abstaining_peers: ValidatorSet,
     /// The leaders that this instance has seen equivocate.
     pub equivocators: ValidatorSet,
+    /// Whether a block has confirmed the clock since start-up. Until then, larger steps are followed.
+    pub is_ledger_time_confirmed: bool,
     /// The number of headers in memory.
     pub header_count: usize,
 }

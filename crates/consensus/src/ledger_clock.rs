@@ -10,11 +10,17 @@ const SLEW_DIVISOR: u32 = 64;
 /// A wrong time source dates the log ahead by at most this many times its own duration.
 const CONFIRMATION_DIVISOR: u32 = 100;
 
+/// After an outage of up to this length, a starting validator does not doubt its wall clock.
+pub(crate) const ORDINARY_OUTAGE_MS: u64 = 600_000;
+
 #[derive(Debug)]
 pub(crate) struct LedgerClock {
     /// The greatest credible Unix time at `updated_at`.
     limit: Duration,
     updated_at: Duration,
+    /// `None` until a recent block has been finalized. Afterwards, by how much `limit` can be behind
+    /// the true time.
+    max_lag_ms: Option<u64>,
 }
 
 impl LedgerClock {
@@ -23,6 +29,7 @@ impl LedgerClock {
             // The wall clock is truncated to milliseconds.
             limit: Duration::from_millis(wall_ms + 1),
             updated_at: monotonic,
+            max_lag_ms: None,
         }
     }
 
@@ -31,14 +38,29 @@ impl LedgerClock {
         Duration::from_millis(gap_ms) / CONFIRMATION_DIVISOR
     }
 
-    /// Returns the wall clock, or less if that has advanced faster than the monotonic clock.
+    /// Returns the wall clock, or less if that has gained more on the monotonic clock than a
+    /// correction explains. The first reading has no more authority than a later one, so until a block
+    /// confirms either, a step is accepted as far as a start-up would accept it.
     pub fn read_time_ms(&mut self, monotonic: Duration, wall_ms: u64) -> u64 {
         let elapsed = monotonic - std::mem::replace(&mut self.updated_at, monotonic);
         self.limit += elapsed;
         if self.limit < Duration::from_millis(wall_ms) {
             self.limit += elapsed / SLEW_DIVISOR;
         }
-        wall_ms.min(self.limit.as_millis() as u64)
+        let limit_ms = self.limit.as_millis() as u64;
+        match wall_ms <= limit_ms + self.max_lag_ms.unwrap_or(ORDINARY_OUTAGE_MS) {
+            true => wall_ms,
+            false => limit_ms,
+        }
+    }
+
+    /// Notes that the trusted time is at most `max_lag_ms` behind the true time.
+    pub fn confirm_time(&mut self, max_lag_ms: u64) {
+        self.max_lag_ms = Some(max_lag_ms);
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.max_lag_ms.is_some()
     }
 
     /// Makes `time_ms` credible as the present time.
@@ -57,6 +79,19 @@ mod tests {
         let mut clock = LedgerClock::new(Duration::ZERO, 0);
         let (monotonic, wall_ms) = (Duration::from_secs(591), 600_000);
         clock.trust_time(monotonic, wall_ms, 0);
+        clock.confirm_time(0);
         assert_eq!(clock.read_time_ms(monotonic, wall_ms), wall_ms);
+    }
+
+    #[test]
+    fn step_is_followed_only_if_it_can_be_a_correction() {
+        let mut clock = LedgerClock::new(Duration::ZERO, 0);
+        let read_times_ms = |clock: &mut LedgerClock| {
+            [5_000, 6_000, 600_000, 601_000]
+                .map(|wall_ms| clock.read_time_ms(Duration::ZERO, wall_ms))
+        };
+        assert_eq!(read_times_ms(&mut clock), [5_000, 6_000, 600_000, 1]);
+        clock.confirm_time(5_000);
+        assert_eq!(read_times_ms(&mut clock), [5_000, 1, 1, 1]);
     }
 }

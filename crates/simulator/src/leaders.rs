@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use vatrena_simulator::simulation::{BatchCommit, DelayProfile, Scenario, measure_outage, run_scenario};
+use vatrena_simulator::simulation::{
+    BatchCommit, DelayProfile, Scenario, measure_outage, run_scenario,
+};
 
 /// The first term has started, and its hop allowance has settled.
 const SETTLED_AT: Duration = Duration::from_secs(4);

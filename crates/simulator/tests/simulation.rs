@@ -392,8 +392,8 @@ fn relayed_lanes_recover_from_gaps_and_backlogs() {
     });
 }
 
-/// In this seed, finalized blocks restart the timeout of a validator that started behind.
+/// In this seed, a validator starts behind, and every commit needs it once its clock is corrected.
 #[test]
-fn a_validator_whose_ledger_time_lags_counts_as_faulty() {
+fn a_validator_whose_clock_was_corrected_forwards_deposes_no_leader() {
     run_passing_scenario(&Scenario::generate(92_003_767));
 }

@@ -250,6 +250,10 @@ impl Consensus {
         self.finality.tip = tip.clone();
 
         if tip.view == self.view.number {
+            // A block whose round this validator has followed is recent, unlike one from a peer's state.
+            if self.view.rounds.contains_key(&tip.round) {
+                (self.ledger_clock).confirm_time(self.settings.get_max_ledger_time_lag_ms());
+            }
             // The block may have been committed before its proposal arrived.
             self.observe_proposal(&tip);
             self.view.forget_rounds(tip.round + 1);
@@ -258,10 +262,13 @@ impl Consensus {
         self.holdings.prune_batches(&tip);
         self.complaints.resolve_complaints(&tip);
         self.observe_ordered_height(&tip);
+        self.trust_finalized_time();
+    }
+
+    pub(super) fn trust_finalized_time(&mut self) {
         // The timestamp may be ahead by the skew. Taking it as it is would let each block add as much.
-        let proven_time_ms = tip
-            .timestamp_ms
-            .saturating_sub(self.settings.max_clock_skew_ms);
+        let proven_time_ms =
+            (self.finality.tip.timestamp_ms).saturating_sub(self.settings.max_clock_skew_ms);
         self.ledger_clock
             .trust_time(self.clock.uptime, self.clock.wall_ms, proven_time_ms);
     }

@@ -275,6 +275,7 @@ impl Consensus {
             timely_peers: self.peers.get_timely(),
             abstaining_peers: self.view.abstaining_peers,
             equivocators: self.peers.equivocators,
+            is_ledger_time_confirmed: self.ledger_clock.is_confirmed(),
             header_count: self.headers.get_header_count(),
         }
     }

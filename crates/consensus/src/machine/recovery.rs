@@ -8,11 +8,9 @@ use vatrena_types::{ValidatorIndex, ValidatorSet};
 use super::Consensus;
 use crate::{
     BarrierToken, BlameReason, Event, Message, StateSource, Urgency, WalRecord,
-    config::RemovedRule, ledger_clock::LedgerClock,
+    config::RemovedRule,
+    ledger_clock::{LedgerClock, ORDINARY_OUTAGE_MS},
 };
-
-/// After an outage of up to this length, start-up does not doubt the wall clock.
-const ORDINARY_OUTAGE_MS: u64 = 600_000;
 
 /// A validator that may have missed messages signs nothing about blocks until this ends.
 #[derive(Debug)]
@@ -231,6 +229,7 @@ impl Consensus {
             self.append_record(WalRecord::Joined);
         }
         self.ledger_clock = LedgerClock::new(self.clock.uptime, self.clock.wall_ms);
+        self.trust_finalized_time();
         self.monitors_restarted_at = self.clock.now;
         // An earlier instance voted at most W past its lock, and some responder's lock is at most W
         // behind that one.

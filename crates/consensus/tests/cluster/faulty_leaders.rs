@@ -62,6 +62,20 @@ fn a_silent_leader_with_open_connections_is_replaced() {
 #[test]
 fn a_leader_that_sends_only_heartbeats_is_replaced() {
     let reasons = replace_leader(milliseconds(350 + LATENESS_BUDGET_MS), |message| {
+        // An echo doubles as a heartbeat.
+        if let Message::Echo {
+            proposal,
+            finalized_height,
+            ..
+        } = *message
+        {
+            let (view, phase) = (proposal.block.view, Phase::Voting);
+            *message = Message::Heartbeat {
+                view,
+                finalized_height,
+                phase,
+            };
+        }
         matches!(message, Message::Heartbeat { .. }).then_some(Duration::ZERO)
     });
     assert!(reasons.contains(&BlameReason::NoProposal), "{reasons:?}");

@@ -1,6 +1,6 @@
 //! Start-up, restarts, lost disks and partitions (C7, C8).
 
-use vatrena_consensus::{Input, Phase};
+use vatrena_consensus::{Input, Message, Phase};
 use vatrena_types::{Height, ValidatorIndex};
 
 use crate::harness::{Cluster, milliseconds};
@@ -169,4 +169,43 @@ fn reconnections_lose_nothing_that_a_bare_quorum_needs() {
         cluster.wait_for_new_block(milliseconds(200));
     }
     assert_eq!(cluster.get_view(), view);
+}
+
+/// Silences `validators`, except for what keeps them live and lets their peers start.
+fn withhold_votes(cluster: &mut Cluster, validators: Vec<ValidatorIndex>) {
+    cluster.filter = Box::new(move |sender, _, message| {
+        let is_sent = !validators.contains(&sender)
+            || matches!(
+                message,
+                Message::Heartbeat { .. } | Message::StateEnd { .. }
+            );
+        is_sent.then_some(milliseconds(0))
+    });
+}
+
+#[test]
+fn a_needed_validator_that_started_behind_votes_as_soon_as_its_clock_is_corrected() {
+    for lag_ms in [3_000, 60_000, 3_600_000] {
+        for has_seen_blocks in [false, true] {
+            let mut cluster = Cluster::start_loaded(5);
+            let (voter, others) = (cluster.get_leader(2), cluster.list_last_leaders(2));
+            let all = cluster.list_validators();
+            cluster.active_lanes = vec![voter];
+            cluster.kill_validators(&all);
+            cluster.run_for(milliseconds(6_000));
+            cluster.validators[voter].clock_offset_ms = -lag_ms;
+            if !has_seen_blocks {
+                withhold_votes(&mut cluster, others.clone());
+            }
+            cluster.start_validators(&all);
+            cluster.run_for(milliseconds(600));
+            withhold_votes(&mut cluster, others);
+            cluster.validators[voter].clock_offset_ms = 0;
+            // The step starts a recovery, and a view change may be under way.
+            cluster.wait_for_new_block(milliseconds(1_500));
+            cluster.run_for(milliseconds(500));
+            let latency = cluster.measure_latency(milliseconds(1_000));
+            assert!(latency < milliseconds(150), "{latency:?}, lag {lag_ms} ms");
+        }
+    }
 }

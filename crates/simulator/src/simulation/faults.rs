@@ -47,15 +47,6 @@ enum DiskRecovery {
     MissingBodies(Height),
 }
 
-/// How far the ledger time is behind a wall clock that was corrected forwards.
-#[derive(Clone, Copy)]
-struct LedgerTimeLag {
-    lag: Duration,
-    updated_at: Duration,
-    /// The lag ends after this time without finality.
-    timeout: Duration,
-}
-
 /// The faults of one host.
 #[derive(Default)]
 pub(super) struct Health {
@@ -68,7 +59,6 @@ pub(super) struct Health {
     is_rejoining: bool,
     /// How far the wall clock was stepped back when the process started.
     pub startup_lag_ms: u64,
-    ledger_time_lag: Option<LedgerTimeLag>,
     /// 0 is the majority's side.
     pub partition_side: u8,
     pub reaches_byzantine: bool,
@@ -391,63 +381,49 @@ impl World {
             self.hosts[host].clock.wall_step_ms = sign * size.as_millis() as i64;
             self.queue.push_event(until, Event::EndClockStep(host));
         }
-        self.review_clock_steps();
         let slewed_ms = &mut self.checker.slewed_step_ms;
         *slewed_ms = (*slewed_ms).max(until.as_millis() as u64 / CLOCK_SLEW_DIVISOR + 1);
+        self.review_clock_steps();
         self.progress.excuse_blames(until);
         self.progress.postpone_fault_end(until);
     }
 
-    /// To a process that started behind, the correction is a forward step. It accepts no block until
-    /// it takes its wall clock as it is.
+    /// To a process that started behind, the correction is a forward step. Before the network's first
+    /// block, it has no reference for one of more than ten minutes, and waits for 1/100 of it.
     pub fn end_clock_step(&mut self, host: HostIndex) {
-        let step_ms = std::mem::take(&mut self.hosts[host].clock.wall_step_ms).unsigned_abs();
-        let lag_ms = std::mem::take(&mut self.hosts[host].health.startup_lag_ms);
-        if lag_ms > 0 {
-            let wait = Duration::from_millis(step_ms / CLOCK_CONFIRMATION_FACTORS.start());
-            let timeout = wait.max(self.scenario.get_startup_timeout());
-            self.record_ledger_time_lag(host, Duration::from_millis(lag_ms), timeout);
+        let state = &mut self.hosts[host];
+        state.clock.wall_step_ms = 0;
+        let lag_ms = std::mem::take(&mut state.health.startup_lag_ms);
+        if lag_ms > ORDINARY_OUTAGE_MS
+            && (state.process.as_ref()).is_some_and(|process| process.status.finalized_height == 0)
+        {
+            let wait = Duration::from_millis(lag_ms / CLOCK_CONFIRMATION_FACTORS.start());
+            self.progress.excuse_blames(self.now + wait);
+            self.progress.postpone_fault_end(self.now + wait);
         }
     }
 
-    fn record_ledger_time_lag(&mut self, host: HostIndex, lag: Duration, timeout: Duration) {
-        self.hosts[host].health.ledger_time_lag = Some(LedgerTimeLag {
-            lag,
-            updated_at: self.now,
-            timeout,
-        });
-        self.progress.excuse_blames(self.now + timeout);
-        self.progress.postpone_fault_end(self.now + timeout);
-    }
-
-    /// A finalized block restarts the timeout of a lag, and confirms only `timestamp_ms` less the
-    /// clock skew. `host` stays faulty while the remaining lag exceeds that skew.
-    pub fn review_ledger_time_lag(&mut self, host: HostIndex, timestamp_ms: u64) {
-        let Some(previous) = self.hosts[host].health.ledger_time_lag.take() else {
-            return;
-        };
-        let max_skew_ms = self.scenario.parameters.max_clock_skew_ms;
-        let wall_ms = self.hosts[host].clock.read_time(self.now).wall_ms;
-        let elapsed = self.now - previous.updated_at;
-        let lag = (previous
-            .lag
-            .saturating_sub(elapsed / CLOCK_SLEW_DIVISOR as u32))
-        .min(Duration::from_millis(
-            (wall_ms + max_skew_ms).saturating_sub(timestamp_ms),
-        ));
-        if elapsed < previous.timeout && lag > Duration::from_millis(max_skew_ms) {
-            self.record_ledger_time_lag(host, lag, previous.timeout);
-        }
-    }
-
-    /// Consensus takes its wall clock as it is after `startup_timeout` without finality, since the
-    /// cause may be a clock that was wrong at the start. `docs/protocol.md` states this limit.
+    /// Consensus follows a step that can be a correction, and any step after `startup_timeout` without
+    /// finality. `docs/protocol.md` states these limits.
     pub fn review_clock_steps(&mut self) {
         let timeout = self.scenario.get_startup_timeout() - 3 * self.delta;
+        let parameters = self.scenario.parameters;
         for host in self.honest.iter().map(usize::from) {
-            if (self.hosts[host].process.as_ref())
-                .is_some_and(|process| process.finalized_at + timeout <= self.now)
-            {
+            let (state, checker) = (&self.hosts[host], &mut self.checker);
+            let Some(process) = &state.process else {
+                continue;
+            };
+            let max_correction_ms = match process.status.is_ledger_time_confirmed {
+                true => 2 * (parameters.max_clock_skew_ms + 14 * parameters.delta_ms),
+                false => ORDINARY_OUTAGE_MS,
+            };
+            // The host's clock has an error of its own before and after the step.
+            let credible_ms =
+                checker.trusted_step_ms + checker.slewed_step_ms + parameters.max_clock_skew_ms;
+            let step_ms = state.clock.wall_step_ms.max(0) as u64;
+            if step_ms <= credible_ms + max_correction_ms {
+                checker.trusted_step_ms = checker.trusted_step_ms.max(step_ms);
+            } else if process.finalized_at + timeout <= self.now {
                 self.allow_clock_step(host);
             }
         }

@@ -146,7 +146,8 @@ impl Cluster {
 
     pub fn apply_input(&mut self, index: ValidatorIndex, input: Input) {
         let mut now = self.get_time();
-        now.wall_ms += self.get_validator(index).clock_offset_ms;
+        now.wall_ms =
+            (now.wall_ms).saturating_add_signed(self.get_validator(index).clock_offset_ms);
         let Some(machine) = &mut self.validators[index].machine else {
             return;
         };

@@ -38,7 +38,7 @@ pub struct Validator {
     machine: Option<Consensus>,
     instance: u64,
     /// How far the wall clock is ahead.
-    pub clock_offset_ms: u64,
+    pub clock_offset_ms: i64,
     /// Added to each sync of the write-ahead log.
     pub sync_delay: Duration,
     written_records: Vec<WalRecord>,

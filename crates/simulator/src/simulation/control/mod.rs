@@ -230,9 +230,6 @@ impl World {
 
     fn publish_blocks(&mut self, host: HostIndex, blocks: Vec<(FinalizedBlock, bool)>) {
         self.get_process(host).finalized_at = self.now;
-        if let Some((tip, _)) = blocks.last() {
-            self.review_ledger_time_lag(host, tip.header.timestamp_ms);
-        }
         for (block, _) in blocks.iter().rev() {
             self.check_finalized_block(host, block);
         }
