@@ -10,6 +10,8 @@ use std::{
 
 use vatrena_types::{BatchId, BlockHeader, ValidatorIndex};
 
+use super::poll::MAX_CANDIDATES_PER_LANE;
+
 /// A lane whose batches take longer than this many to spread is ordered by its announcements.
 const MAX_EARLY_TIPS_PER_LANE: usize = 32;
 /// An early tip that fails this many polls waits for its announcement.
@@ -53,17 +55,17 @@ pub(crate) type Selection = BTreeMap<BatchId, Origin>;
 #[derive(Debug)]
 pub(crate) struct Candidates {
     lanes: Vec<Lane>,
-    /// The distance between the three ages that are polled per lane.
-    age_step: Duration,
+    /// How much younger than predicted a polled early tip may be.
+    age_margin: Duration,
     /// No poll is worthwhile before this. It may be too early after candidates were dropped.
     due_at: Option<Duration>,
 }
 
 impl Candidates {
-    pub fn new(lane_count: usize, age_step: Duration) -> Self {
+    pub fn new(lane_count: usize, age_margin: Duration) -> Self {
         Self {
             lanes: vec![Lane::default(); lane_count],
-            age_step,
+            age_margin,
             due_at: None,
         }
     }
@@ -141,8 +143,8 @@ impl Candidates {
         }
     }
 
-    /// Selects, per lane, one announced batch and the early tips around the predicted age: at most
-    /// three in all. Returns nothing if no candidate is likely to have a quorum.
+    /// Selects, per lane, one announced batch and the newest early tips that are about as old as
+    /// predicted, or older. Returns nothing if no candidate is likely to have a quorum.
     pub fn select_candidates(
         &mut self,
         now: Duration,
@@ -163,19 +165,14 @@ impl Candidates {
         }
         for lane in &mut self.lanes {
             selection.extend(lane.polled.map(|tip| (tip, Origin::Announced)));
-            let min_ages = [
-                lane.predicted_age.saturating_sub(self.age_step),
-                lane.predicted_age,
-                lane.predicted_age + self.age_step,
-            ];
-            for min_age in &min_ages[..3 - usize::from(lane.polled.is_some())] {
-                let mut newest_first = lane.early.iter_mut().rev();
-                if let Some(tip) = newest_first.find(|tip| tip.received_at + *min_age <= now) {
-                    selection.entry(tip.batch).or_insert_with(|| {
-                        tip.poll_count += 1;
-                        Origin::Early(now - tip.received_at)
-                    });
-                }
+            let polled_height = lane.polled.map_or(0, |tip| tip.height);
+            let min_age = lane.predicted_age.saturating_sub(self.age_margin);
+            let newest_first = (lane.early.iter_mut().rev())
+                .filter(|tip| tip.received_at + min_age <= now && tip.batch.height > polled_height);
+            let count = MAX_CANDIDATES_PER_LANE - usize::from(lane.polled.is_some());
+            for tip in newest_first.take(count) {
+                tip.poll_count += 1;
+                selection.insert(tip.batch, Origin::Early(now - tip.received_at));
             }
         }
         selection

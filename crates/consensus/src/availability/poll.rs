@@ -7,7 +7,7 @@ use vatrena_types::{
 
 use crate::{Message, get_message_limit};
 
-const MAX_CANDIDATES_PER_LANE: usize = 3;
+pub(super) const MAX_CANDIDATES_PER_LANE: usize = 3;
 /// An upper bound of the bytes of [`crate::Message::Poll`] other than its candidates.
 const POLL_OVERHEAD_BYTES: usize = 32;
 /// The encoded size of a [`BatchId`].

@@ -36,9 +36,9 @@ pub(super) struct Polling {
 
 impl Polling {
     pub fn new(settings: &Settings) -> Self {
-        let age_step = settings.get_min_block_interval() / 3;
+        let age_margin = settings.get_min_block_interval() / 3;
         Self {
-            candidates: Candidates::new(settings.validator_count, age_step),
+            candidates: Candidates::new(settings.validator_count, age_margin),
             tallies: VecDeque::new(),
             open_count: 0,
             certified_tips: BTreeMap::new(),
