@@ -66,6 +66,38 @@ fn seven_validators_with_three_byzantine_never_fork() {
 }
 
 #[test]
+fn elections_cause_no_fork_even_if_they_are_split() {
+    for round_counts in [&[1, 0, 1][..], &[0, 1, 1]] {
+        assert_no_fork(&build_config(5, round_counts));
+    }
+    assert_no_fork(&build_config(3, &[1, 0, 1, 1]));
+}
+
+#[test]
+fn view_change_wait_during_the_election_forks_only_if_that_is_split() {
+    let mutation = Some(ModelMutation::WaitDuringElection);
+    assert_no_fork(&ModelConfig {
+        mutation,
+        ..build_config(3, &[1, 0, 1])
+    });
+    assert_fork(&ModelConfig {
+        mutation,
+        ..build_config(3, &[0, 1, 1])
+    });
+}
+
+#[test]
+fn sender_above_the_receive_budget_forks_even_without_a_stall() {
+    for validator_count in [3, 5] {
+        let config = ModelConfig {
+            has_stalls: false,
+            ..build_config(validator_count, &[1, 1])
+        };
+        assert_mutations_fork(&config, &[ModelMutation::NoSendBudget]);
+    }
+}
+
+#[test]
 fn unbounded_delays_cause_no_fork_without_a_byzantine_validator() {
     for (validator_count, round_counts) in [(3, [2, 1]), (4, [1, 1])] {
         assert_no_fork(&ModelConfig {

@@ -182,6 +182,7 @@ fn hash_state(
             map_validator(index),
             validator.view,
             u8::from(validator.is_active),
+            u8::from(validator.is_throttled),
             get_lock_name(validator.lock),
             get_lock_name(validator.unread_lock),
             state.arrived_view,

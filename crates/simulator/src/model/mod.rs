@@ -21,6 +21,12 @@
 //! and the last write of an echo, which carries the fast vote, are separate steps. A partly
 //! written lock or blame certificate needs no step, because the adversary has both already.
 //!
+//! # The send budget
+//!
+//! A frame that waits for the sender's budget holds back the barriers behind it, so it is a write that
+//! has not happened yet. Without that budget, the adversary makes one honest validator exceed its peers'
+//! receive budgets, and their barriers skip it: see [`ModelMutation::NoSendBudget`].
+//!
 //! # The adversary
 //!
 //! Each abstraction gives the adversary at least the power that it has in the real protocol:
@@ -34,6 +40,8 @@
 //! - A blame certificate for any view is available at any time.
 //! - A message that enables a step can arrive at its first write. A message that prevents a step
 //!   (an echo of a rival, a blame certificate, a lock) arrives Δ after its last write.
+//! - The adversary decides every election. Its view has no rounds, and a blame certificate leads from
+//!   it to any later view, so validators can enter different views of one term.
 //! - There is no window W, no timestamp check, no availability check and no wait for q statuses.
 //!
 //! Disks, restarts, reconnection and progress are left to the simulator.
@@ -68,7 +76,7 @@ pub struct ModelConfig {
     /// Number of validators that the adversary controls.
     #[arg(long = "byzantine")]
     pub byzantine_count: usize,
-    /// Number of rounds in each view, such as 2,1 for two views.
+    /// Number of rounds in each view, such as 2,1 for two views. A view of 0 rounds is an election.
     #[arg(long = "rounds", value_delimiter = ',', required = true)]
     pub round_counts: Vec<usize>,
     /// The first round is wide, as one that follows a committed block of its view may be. Round 0 of
@@ -96,7 +104,7 @@ pub enum ModelConfigError {
         validator_count: usize,
         byzantine_count: usize,
     },
-    #[error("rounds {0:?} must list 1 to {MAX_VIEW_COUNT} views of 1 to {MAX_ROUND_COUNT} rounds")]
+    #[error("rounds {0:?} must list 1 to {MAX_VIEW_COUNT} views of 0 to {MAX_ROUND_COUNT} rounds")]
     RoundCounts(Vec<usize>),
 }
 
@@ -111,7 +119,7 @@ impl ModelConfig {
                 byzantine_count: self.byzantine_count,
             });
         }
-        let is_valid_count = |count: &usize| (1..=MAX_ROUND_COUNT).contains(count);
+        let is_valid_count = |count: &usize| *count <= MAX_ROUND_COUNT;
         if !(1..=MAX_VIEW_COUNT).contains(&self.round_counts.len())
             || !self.round_counts.iter().all(is_valid_count)
         {

@@ -58,6 +58,10 @@ pub enum ModelMutation {
     ViewChangeWaitBeforeWrite,
     /// A validator signs after a stall that has closed its connections, without exchanging state.
     NoResynchronization,
+    /// A validator sends more than its peers' receive budgets admit, so their barriers skip it.
+    NoSendBudget,
+    /// A view-change wait that has passed during an election counts for the elected view.
+    WaitDuringElection,
 
     /// The rules of version 0.1.0: early votes on echoes, no fast votes, a wide round 0, no
     /// confirmation, and [`Self::NoLockFirst`]. They are safe only without stalls.

@@ -26,12 +26,12 @@ impl State {
             Step::AcceptBlock { validator, block } => self.accept_block(config, validator, block),
             Step::FinishEcho { validator, block } => self.finish_echo(config, validator, block),
             Step::WriteLock { validator, lock } => {
-                self.write_lock(config, lock);
+                self.write_lock(config, validator, lock);
                 self.raise_lock(config, validator, lock);
             }
             Step::Confirm { validator, lock } => {
                 if config.has_lock_first() {
-                    self.write_lock(config, lock);
+                    self.write_lock(config, validator, lock);
                 }
                 self.cast_commit_votes(config, validator, lock);
             }
@@ -42,6 +42,9 @@ impl State {
                 self.cast_commit_votes(config, validator, lock);
                 let stalled = self.get_validator_mut(validator);
                 (stalled.view, stalled.is_active) = (config.round_counts.len() as u8, false);
+            }
+            Step::ExceedBudget { validator } => {
+                self.get_validator_mut(validator).is_throttled = true
             }
             Step::EnterView { validator, view } => self.enter_view(config, validator, view),
             Step::ExpireOldestTimer => {
@@ -135,7 +138,7 @@ impl State {
 
     fn finish_echo(&mut self, config: &ModelConfig, validator: u8, block: BlockIndex) {
         self.get_block_mut(block).echo_written_by |= 1 << validator;
-        self.deadlines.push(Deadline::Echo { block });
+        self.write_message(validator, Deadline::Echo { block });
         self.run_echo_barrier(config, validator, block);
         if !config.has_mutation(ModelMutation::VoteWaitBeforeWrite) {
             self.start_vote_wait(config, validator, block);
@@ -190,24 +193,34 @@ impl State {
     /// C5: broadcasts the blame certificate, and starts the view-change wait.
     fn enter_view(&mut self, config: &ModelConfig, validator: u8, view: u8) {
         let current = self.get_validator_mut(validator);
+        let has_waited = config.has_mutation(ModelMutation::WaitDuringElection)
+            && config.round_counts[usize::from(current.view)] == 0
+            && current.is_active;
+        let wait = config.get_view_change_wait() * u8::from(!has_waited);
         (current.view, current.is_active) = (view, false);
         if !config.has_mutation(ModelMutation::ViewChangeWaitBeforeWrite) {
             self.write_view_change(config, validator);
         }
-        self.continue_view_change_wait(config, validator, config.get_view_change_wait());
+        self.continue_view_change_wait(config, validator, wait);
     }
 
     fn write_view_change(&mut self, config: &ModelConfig, validator: u8) {
         let current = *self.get_validator(validator);
-        self.deadlines.push(Deadline::Blames { view: current.view });
+        self.write_message(validator, Deadline::Blames { view: current.view });
         if !config.has_lock_first() {
-            self.write_lock(config, current.lock);
+            self.write_lock(config, validator, current.lock);
         }
     }
 
-    fn write_lock(&mut self, config: &ModelConfig, lock: Lock) {
+    fn write_lock(&mut self, config: &ModelConfig, validator: u8, lock: Lock) {
         let receivers = self.select_validators(|_| true) & !self.select_skipped_peers(config, lock);
-        self.deadlines.push(Deadline::Lock { lock, receivers });
+        self.write_message(validator, Deadline::Lock { lock, receivers });
+    }
+
+    fn write_message(&mut self, validator: u8, arrival: Deadline) {
+        if !self.get_validator(validator).is_throttled {
+            self.deadlines.push(arrival);
+        }
     }
 
     fn continue_view_change_wait(&mut self, config: &ModelConfig, validator: u8, remaining: u8) {

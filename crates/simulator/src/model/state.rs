@@ -42,6 +42,8 @@ pub(super) struct Validator {
     pub view: u8,
     /// The view-change wait of `view` and its barrier have ended.
     pub is_active: bool,
+    /// Under a mutation: what the validator writes from now on has no arrival deadline.
+    pub is_throttled: bool,
     pub lock: Lock,
     /// The highest lock of a peer that is in the socket, if it ranks above `lock`.
     pub unread_lock: Lock,
@@ -118,6 +120,10 @@ pub(super) enum Step {
         validator: u8,
         lock: Lock,
     },
+    /// Under a mutation: `validator` exhausts its receive budget at every peer.
+    ExceedBudget {
+        validator: u8,
+    },
     /// `validator` reads the blame certificate of `view - 1`, and writes it to all.
     EnterView {
         validator: u8,
@@ -160,6 +166,7 @@ impl State {
         let validator = Validator {
             view: 0,
             is_active: true,
+            is_throttled: false,
             lock: Lock::GENESIS,
             unread_lock: Lock::GENESIS,
         };

@@ -23,6 +23,11 @@ impl State {
                 // No barrier will pass, so the remaining writes could only prevent steps.
                 steps.truncate(step_count);
             }
+            if config.has_mutation(ModelMutation::NoSendBudget)
+                && self.select_validators(|peer| peer.is_throttled) == 0
+            {
+                steps.push(Step::ExceedBudget { validator });
+            }
             if current.is_active {
                 self.list_accept_steps(config, validator, &mut steps);
             }
