@@ -315,6 +315,17 @@ fn everyone_obtains_withheld_and_varied_bodies() {
 }
 
 #[test]
+fn leader_that_is_slower_than_its_deadlines_is_blamed() {
+    for seed in 0..4 {
+        let mut scenario = Scenario::create_default(seed, 5, 2);
+        scenario.leader_strategies = vec![LeaderStrategy::SlowLeader];
+        scenario.attack.leader_delay = 8 * scenario.get_delta();
+        let coverage = run_passing_scenario(&scenario).coverage;
+        assert_ne!(coverage.get_count(Mark::ByzantineBlamed), 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn censors_are_blamed_and_every_lane_advances_in_time_under_them_and_slow_leaders() {
     for (strategy, mark) in [
         (LeaderStrategy::Censor, Mark::CensorshipBlamed),

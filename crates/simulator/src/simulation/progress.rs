@@ -122,7 +122,9 @@ impl World {
             .filter_map(|process| process.recovering_since)
             .max()
         {
-            let timeout = self.scenario.max_stall + self.scenario.get_startup_timeout();
+            // Honest peers answer once their own faults have ended.
+            let timeout = (self.scenario.max_stall + self.scenario.get_startup_timeout())
+                * u32::from(!self.byzantine.is_empty());
             progress.excuse_blames(self.now);
             progress.extend_disturbance(self.now);
             progress.postpone_fault_end(self.now.min(since + timeout * 17 / 16));
@@ -218,7 +220,9 @@ impl World {
         let blamed_views = &mut self.progress.first_blamed_views;
         (blamed_views.entry((term, self.hosts[host].get_validator()))).or_insert(view);
         // A split election can lead to a second view of a term, whose leader may have blamed the first.
-        if (blamed_views.get(&(term, leader))).is_some_and(|blamed_view| *blamed_view < view) {
+        if reason == BlameReason::Resignation
+            && (blamed_views.get(&(term, leader))).is_some_and(|blamed_view| *blamed_view < view)
+        {
             return;
         }
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
