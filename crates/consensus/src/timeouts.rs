@@ -83,14 +83,16 @@ impl HopEstimator {
             .min(now + BACK_OFF_DECAY_INTERVAL * max_count);
     }
 
+    /// `quorum_round_trip` is `None` until the links to a quorum have been timely once.
     pub fn estimate_hops(
         &mut self,
-        quorum_round_trip: Duration,
+        quorum_round_trip: Option<Duration>,
         delta: Duration,
         has_view_committed: bool,
         now: Duration,
     ) -> HopAllowances {
-        let round_trip = self.round_trip.update_peak(quorum_round_trip, now);
+        let round_trip =
+            quorum_round_trip.map_or(delta, |latest| self.round_trip.update_peak(latest, now));
         let exchange = (self.commit_exchange).update_peak(self.last_commit_exchange, now);
         let [base, ordering_base] = [delta, delta / 3].map(|exchange_limit| {
             round_trip
@@ -224,7 +226,8 @@ mod tests {
             [(8, false, 1_280), (8, true, 20), (300, true, 600)]
         {
             estimator.last_commit_exchange = Duration::from_millis(exchange_ms);
-            let hops = estimator.estimate_hops(round_trip, delta, has_committed, Duration::ZERO);
+            let hops =
+                estimator.estimate_hops(Some(round_trip), delta, has_committed, Duration::ZERO);
             assert_eq!(hops.general.as_millis(), expected_ms);
         }
     }

@@ -2,8 +2,10 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use vatrena_consensus::{Attestation, Blame, Complaint, Input, Message, Poll, VoteCertificate};
-use vatrena_types::{BlockRef, Certificate, Statement, ValidatorIndex, Vote};
+use vatrena_consensus::{
+    Attestation, Blame, Complaint, Config, Input, Message, Poll, VoteCertificate,
+};
+use vatrena_types::{BlockRef, Certificate, Parameters, Statement, ValidatorIndex, Vote};
 
 use crate::harness::{Cluster, get_batch_id, milliseconds};
 
@@ -155,4 +157,67 @@ fn timeouts_outgrow_a_slow_disk_when_every_view_fails() {
     let get_height = |cluster: &Cluster| cluster.get_status(slow).finalized_height;
     let height = get_height(&cluster);
     cluster.wait_until(milliseconds(30_000), |cluster| get_height(cluster) > height);
+}
+
+/// The others have measured their links long before the leader has.
+#[test]
+fn first_leader_that_started_last_does_not_outwait_its_followers() {
+    let mut cluster = Cluster::new(5);
+    cluster.config = Config {
+        is_lottery_rigged: true,
+        ..Config::new(Parameters::recommend_values(200, 5))
+    };
+    let [leader, byzantine @ .., _, _] =
+        [1, 2, 3, 4, 5].map(|view| cluster.committee.get_leader(view));
+    cluster.filter = Box::new(move |sender, _, message| {
+        let is_withheld = byzantine.contains(&sender) && matches!(message, Message::NewView { .. });
+        (!is_withheld).then_some(Duration::ZERO)
+    });
+    let mut followers = cluster.list_validators();
+    followers.retain(|index| *index != leader);
+    cluster.start_validators(&followers);
+    cluster.run_for(milliseconds(3_000));
+    cluster.start_validators(&[leader]);
+    cluster.wait_for_new_block(milliseconds(3_000));
+    assert_eq!(cluster.get_leader(0), leader);
+    assert_eq!(cluster.list_blame_reasons(cluster.get_view()), []);
+}
+
+/// A holder takes a lane's batches only within a window above the lane's finalized height.
+#[test]
+fn lane_advances_although_false_acknowledgements_announce_a_tip_beyond_the_windows() {
+    const WINDOW_LENGTH: u64 = 4;
+    const BACKLOG_LENGTH: u64 = 64;
+    let mut cluster = Cluster::new(5);
+    cluster.start_validators(&cluster.list_validators());
+    cluster.wait_for_new_block(milliseconds(600));
+    let view = cluster.get_view();
+    let [leader, owner, holder] = [0, 1, 2].map(|offset| cluster.get_leader(offset));
+    for height in 1..=BACKLOG_LENGTH {
+        cluster.apply_input(owner, Input::Held(get_batch_id(owner, height)));
+    }
+    for peer in cluster.list_last_leaders(2) {
+        let message = Message::Acknowledge(get_batch_id(owner, BACKLOG_LENGTH));
+        inject_message(&mut cluster, peer, owner, message);
+    }
+    let (mut held_height, deadline) = (0, cluster.now + milliseconds(10_000));
+    loop {
+        let blocks = &cluster.get_validator(holder).stored_blocks;
+        let finalized_height = blocks.values().next_back().unwrap().lanes[owner].height;
+        if finalized_height == BACKLOG_LENGTH {
+            break;
+        }
+        assert!(
+            cluster.now < deadline,
+            "the lane stopped at height {finalized_height}"
+        );
+        while held_height < BACKLOG_LENGTH.min(finalized_height + WINDOW_LENGTH) {
+            held_height += 1;
+            for index in [leader, holder] {
+                cluster.apply_input(index, Input::Held(get_batch_id(owner, held_height)));
+            }
+        }
+        cluster.run_for(milliseconds(1));
+    }
+    assert_eq!(cluster.get_view(), view);
 }

@@ -277,3 +277,28 @@ fn messages_of_large_committees_fit_the_limit_when_nobody_holds_every_tip() {
         });
     }
 }
+
+#[test]
+fn slow_answers_of_a_bare_quorum_do_not_delay_the_next_poll() {
+    let mut cluster = Cluster::start_loaded(5);
+    cluster.kill_validators(&cluster.list_last_leaders(2));
+    cluster.run_for(milliseconds(500));
+    let baseline = cluster.measure_latency(milliseconds(1_000));
+    let (slow, delay) = (cluster.get_leader(1), milliseconds(45));
+    let (leader, round_trip) = (
+        cluster.get_leader(0),
+        Some(delay + 2 * cluster.control_delay),
+    );
+    for (index, peer) in [(leader, slow), (slow, leader)] {
+        cluster.apply_input(index, Input::LinkMeasured { peer, round_trip });
+    }
+    cluster.filter = Box::new(move |sender, target, _| {
+        Some(delay * u32::from(sender == slow && target == leader))
+    });
+    cluster.active_lanes = vec![cluster.get_leader(2)];
+    cluster.run_for(milliseconds(500));
+    let latency = cluster.measure_latency(milliseconds(2_000));
+    // The leader learns of the certificate through the third validator, which takes one more hop.
+    let expected = baseline + delay + 2 * cluster.control_delay;
+    assert!(latency <= expected, "{latency:?} exceeds {expected:?}");
+}
