@@ -37,7 +37,8 @@ impl Load {
 impl World {
     pub fn schedule_next_batch(&mut self, host: HostIndex) {
         let mean_interval = self.scenario.batch_interval * self.scenario.validator_count as u32;
-        let time = self.now + self.random.draw_duration(2 * mean_interval);
+        let start = (self.scenario.outage_start).map_or(self.now, |time| time.max(self.now));
+        let time = start + self.random.draw_duration(2 * mean_interval);
         self.schedule_process_event(host, time, ProcessEvent::SealBatch);
     }
 

@@ -214,7 +214,7 @@ pub struct Scenario {
     pub fault_period: Duration,
     /// Ends the run at this time, without waiting for progress after the last fault.
     pub time_limit: Option<Duration>,
-    /// Ends the term at this time, and the run when a batch that is sealed later has committed.
+    /// Ends the term and starts the load at this time. The run ends when a batch has committed.
     pub outage_start: Option<Duration>,
     /// After `fault_period`, more than f validators are down for this long.
     pub quorum_outage: Option<Duration>,
