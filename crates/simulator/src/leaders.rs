@@ -135,12 +135,15 @@ impl LeaderArguments {
             .unzip();
         outages.sort_unstable();
         println!(
-            "{} outages with {} elections: mean {:.2?}, p99 {:.2?}, longest {:.2?}",
+            "{} outages with {} elections: mean {:.2?}, p99 {:.2?}, longest {:.2?}; {} over 5 s",
             outages.len(),
             term_counts.iter().sum::<usize>(),
             outages.iter().sum::<Duration>() / outages.len() as u32,
             outages[outages.len() * 99 / 100],
             outages[outages.len() - 1],
+            (outages.iter())
+                .filter(|outage| outage.as_secs() >= 5)
+                .count(),
         );
     }
 }

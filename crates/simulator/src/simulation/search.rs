@@ -66,7 +66,12 @@ impl DelaySearch {
             }
             let report = run_scenario(&scenario);
             let candidate = WorstDelay { scenario, report };
-            if candidate.get_score(self.objective) >= self.worst.get_score(self.objective) {
+            let (has_failed, mut min_delay) = self.worst.get_score(self.objective);
+            // A flood that is kept for a chance gain would multiply the cost of every later step.
+            if candidate.report.event_count > 2 * self.worst.report.event_count {
+                min_delay += min_delay / 10;
+            }
+            if candidate.get_score(self.objective) >= (has_failed, min_delay) {
                 self.worst = candidate;
             }
         }
@@ -123,8 +128,8 @@ impl DelaySearch {
     }
 }
 
-/// By then the first honest leader has usually been elected, and the hop allowance has settled.
-const OUTAGE_START: Duration = Duration::from_secs(4);
+/// By then every validator has finished its start-up.
+const OUTAGE_START: Duration = Duration::from_millis(2_500);
 const MAX_OUTAGE: Duration = Duration::from_secs(60);
 
 /// Returns for how long no payment commits after a term is ended without cause, and how many terms
