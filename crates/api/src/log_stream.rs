@@ -14,8 +14,8 @@ use tokio::{
 use tonic::Status;
 use vatrena_client::Scope;
 use vatrena_client::proto::{
-    BlockOutcomes, EndOfSettlements, LogContent, ReadLogRequest, ReadLogResponse, Settlement,
-    read_log_response::Item,
+    BlockOutcomes, EndOfSettlements, LogContent, MAX_STRIPE_COUNT, ReadLogRequest, ReadLogResponse,
+    Settlement, read_log_response::Item,
 };
 use vatrena_ledger::SettledBlock;
 use vatrena_storage::LogError;
@@ -30,7 +30,6 @@ use crate::{
 };
 
 const MAX_LOG_STREAMS: usize = 8_192;
-const MAX_STRIPE_COUNT: u32 = 16;
 /// At that limit, a stream that has sent nothing for this long yields to a new one.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A stalled stream is not polled, and so cannot end. Its connection is closed this long after its eviction.
@@ -149,7 +148,7 @@ impl Cursor {
     }
 
     fn add_header(&mut self, block: &FinalizedBlock, chunk: &mut Chunk) {
-        if self.request.stripe_index == 0 {
+        if self.request.stripe_index == 0 || self.request.with_headers {
             chunk.add_item(Item::Block(encode(block).into()));
         }
         self.next_header_height += 1;

@@ -18,6 +18,9 @@ pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 /// The value of [`CERTIFICATE_GROUP_KEY`].
 pub type CertificateGroupId = [u8; 16];
 
+/// The largest `stripe_count` of a [`ReadLogRequest`].
+pub const MAX_STRIPE_COUNT: u32 = 16;
+
 impl ReadLogRequest {
     /// Returns the index of the stripe that has the batch at `position` of the block at `height`.
     pub fn get_batch_stripe(&self, height: Height, position: usize) -> u32 {

@@ -1,9 +1,11 @@
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{FutureExt, future::join_all};
-use vatrena_client::{ClientOptions, LogContent, NodeError};
+use vatrena_client::{
+    Client, ClientOptions, LogContent, NodeError, ValidatorHealth, proto::ReadLogRequest,
+};
 use vatrena_types::{
-    Outcome, Transaction,
+    Batch, Outcome, Transaction,
     testing::{derive_key, parse_account},
 };
 
@@ -238,37 +240,94 @@ async fn log_reader_accepts_no_altered_header_batch_or_outcome() {
     }
 }
 
-#[tokio::test]
-async fn log_reader_stripes_large_blocks_over_several_connections() {
-    let mock = MockNetwork::start(3, &[]).await;
+const LARGE_BLOCK_BATCH_COUNT: u16 = 8;
+
+/// Starts 20 validators with a log of blocks that a reader takes in stripes from the second on.
+async fn start_with_large_blocks(behaviors: &[Behavior]) -> MockNetwork {
+    let mock = MockNetwork::start(20, behaviors).await;
     let sign_large_payment = |sequence| {
         let body = *mock.sign_payment(sequence).get_body();
-        Transaction::sign_body(body, &[7; 60_000], &derive_key(ACCOUNT_NAME)).unwrap()
+        Transaction::sign_body(body, &[7; 40_000], &derive_key(ACCOUNT_NAME)).unwrap()
     };
     for block_index in 0..BLOCK_COUNT {
         let fill_lane = |lane: u16| {
-            let first_sequence = 100 * block_index + 10 * u64::from(lane);
+            let sequence = 100 * block_index + 10 * u64::from(lane);
             (
                 lane,
-                (first_sequence..first_sequence + 4)
-                    .map(sign_large_payment)
-                    .collect(),
+                [sequence, sequence + 1].map(sign_large_payment).into(),
             )
         };
-        mock.ledger
-            .lock()
-            .append_block((0..3).map(fill_lane).collect());
+        let lanes = (0..LARGE_BLOCK_BATCH_COUNT).map(fill_lane).collect();
+        mock.ledger.lock().append_block(lanes);
     }
-    let client = mock.create_client();
+    mock
+}
+
+async fn assert_large_log(mock: &MockNetwork, client: &Client) {
     let mut reader = client.read_log(1, LogContent::Outcomes);
-    reader.read_block().await.unwrap();
-    // A cancelled read drops its stream, so that the next one certainly uses the new connections.
-    while reader.read_block().now_or_never().is_some() {}
-    while reader.get_next_height() <= BLOCK_COUNT {
-        assert_eq!(
-            reader.read_block().await.unwrap().outcomes,
-            [Outcome::Settled; 12]
-        );
+    for height in 1..=BLOCK_COUNT {
+        // A cancelled read loses nothing.
+        let block = match reader.read_block().now_or_never() {
+            Some(block) => block.unwrap(),
+            None => reader.read_block().await.unwrap(),
+        };
+        let expected = mock.ledger.lock().blocks[height as usize - 1].clone();
+        assert_eq!(block.header, expected.finalized.header);
+        assert_eq!(block.outcomes, expected.outcomes);
+        let list_ids = |batches: &[Batch]| batches.iter().map(Batch::get_id).collect::<Vec<_>>();
+        assert_eq!(list_ids(&block.batches), list_ids(&expected.batches));
     }
-    assert!(client.get_group().get_statistics().connection_count >= 9);
+}
+
+#[tokio::test]
+async fn log_reader_takes_each_stripe_of_large_blocks_from_another_validator() {
+    let mock = start_with_large_blocks(&[]).await;
+    assert_large_log(&mock, &mock.create_client()).await;
+    let requests = mock.pipeline.log_requests.lock();
+    let striped_requests = requests
+        .iter()
+        .filter(|(_, request)| request.stripe_count > 1);
+    let validators: BTreeSet<_> = striped_requests.map(|(index, _)| index).collect();
+    assert!(validators.len() >= 16, "{requests:?}");
+}
+
+#[tokio::test]
+async fn log_reader_demotes_only_the_validators_of_false_stripes() {
+    const BYZANTINE_COUNT: usize = 9;
+    let mock = start_with_large_blocks(&[Behavior::ForkBatches; BYZANTINE_COUNT]).await;
+    let client = mock.create_client();
+    assert_large_log(&mock, &client).await;
+    let health = client.get_group().get_validator_health();
+    let demoted: Vec<_> = (0..health.len())
+        .filter(|index| health[*index] != ValidatorHealth::Healthy)
+        .collect();
+    assert!(
+        demoted.len() > 1 && demoted.iter().all(|index| *index < BYZANTINE_COUNT),
+        "{demoted:?}"
+    );
+}
+
+#[tokio::test]
+async fn log_reader_replaces_lagging_stripes_that_never_stall() {
+    // Within every stall timeout, but the whole log would take such a validator over 3 s.
+    let slow = Behavior::Slow(Duration::from_millis(350));
+    let mock =
+        start_with_large_blocks(&[Behavior::Honest, slow, slow, slow, slow, slow, slow]).await;
+    assert_large_log(&mock, &mock.create_client()).await;
+    let requests = mock.pipeline.log_requests.lock();
+    let is_replacement = |(index, request): &(_, ReadLogRequest)| {
+        !(1..=6).contains(index)
+            && requests.iter().any(|(slow_index, slow_request)| {
+                (1..=6).contains(slow_index)
+                    && (slow_request.stripe_count, slow_request.stripe_index)
+                        == (request.stripe_count, request.stripe_index)
+            })
+    };
+    assert!(requests.iter().any(is_replacement), "{requests:?}");
+}
+
+#[tokio::test]
+async fn log_reader_passes_a_minority_of_stalled_stripes() {
+    let mock = start_with_large_blocks(&[Behavior::StallLog { last_height: 3 }; 9]).await;
+    assert_large_log(&mock, &mock.create_client()).await;
 }

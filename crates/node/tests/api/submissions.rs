@@ -155,6 +155,7 @@ async fn stripes_of_the_log_partition_its_batches() {
         content: LogContent::Outcomes.into(),
         stripe_count: STRIPE_COUNT,
         stripe_index: 0,
+        with_headers: false,
     };
     let (mut rpc_client, mut stripes) = (cluster.connect_directly(0).await, Vec::new());
     for stripe_index in 0..STRIPE_COUNT {

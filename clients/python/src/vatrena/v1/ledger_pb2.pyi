@@ -184,16 +184,18 @@ class GetHeadResponse(_message.Message):
     def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ...) -> None: ...
 
 class ReadLogRequest(_message.Message):
-    __slots__ = ("from_height", "content", "stripe_count", "stripe_index")
+    __slots__ = ("from_height", "content", "stripe_count", "stripe_index", "with_headers")
     FROM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     CONTENT_FIELD_NUMBER: _ClassVar[int]
     STRIPE_COUNT_FIELD_NUMBER: _ClassVar[int]
     STRIPE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    WITH_HEADERS_FIELD_NUMBER: _ClassVar[int]
     from_height: int
     content: LogContent
     stripe_count: int
     stripe_index: int
-    def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ..., stripe_count: _Optional[int] = ..., stripe_index: _Optional[int] = ...) -> None: ...
+    with_headers: bool
+    def __init__(self, from_height: _Optional[int] = ..., content: _Optional[_Union[LogContent, str]] = ..., stripe_count: _Optional[int] = ..., stripe_index: _Optional[int] = ..., with_headers: _Optional[bool] = ...) -> None: ...
 
 class ReadLogResponse(_message.Message):
     __slots__ = ("block", "batch", "outcomes", "settlement", "end_of_settlements")

@@ -33,7 +33,7 @@ pub struct MockBlock {
 }
 
 pub struct MockLedger {
-    network: TestNetwork,
+    pub network: TestNetwork,
     /// The block at height h has index h - 1.
     pub blocks: Vec<MockBlock>,
     /// How far the timestamps of new blocks are behind the wall clock.

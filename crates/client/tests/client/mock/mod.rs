@@ -67,6 +67,12 @@ pub enum Behavior {
     FlipBit {
         byte_index: usize,
     },
+    /// Replaces each batch of the log with a well-formed one that no block orders.
+    ForkBatches,
+    /// Sends the log only up to this height.
+    StallLog {
+        last_height: usize,
+    },
     CorruptLogItem {
         item_index: usize,
         byte_index: usize,

@@ -12,7 +12,10 @@ use tokio::{
     sync::oneshot,
     time::{Instant, interval, sleep},
 };
-use vatrena_client::{NodeIndex, proto::Commit};
+use vatrena_client::{
+    NodeIndex,
+    proto::{Commit, ReadLogRequest},
+};
 use vatrena_types::Transaction;
 
 use super::ledger::MockLedger;
@@ -36,6 +39,8 @@ pub struct Pipeline {
     /// The sequences of all transactions that any validator has received.
     pub received_sequences: Mutex<HashSet<u64>>,
     pub refused_read_count: AtomicUsize,
+    /// With the validator that received each.
+    pub log_requests: Mutex<Vec<(NodeIndex, ReadLogRequest)>>,
 }
 
 impl Pipeline {
@@ -47,6 +52,7 @@ impl Pipeline {
             capacity: Mutex::new((Duration::ZERO, Instant::now())),
             received_sequences: Mutex::default(),
             refused_read_count: AtomicUsize::new(0),
+            log_requests: Mutex::default(),
         }
     }
 

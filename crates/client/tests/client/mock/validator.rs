@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
 };
-use vatrena_types::{Transaction, encode};
+use vatrena_types::{Batch, Transaction, encode};
 
 use super::{
     Behavior,
@@ -294,7 +294,23 @@ impl Ledger for MockValidator {
             Behavior::ClaimAbsence => request.from_height as usize,
             _ => request.from_height as usize - 1,
         };
-        let blocks = self.ledger.lock().blocks[first_index..].to_vec();
+        let mut blocks = self.ledger.lock().blocks[first_index..].to_vec();
+        if let Behavior::StallLog { last_height } = behavior {
+            blocks.truncate(last_height.saturating_sub(first_index));
+        }
+        if behavior == Behavior::ForkBatches {
+            let signers = &self.ledger.lock().network.signers;
+            for batch in blocks.iter_mut().flat_map(|block| &mut block.batches) {
+                let header = batch.get_header();
+                *batch = Batch::seal_transactions(
+                    &signers[usize::from(batch.get_id().lane)],
+                    batch.get_id().height,
+                    header.get_parent_id().digest,
+                    batch.get_transactions()[1..].to_vec(),
+                );
+            }
+        }
+        (self.pipeline.log_requests.lock()).push((self.index, request));
         let mut items = Vec::new();
         for run in blocks.chunks(2) {
             for (index, block) in run.iter().enumerate() {
@@ -322,7 +338,11 @@ impl Ledger for MockValidator {
                 );
             }
         }
-        items.retain(|item| request.stripe_index == 0 || matches!(item, Item::Batch(_)));
+        items.retain(|item| match item {
+            _ if request.stripe_index == 0 => true,
+            Item::Block(_) => request.with_headers,
+            item => matches!(item, Item::Batch(_)),
+        });
         if let Behavior::CorruptLogItem {
             item_index,
             byte_index,
