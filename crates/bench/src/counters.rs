@@ -19,6 +19,10 @@ impl Counters {
         }
     }
 
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
     pub fn merge_from(&mut self, other: &Self) {
         for (name, &count) in &other.0 {
             self.add_count(name, count);

@@ -207,6 +207,15 @@ impl Client {
         )
     }
 
+    /// Like [`Self::select_connection`], among the group's connections for reads.
+    pub(crate) fn select_read_connection(&self, now: Instant) -> Option<Arc<Connection>> {
+        let (group, mut routing) = (self.get_group(), self.0.routing.lock());
+        let time = group.context.get_time(now);
+        let validator_index =
+            (group.context.policy.lock()).choose_route(&mut routing.route, time)?;
+        Some(group.get_read_connection(validator_index, now))
+    }
+
     /// Makes the next [`Self::select_connection`] replace an own connection that is of no use.
     pub(crate) fn migrate_immediately(&self, now: Instant) {
         self.0.routing.lock().migrate_at = Some(now);

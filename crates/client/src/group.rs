@@ -19,12 +19,16 @@ use crate::{
 /// connection attempts to a validator that is down.
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Clients that share verified certificates, knowledge of the validators' health, and one spare
-/// connection per validator for hedges and failover. Cloning is cheap.
+type ConnectionSlot = Mutex<Option<Arc<Connection>>>;
+
+/// Clients that share verified certificates, knowledge of the validators' health, and two connections
+/// per validator: one for reads, and one for hedges and failover. Cloning is cheap.
 #[derive(Clone)]
 pub struct ClientGroup {
     pub(crate) context: Arc<GroupContext>,
-    shared_connections: Arc<[Mutex<Option<Arc<Connection>>>]>,
+    shared_connections: Arc<[ConnectionSlot]>,
+    /// All reads of the group share these, so that they share packets and no receipt waits behind them.
+    read_connections: Arc<[ConnectionSlot]>,
     /// Set if the group's nodes are not the committee. The fault limit says nothing about them, so
     /// only this group is believed without a proof.
     pub(crate) committee_group: Option<Box<ClientGroup>>,
@@ -34,7 +38,7 @@ pub struct ClientGroup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct GroupStatistics {
     pub connection_count: u64,
-    /// Submissions and reads of displaced clients that began on a shared connection.
+    /// Submissions of displaced clients that began on a shared connection.
     pub shared_first_attempt_count: u64,
     /// Copies sent because a commit was overdue.
     pub hedge_count: u64,
@@ -93,6 +97,7 @@ impl ClientGroup {
         Self {
             context: Arc::new(GroupContext::new(genesis, endpoints.collect())),
             shared_connections: (0..node_count).map(|_| Mutex::new(None)).collect(),
+            read_connections: (0..node_count).map(|_| Mutex::new(None)).collect(),
             committee_group: None,
         }
     }
@@ -179,7 +184,24 @@ impl ClientGroup {
         validator_index: NodeIndex,
         now: Instant,
     ) -> Arc<Connection> {
-        let mut slot = self.shared_connections[usize::from(validator_index)].lock();
+        self.open_slot(&self.shared_connections, validator_index, now)
+    }
+
+    pub(crate) fn get_read_connection(
+        &self,
+        validator_index: NodeIndex,
+        now: Instant,
+    ) -> Arc<Connection> {
+        self.open_slot(&self.read_connections, validator_index, now)
+    }
+
+    fn open_slot(
+        &self,
+        slots: &[ConnectionSlot],
+        validator_index: NodeIndex,
+        now: Instant,
+    ) -> Arc<Connection> {
+        let mut slot = slots[usize::from(validator_index)].lock();
         slot.take_if(|connection| {
             now >= connection.opened_at + MIN_RECONNECT_INTERVAL && connection.has_failed()
         });

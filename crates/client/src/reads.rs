@@ -43,6 +43,8 @@ pub(crate) enum Answer<T> {
 pub(crate) enum Purpose<'a> {
     /// A read that the application asked for.
     Query,
+    /// Only establishes the client's own connection.
+    Connect,
     /// The lookup of a submitted transaction, which does not wait behind queries.
     Submission {
         transaction: &'a Transaction,
@@ -106,7 +108,7 @@ impl Client {
         // The first connection may reveal that the validator is down or slow; the second avoids it.
         for _ in 0..2 {
             self.migrate_immediately(Instant::now());
-            self.read_hedged(STATE_HEDGE_DELAY, Purpose::Query, |_, _| async {
+            self.read_hedged(STATE_HEDGE_DELAY, Purpose::Connect, |_, _| async {
                 Ok(Answer::Proven(()))
             })
             .await?;
@@ -232,7 +234,7 @@ impl Client {
         purpose: Purpose<'_>,
     ) -> Result<Answer<Settled>, ReadError> {
         let submitted = match purpose {
-            Purpose::Query => None,
+            Purpose::Query | Purpose::Connect => None,
             Purpose::Submission { transaction, .. } => Some(transaction),
         };
         // Only the payer's signature lets such a credential learn an absence.
@@ -376,11 +378,13 @@ impl Client {
             last_error,
         };
         let (_permit, avoided_validator) = match purpose {
-            Purpose::Query => match timeout_at(deadline, limiter.admit_read()).await {
-                Ok(Ok(permit)) => (Some(permit), None),
-                Ok(Err(error)) => return Err(create_error((last_error.0, error))),
-                Err(_) => return Err(create_error(last_error)),
-            },
+            Purpose::Query | Purpose::Connect => {
+                match timeout_at(deadline, limiter.admit_read()).await {
+                    Ok(Ok(permit)) => (Some(permit), None),
+                    Ok(Err(error)) => return Err(create_error((last_error.0, error))),
+                    Err(_) => return Err(create_error(last_error)),
+                }
+            }
             Purpose::Submission { late_validator, .. } => (None, late_validator),
         };
         let ask_validator = &ask_validator;
@@ -397,7 +401,10 @@ impl Client {
         // A late settlement is looked up at a validator whose execution is known to be current.
         match avoided_validator
             .is_none()
-            .then(|| self.select_connection(started_at))
+            .then(|| match purpose {
+                Purpose::Query => self.select_read_connection(started_at),
+                _ => self.select_connection(started_at),
+            })
             .flatten()
         {
             Some(connection) => {
@@ -437,7 +444,10 @@ impl Client {
                 };
                 call_count += 1;
                 asked.insert(ValidatorIndex(index));
-                calls.push(start_call(group.get_shared_connection(index, now)));
+                calls.push(start_call(match purpose {
+                    Purpose::Query => group.get_read_connection(index, now),
+                    _ => group.get_shared_connection(index, now),
+                }));
             }
             tokio::select! {
                 Some((validator_index, result)) = calls.next() => match result {

@@ -338,7 +338,8 @@ impl Host {
             .cpu_ticks
             .map(|ticks| ticks.into_inner().unwrap_or_default());
         Ok(HostResult {
-            cpu_shares: end_ticks.compute_shares_since(&start_ticks),
+            cpu_shares: end_ticks
+                .compute_shares_since(&start_ticks, state.plan.workload.get_duration()),
             logs: logs::inspect_logs(state, self.share.validators, genesis, scanners),
             plan: state.plan.clone(),
             name: self.share.name,

@@ -7,8 +7,8 @@ use futures_util::{StreamExt, stream};
 use rand::RngExt;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
-use vatrena_client::LogContent;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use vatrena_client::{LogContent, NodeError, ReadError};
 
 use super::LoadContext;
 use super::clients::{KnownOutcome, READ_TIMEOUT, TrackedClient, create_client};
@@ -50,42 +50,41 @@ pub fn run_lookups(context: &Arc<LoadContext>, runtime: &Runtime) {
             let read = async {
                 match &known {
                     Some(known) => look_up_payment(&context, tracked, known).await,
-                    None => read_balance(&context, tracked, account).await.is_some(),
+                    None => read_balance(&context, tracked, account).await.map(drop),
                 }
             };
-            let is_answered = timeout(READ_TIMEOUT, read).await.unwrap_or(false);
+            let result = timeout(READ_TIMEOUT, read).await;
             let latency = context.clock.get_elapsed(time.as_secs_f64());
             let statistics = &mut context.records.lock().statistics;
             statistics.lookup_scheduling_lag.record_latency(lag);
-            let histogram = match known {
+            let counter_name = match &result {
+                Ok(Ok(())) => "lookups_answered",
+                Ok(Err(error)) if matches!(error.last_error, NodeError::TooManyReads { .. }) => {
+                    "lookups_refused"
+                }
+                _ => "lookup_timeouts",
+            };
+            statistics.counters.add_count(counter_name, 1);
+            let latencies = match known {
                 Some(_) => &mut statistics.payment_lookup,
                 None => &mut statistics.balance_lookup,
             };
-            if is_answered {
-                histogram.record_latency(latency);
-            } else {
-                histogram.record_infinite();
-                statistics.counters.add_count("lookup_timeouts", 1);
-            }
+            let is_answered = matches!(result, Ok(Ok(())));
+            latencies.record_read(time, is_answered.then_some(latency));
         };
         (time, task)
     });
     dispatch_tasks(&context.clock, runtime, tasks);
 }
 
-/// Looks up a payment whose receipt the client holds, and returns whether there was an answer.
+/// Looks up a payment whose receipt the client holds.
 async fn look_up_payment(
     context: &LoadContext,
     tracked: &TrackedClient,
     known: &KnownOutcome,
-) -> bool {
-    let Ok(answer) = tracked
-        .client
-        .get_settlement_by_claim(known.claim.clone())
-        .await
-    else {
-        return false;
-    };
+) -> Result<(), ReadError> {
+    let claim = known.claim.clone();
+    let answer = tracked.client.get_settlement_by_claim(claim).await?;
     let actual = answer.map(|settled| (settled.get_height(), settled.get_outcome()));
     if actual != Some((known.height, known.outcome)) {
         let message = format!(
@@ -94,36 +93,35 @@ async fn look_up_payment(
         );
         context.records.lock().history.add_violation("P3", message);
     }
-    true
+    Ok(())
 }
 
 async fn read_balance(
     context: &LoadContext,
     tracked: &TrackedClient,
     account: u32,
-) -> Option<BalanceRead> {
+) -> Result<Option<BalanceRead>, ReadError> {
     let seen_height = tracked.get_seen_height();
     let answer = tracked
         .client
         .get_account(format_account_id(account))
-        .await
-        .ok()?;
+        .await?;
     let history = &mut context.records.lock().history;
     let Some(proof) = answer else {
         history.add_violation(
             "P3",
             format!("genesis account {account} was reported as absent"),
         );
-        return None;
+        return Ok(None);
     };
     let height = proof.certificate.statement.height;
     history.record_read(tracked.index, seen_height, u64::from(height));
     tracked.raise_seen_height(u64::from(height));
-    Some(BalanceRead {
+    Ok(Some(BalanceRead {
         account,
         height: u64::from(height),
         balance: proof.account.balance,
-    })
+    }))
 }
 
 /// Reads the tracked accounts at a state that includes every payment of this process.
@@ -136,7 +134,7 @@ pub async fn read_final_balances(context: &LoadContext) {
         return;
     };
     let read_account = |account| async move {
-        if let Some(read) = read_balance(context, tracked, account).await {
+        if let Ok(Some(read)) = read_balance(context, tracked, account).await {
             context.records.lock().history.record_balance(read);
         }
     };
@@ -153,17 +151,11 @@ pub async fn read_final_balances(context: &LoadContext) {
 pub async fn run_log_readers(context: Arc<LoadContext>) {
     sleep(context.clock.get_remaining(0.0)).await;
     let indexes = context.plan.list_log_readers(context.process);
-    let mut readers: JoinSet<_> = indexes
+    let readers: JoinSet<_> = indexes
         .into_iter()
         .map(|index| follow_log(context.clone(), index))
         .collect();
-    sleep(
-        context
-            .clock
-            .get_remaining(context.run_duration.as_secs_f64()),
-    )
-    .await;
-    readers.shutdown().await;
+    readers.join_all().await;
 }
 
 async fn follow_log(context: Arc<LoadContext>, index: usize) {
@@ -174,12 +166,17 @@ async fn follow_log(context: Arc<LoadContext>, index: usize) {
     let mut reader = client.read_log(1, LogContent::Transactions);
     let mut monitor = ReadMonitor::default();
     let mut switched_at = Instant::now();
-    loop {
+    let end_s = context.run_duration.as_secs_f64();
+    let deadline = Instant::now() + context.clock.get_remaining(end_s);
+    let mut read_until_s = 0.0;
+    while Instant::now() < deadline {
         if switched_at.elapsed() >= VALIDATOR_SWITCH_INTERVAL {
             reader.switch_validator();
             switched_at = Instant::now();
         }
-        let block = reader.read_block().await;
+        let Ok(block) = timeout_at(deadline, reader.read_block()).await else {
+            break;
+        };
         let mut records = context.records.lock();
         let Ok(block) = block else {
             records
@@ -194,13 +191,25 @@ async fn follow_log(context: Arc<LoadContext>, index: usize) {
         records
             .history
             .record_log_block(&mut monitor, u64::from(header.height), hash, parent);
-        records.statistics.counters.add_count("log_blocks_read", 1);
-        let block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
-        if block_time_s >= 0.0 {
-            records
-                .statistics
-                .log_read_lag
-                .record_latency(context.clock.get_elapsed(block_time_s));
+        let statistics = &mut records.statistics;
+        statistics.counters.add_count("log_blocks_read", 1);
+        let batch_sizes = block.batches.iter().map(|batch| batch.get_bytes().len());
+        (statistics.counters).add_count("log_bytes_read", batch_sizes.sum::<usize>() as u64);
+        read_until_s = context.clock.convert_timestamp(header.timestamp_ms);
+        if let Ok(block_time) = Duration::try_from_secs_f64(read_until_s) {
+            let lag = context.clock.get_elapsed(read_until_s);
+            statistics.log_read_lag.record_read(block_time, Some(lag));
         }
     }
+    // The blocks that the reader has not reached count with their lag so far. Otherwise a reader that
+    // falls behind would report only its early blocks.
+    let statistics = &mut context.records.lock().statistics;
+    let block_interval = Duration::from_millis(context.genesis.parameters.block_interval_ms);
+    let mut block_time = Duration::from_secs_f64(f64::max(read_until_s, 0.0)) + block_interval;
+    while let Some(lag) = context.run_duration.checked_sub(block_time) {
+        statistics.log_read_lag.record_read(block_time, Some(lag));
+        block_time += block_interval;
+    }
+    let connection_count = client.get_group().get_statistics().connection_count;
+    (statistics.counters).add_count("log_connections", connection_count);
 }

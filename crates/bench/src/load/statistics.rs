@@ -8,7 +8,7 @@ use super::tail::{PaymentTrace, TailTraces};
 use crate::counters::Counters;
 use crate::histogram::LatencyHistogram;
 
-/// Payments scheduled earlier are excluded from the steady-state figures.
+/// Payments and reads scheduled earlier are excluded from the steady-state figures.
 pub const WARM_UP: Duration = Duration::from_secs(5);
 
 /// A commit counts toward the throughput only if it arrives within this time of the last phase's
@@ -39,6 +39,31 @@ impl PaymentLatencies {
     }
 }
 
+/// The latencies of one kind of read.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct ReadLatencies {
+    pub total: LatencyHistogram,
+    pub steady: LatencyHistogram,
+}
+
+impl ReadLatencies {
+    /// Records a read that was due at `time`. Without a `latency`, it is infinitely slow.
+    pub fn record_read(&mut self, time: Duration, latency: Option<Duration>) {
+        let steady = (time >= WARM_UP).then_some(&mut self.steady);
+        for histogram in steady.into_iter().chain([&mut self.total]) {
+            match latency {
+                Some(latency) => histogram.record_latency(latency),
+                None => histogram.record_infinite(),
+            }
+        }
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.total.merge_from(&other.total);
+        self.steady.merge_from(&other.steady);
+    }
+}
+
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct LoadStatistics {
     pub total: PaymentLatencies,
@@ -53,10 +78,10 @@ pub struct LoadStatistics {
     pub steady_tail: TailTraces,
     /// From a block's timestamp to the verification of a commit receipt in it.
     pub block_to_receipt: LatencyHistogram,
-    pub payment_lookup: LatencyHistogram,
-    pub balance_lookup: LatencyHistogram,
+    pub payment_lookup: ReadLatencies,
+    pub balance_lookup: ReadLatencies,
     /// From a block's timestamp to its verification by a log reader.
-    pub log_read_lag: LatencyHistogram,
+    pub log_read_lag: ReadLatencies,
     /// Commits that count toward the throughput.
     pub timely_commit_count: u64,
     pub counters: Counters,

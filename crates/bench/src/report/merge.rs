@@ -361,13 +361,16 @@ fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
             &statistics.total.commit,
         ) || is_lag_substantial(
             &statistics.lookup_scheduling_lag,
-            &statistics.balance_lookup,
+            &statistics.payment_lookup.total,
         ),
         lookup_scheduling_lag_ms: statistics.lookup_scheduling_lag.get_percentiles(),
         scheduling_lag_ms: statistics.scheduling_lag.get_percentiles(),
-        payment_lookup_ms: statistics.payment_lookup.get_percentiles(),
-        balance_lookup_ms: statistics.balance_lookup.get_percentiles(),
-        log_read_lag_ms: statistics.log_read_lag.get_percentiles(),
+        payment_lookup_ms: statistics.payment_lookup.total.get_percentiles(),
+        steady_payment_lookup_ms: statistics.payment_lookup.steady.get_percentiles(),
+        balance_lookup_ms: statistics.balance_lookup.total.get_percentiles(),
+        steady_balance_lookup_ms: statistics.balance_lookup.steady.get_percentiles(),
+        log_read_lag_ms: statistics.log_read_lag.total.get_percentiles(),
+        steady_log_read_lag_ms: statistics.log_read_lag.steady.get_percentiles(),
         counters: statistics.counters.clone(),
     }
 }

@@ -131,8 +131,11 @@ pub struct LoadReport {
     pub scheduling_lag_ms: Percentiles,
     pub lookup_scheduling_lag_ms: Percentiles,
     pub payment_lookup_ms: Percentiles,
+    pub steady_payment_lookup_ms: Percentiles,
     pub balance_lookup_ms: Percentiles,
+    pub steady_balance_lookup_ms: Percentiles,
     pub log_read_lag_ms: Percentiles,
+    pub steady_log_read_lag_ms: Percentiles,
     pub counters: Counters,
 }
 

@@ -210,13 +210,49 @@ impl Display for Report {
             )?;
         }
         write_row("hosts", self.format_hosts())?;
+        let segment_rates =
+            (self.hosts.iter()).map(|(name, shares)| (name, shares.tcp_segments_per_second));
+        write_row(
+            "segments/s",
+            format!(
+                "{:.0} sent by all hosts, {}",
+                segment_rates.clone().map(|(_, rate)| rate).sum::<f64>(),
+                format_highest(segment_rates, 0)
+            ),
+        )?;
         write_row("clients", load.counters.to_string())?;
+        let compute_rate =
+            |name| load.counters.get_count(name) as f64 / workload.get_duration().as_secs_f64();
+        let format_latencies = |total, steady| format!("{total}; steady {steady}");
         if workload.traffic.lookups_per_second > 0.0 {
-            write_row("lookups", load.payment_lookup_ms.to_string())?;
-            write_row("balances", load.balance_lookup_ms.to_string())?;
+            write_row(
+                "reads",
+                format!(
+                    "{:.0}/s answered, {:.0}/s refused at once, {:.0}/s timed out",
+                    compute_rate("lookups_answered"),
+                    compute_rate("lookups_refused"),
+                    compute_rate("lookup_timeouts")
+                ),
+            )?;
+            write_row(
+                "lookups",
+                format_latencies(load.payment_lookup_ms, load.steady_payment_lookup_ms),
+            )?;
+            write_row(
+                "balances",
+                format_latencies(load.balance_lookup_ms, load.steady_balance_lookup_ms),
+            )?;
         }
-        if workload.traffic.log_readers > 0 {
-            write_row("log lag", load.log_read_lag_ms.to_string())?;
+        if let reader_count @ 1.. = workload.traffic.log_readers {
+            let rate_mb_s = compute_rate("log_bytes_read") / 1e6 / reader_count as f64;
+            write_row(
+                "log readers",
+                format!("{reader_count}, each {rate_mb_s:.1} MB/s"),
+            )?;
+            write_row(
+                "log lag",
+                format_latencies(load.log_read_lag_ms, load.steady_log_read_lag_ms),
+            )?;
         }
         if let Some(text) = self.format_catch_up() {
             write_row("catch-up", text)?;

@@ -107,21 +107,24 @@ impl UsageMeter {
     }
 }
 
-/// Shares of a host's CPU time during the phases.
+/// Shares of a host's CPU time, and its traffic, during the phases.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct CpuShares {
     /// Used by any process or by the kernel.
     pub busy_percent: f64,
     /// Withheld by the hypervisor.
     pub steal_percent: f64,
+    /// Sent by any process, acknowledgements included.
+    pub tcp_segments_per_second: f64,
 }
 
-/// The host's CPU time since it started.
+/// The host's CPU time and TCP segments since it started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuTicks {
     busy: u64,
     steal: u64,
     idle: u64,
+    segment_count: u64,
 }
 
 impl CpuTicks {
@@ -137,11 +140,12 @@ impl CpuTicks {
                     + total.softirq.unwrap_or(0),
                 steal: total.steal.unwrap_or(0),
                 idle: total.idle + total.iowait.unwrap_or(0),
+                segment_count: procfs::net::snmp().map_or(0, |snmp| snmp.tcp_out_segs),
             },
         )
     }
 
-    pub fn compute_shares_since(&self, earlier: &Self) -> CpuShares {
+    pub fn compute_shares_since(&self, earlier: &Self, duration: Duration) -> CpuShares {
         let [busy, steal, idle] = [
             (self.busy, earlier.busy),
             (self.steal, earlier.steal),
@@ -153,6 +157,10 @@ impl CpuTicks {
         CpuShares {
             busy_percent: convert_to_percent(busy),
             steal_percent: convert_to_percent(steal),
+            tcp_segments_per_second: (self.segment_count.saturating_sub(earlier.segment_count)
+                as f64
+                / duration.as_secs_f64())
+            .round(),
         }
     }
 }
