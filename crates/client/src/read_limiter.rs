@@ -15,7 +15,7 @@ use crate::NodeError;
 /// A group, and a node for each credential, refuses new reads while one has been queued this long. A
 /// longer queue would start each read just before its timeout, and complete none.
 pub const MAX_READ_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// Reads in flight. A balance may wait half a second for a state that includes the client's payment.
+/// Reads in flight. A balance waits for a checkpoint that includes the client's payment.
 const MAX_CONCURRENT_READS: usize = 4_096;
 /// Reads that start during one pass of the runtime over its ready tasks.
 const MAX_STARTS_PER_PASS: usize = 8;

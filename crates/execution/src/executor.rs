@@ -13,7 +13,7 @@ use vatrena_types::{Batch, BlockHeader};
 
 use super::{ExecutionContext, Shared, reader::Chunk, receive_item, state::StateInput};
 
-/// The memory of the executed blocks that wait for their certificates: about four checkpoints at 150,000 transactions a second.
+/// The memory of the executed blocks that wait for their certificates: one to two seconds at 150,000 transactions a second.
 const MAX_BACKLOG_BYTES: usize = 96 << 20;
 /// A changed account, and an estimate of the tree nodes that change with it.
 const BYTES_PER_CHANGE: usize = size_of::<AccountState>() + 256;
@@ -66,7 +66,7 @@ pub fn start_thread(
         shared: shared.clone(),
         certifier,
         state_hasher,
-        schedule: CheckpointSchedule::start_after(checkpoint_timestamp_ms),
+        schedule: CheckpointSchedule::start_after(&context.genesis, checkpoint_timestamp_ms),
         total_transaction_count: 0,
         batches: Vec::new(),
         index_entries: Vec::new(),

@@ -1,9 +1,12 @@
 //! The choice of checkpoints: the blocks after which validators hash and sign the state.
 
-use vatrena_types::BlockFields;
+use vatrena_types::{BlockFields, Genesis};
 
-/// The first block whose timestamp enters a new window of this length is a checkpoint.
-const CHECKPOINT_WINDOW_MS: u64 = 500;
+/// The first block whose timestamp enters a new window of this length is a checkpoint. A client that
+/// has seen a block waits for the next checkpoint to read a balance; see `journal/reads.md`.
+const WINDOW_MS: u64 = 150;
+/// The same before genesis version 4. The stored certificates of such a network are for these blocks.
+const LEGACY_WINDOW_MS: u64 = 500;
 
 /// A block is also a checkpoint if it brings the transactions since the last checkpoint to between one
 /// and this many. On a quiet network, a balance then reflects a payment as soon as it has settled.
@@ -12,14 +15,20 @@ const MAX_EAGER_TRANSACTIONS: u64 = 4;
 /// A function of the log alone, so all validators sign the same heights.
 #[derive(Debug, Clone)]
 pub struct CheckpointSchedule {
+    window_ms: u64,
     checkpoint_timestamp_ms: u64,
     transaction_count: u64,
 }
 
 impl CheckpointSchedule {
     /// Starts after the checkpoint whose block has `timestamp_ms`; 0 for the genesis block.
-    pub fn start_after(timestamp_ms: u64) -> Self {
+    pub fn start_after(genesis: &Genesis, timestamp_ms: u64) -> Self {
         Self {
+            window_ms: if genesis.version < 4 {
+                LEGACY_WINDOW_MS
+            } else {
+                WINDOW_MS
+            },
             checkpoint_timestamp_ms: timestamp_ms,
             transaction_count: 0,
         }
@@ -29,10 +38,9 @@ impl CheckpointSchedule {
     pub fn record_block(&mut self, block: &BlockFields, transaction_count: u64) -> bool {
         self.transaction_count += transaction_count;
         let is_checkpoint = (1..=MAX_EAGER_TRANSACTIONS).contains(&self.transaction_count)
-            || block.timestamp_ms / CHECKPOINT_WINDOW_MS
-                > self.checkpoint_timestamp_ms / CHECKPOINT_WINDOW_MS;
+            || block.timestamp_ms / self.window_ms > self.checkpoint_timestamp_ms / self.window_ms;
         if is_checkpoint {
-            *self = Self::start_after(block.timestamp_ms);
+            (self.checkpoint_timestamp_ms, self.transaction_count) = (block.timestamp_ms, 0);
         }
         is_checkpoint
     }

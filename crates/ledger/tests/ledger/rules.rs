@@ -289,23 +289,29 @@ fn retired_sequence_moves_nothing() {
 
 #[test]
 fn checkpoint_follows_a_new_window_or_a_few_transactions() {
-    let genesis_block = BlockHeader::create_genesis(&TestNetwork::new(1).committee);
-    let mut schedule = CheckpointSchedule::start_after(0);
+    let mut network = TestNetwork::new(1);
+    let genesis_block = BlockHeader::create_genesis(&network.committee);
+    let mut schedules = [3, 4].map(|version| {
+        network.genesis.version = version;
+        CheckpointSchedule::start_after(&network.genesis, 0)
+    });
     for (timestamp_ms, transaction_count, expected) in [
-        (600, 0, true),
-        (625, 0, false),
-        (650, 1, true),
-        (675, 100, false),
-        (999, 1, false),
-        (1000, 100, true),
-        (3000, 0, true),
+        (600, 0, [true, true]),
+        (625, 0, [false, false]),
+        (650, 1, [true, true]),
+        (675, 100, [false, false]),
+        (749, 100, [false, false]),
+        (750, 100, [false, true]),
+        (999, 1, [false, true]),
+        (1000, 100, [true, false]),
+        (3000, 0, [true, true]),
     ] {
         let block = BlockFields {
             timestamp_ms,
             ..BlockFields::clone(&genesis_block)
         };
         assert_eq!(
-            schedule.record_block(&block, transaction_count),
+            (schedules.each_mut()).map(|schedule| schedule.record_block(&block, transaction_count)),
             expected,
             "timestamp {timestamp_ms}"
         );
