@@ -125,7 +125,8 @@ def test_unproven_answers_end_the_call_after_two_of_three_validators(
         (ledger_pb2.SubmitResponse(refusal=refusal), QuotaExceededError),
         (ledger_pb2.SubmitResponse(non_final_outcome=Outcome.ID_USED), IdUsedError),
     ]:
-        open_stream = Mock(side_effect=lambda *_, answer=response: nullcontext(iter([answer])))
+        batch = ledger_pb2.SubmitBatchesResponse(responses=[response])
+        open_stream = Mock(side_effect=lambda *_, answer=batch: nullcontext(iter([answer])))
         monkeypatch.setattr(Connection, "open_stream", open_stream)
         with Client(devnet / "genesis.toml") as client, pytest.raises(error_type):
             send_payment(client, devnet, details=PaymentDetails(0, reference="A"))

@@ -31,6 +31,7 @@ use crate::{
     fair_pool::{Holder, Lease},
     service::LedgerService,
     standard_services::{is_health_call, is_standard_call},
+    write_buffer::run_connection,
 };
 
 /// How long a connection may stay without a valid credential.
@@ -51,8 +52,9 @@ const MAX_HEADER_BYTES: u32 = 4 << 10;
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 pub(crate) const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
-const METHODS: [&str; 7] = [
+const METHODS: [&str; 8] = [
     "Submit",
+    "SubmitBatches",
     "GetCertificate",
     "GetSettlement",
     "GetAccount",
@@ -192,7 +194,7 @@ async fn serve_calls(
     let routes = api.standard_services.routes.clone();
     let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
         let method = find_method(&request);
-        let limit_bytes = if matches!(method, "Submit" | "GetSettlement") {
+        let limit_bytes = if matches!(method, "Submit" | "SubmitBatches" | "GetSettlement") {
             MAX_SUBMIT_REQUEST_BYTES
         } else {
             MAX_READ_REQUEST_BYTES
@@ -225,7 +227,7 @@ async fn serve_calls(
         .buffer_budget
         .register_connection(connection.principal.member.index);
     let call_service = |request| buffers.call_service(&service, request);
-    let mut calls = pin!(
+    let mut calls = pin!(run_connection(stream, |stream| {
         http2::Builder::new(TokioExecutor::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -236,7 +238,7 @@ async fn serve_calls(
             .max_header_list_size(MAX_HEADER_BYTES)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), service_fn(call_service))
-    );
+    }));
     // In a task of its own, so that the connection's many wake-ups do not poll these futures.
     let mut closure = tokio::spawn({
         let (connection, buffers) = (connection.clone(), buffers.clone());
@@ -256,7 +258,7 @@ async fn serve_calls(
     tokio::select! {
         result = &mut calls => {
             closure.abort();
-            Ok(result.map(|()| None)?)
+            Ok(result?.map(|()| None)?)
         }
         cause = &mut closure => Ok(Some(cause?)),
     }

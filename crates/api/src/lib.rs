@@ -34,8 +34,10 @@ mod service;
 mod session;
 mod settlements;
 mod standard_services;
+mod submit_batches;
 mod submit_stream;
 mod tls;
+mod write_buffer;
 
 use std::{sync::Arc, time::Duration};
 

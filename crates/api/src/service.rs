@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, stream::BoxStream};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{self, ledger_server::Ledger};
@@ -14,7 +14,8 @@ use crate::{
     log_stream,
     reads::{Read, read_certificate},
     session::{CertificateGroup, Session},
-    submit_stream::SubmitStream,
+    submit_batches::{join_responses, split_requests},
+    submit_stream::{SubmitRequests, SubmitStream},
 };
 
 /// Per connection, since each stream has buffers of its own.
@@ -50,6 +51,32 @@ impl LedgerService {
         result.map(Response::new)
     }
 
+    fn open_submit_stream(&self, request: Request<SubmitRequests>) -> Result<SubmitStream, Status> {
+        let permit = self
+            .submit_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| {
+                Status::resource_exhausted(format!(
+                    "the connection already has {MAX_SUBMIT_STREAMS} Submit streams"
+                ))
+            })?;
+        let session = Session::new(
+            self.connection.shard_index,
+            self.connection.principal.clone(),
+            self.join_certificate_group(&request)?,
+            self.api.admission.totals.clone(),
+        );
+        let (api, connection) = (self.api.clone(), self.connection.clone());
+        Ok(SubmitStream::new(
+            api,
+            connection,
+            session,
+            request.into_inner(),
+            permit,
+        ))
+    }
+
     fn join_certificate_group<T>(
         &self,
         request: &Request<T>,
@@ -70,30 +97,23 @@ impl LedgerService {
 #[tonic::async_trait]
 impl Ledger for LedgerService {
     type SubmitStream = SubmitStream;
+    type SubmitBatchesStream = BoxStream<'static, Result<proto::SubmitBatchesResponse, Status>>;
     type ReadLogStream = BoxStream<'static, Result<proto::ReadLogResponse, Status>>;
 
     async fn submit(
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Result<Response<SubmitStream>, Status> {
-        let permit = self
-            .submit_permits
-            .clone()
-            .try_acquire_owned()
-            .map_err(|_| {
-                Status::resource_exhausted(format!(
-                    "the connection already has {MAX_SUBMIT_STREAMS} Submit streams"
-                ))
-            })?;
-        let session = Session::new(
-            self.connection.shard_index,
-            self.connection.principal.clone(),
-            self.join_certificate_group(&request)?,
-            self.api.admission.totals.clone(),
-        );
-        let (api, connection) = (self.api.clone(), self.connection.clone());
-        let stream = SubmitStream::new(api, connection, session, request.into_inner(), permit);
-        Ok(Response::new(stream))
+        let stream = self.open_submit_stream(request.map(StreamExt::boxed));
+        stream.map(Response::new)
+    }
+
+    async fn submit_batches(
+        &self,
+        request: Request<Streaming<proto::SubmitBatchesRequest>>,
+    ) -> Result<Response<Self::SubmitBatchesStream>, Status> {
+        let stream = self.open_submit_stream(request.map(split_requests))?;
+        Ok(Response::new(join_responses(stream)))
     }
 
     async fn get_certificate(

@@ -9,9 +9,9 @@ use std::{
     task::{Context, Poll},
 };
 
-use futures_util::{FutureExt, Stream, StreamExt, future::BoxFuture};
+use futures_util::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::OwnedSemaphorePermit;
-use tonic::{Status, Streaming};
+use tonic::Status;
 use vatrena_client::Scope;
 use vatrena_client::proto::{
     Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
@@ -28,12 +28,14 @@ use crate::{
 /// The expected delay is sent again when it has halved or doubled, and changed by at least this.
 const MIN_DELAY_CHANGE_MS: u32 = 100;
 
+pub(crate) type SubmitRequests = BoxStream<'static, Result<SubmitRequest, Status>>;
+
 pub(crate) struct SubmitStream {
     api: Arc<ApiState>,
     connection: Arc<Connection>,
     session: Arc<Session>,
     /// `None` once the client has ended its side, or its credential is no longer valid.
-    requests: Option<Streaming<SubmitRequest>>,
+    requests: Option<SubmitRequests>,
     announced_delay_ms: u32,
     /// Wakes an idle stream when its credential is no longer valid.
     denial: BoxFuture<'static, Status>,
@@ -45,7 +47,7 @@ impl SubmitStream {
         api: Arc<ApiState>,
         connection: Arc<Connection>,
         session: Session,
-        requests: Streaming<SubmitRequest>,
+        requests: SubmitRequests,
         permit: OwnedSemaphorePermit,
     ) -> Self {
         let announced_delay_ms = api.get_expected_delay_ms();

@@ -7,7 +7,10 @@ option and `tuple[T, ...]` is a vector. `Annotated` attaches the codec of a prim
 import dataclasses
 import enum
 import functools
+import itertools
+import operator
 import re
+import struct
 import types
 import typing
 import uuid
@@ -30,18 +33,24 @@ class Reader:
         return len(self._data) - self._offset
 
     def read_bytes(self, length: int) -> bytes:
-        if length > self.get_remaining_length():
-            raise FormatError(f"expected {length} more bytes at offset {self._offset}")
-        self._offset += length
-        return self._data[self._offset - length : self._offset]
+        start = self._offset
+        value = self._data[start : start + length]
+        if len(value) != length:
+            raise FormatError(f"expected {length} more bytes at offset {start}")
+        self._offset = start + length
+        return value
 
     def read_value(self, value_type: type[_T]) -> _T:
-        return typing.cast(_T, _get_codec(typing.cast(Any, value_type)).read(self))
+        codec_key: Any = value_type
+        value: _T = _get_codec(codec_key).read(self)
+        return value
 
 
 class Codec(NamedTuple):
     read: Callable[[Reader], Any]
     write: Callable[[Any], bytes]
+    layout: str | None = None
+    """The `struct` format of a value that has a fixed size and needs no check."""
 
 
 def encode_value(value: object, value_type: Any = None) -> bytes:
@@ -68,9 +77,11 @@ def _create_integer_codec(length: int, *, signed: bool = False) -> Codec:
         except OverflowError:
             raise FormatError(f"{value} is out of range for a {length}-byte integer") from None
 
+    layout = {1: "B", 2: "H", 4: "I", 8: "Q"}[length]
     return Codec(
         lambda reader: int.from_bytes(reader.read_bytes(length), "little", signed=signed),
         write_integer,
+        layout.lower() if signed else layout,
     )
 
 
@@ -80,7 +91,7 @@ def _create_array_codec(length: int) -> Codec:
             raise FormatError(f"expected {length} bytes, got {len(value)}")
         return value
 
-    return Codec(lambda reader: reader.read_bytes(length), write_array)
+    return Codec(lambda reader: reader.read_bytes(length), write_array, f"{length}s")
 
 
 def _create_prefixed_codec(length_codec: Codec) -> Codec:
@@ -112,7 +123,9 @@ _U8_CODEC = _create_integer_codec(1)
 _U32_CODEC = _create_integer_codec(4)
 BYTES_CODEC = _create_prefixed_codec(_U32_CODEC)
 _ACCOUNT_NAME_CODEC = _create_text_codec(
-    _create_prefixed_codec(_U8_CODEC), "account name", "[A-Za-z0-9][A-Za-z0-9._-]{0,33}"
+    _create_prefixed_codec(_U8_CODEC._replace(read=lambda reader: reader.read_bytes(1)[0])),
+    "account name",
+    "[A-Za-z0-9][A-Za-z0-9._-]{0,33}",
 )
 
 U8 = Annotated[int, _U8_CODEC]
@@ -148,7 +161,7 @@ Uetr = Annotated[
 
 def _create_tag_codec(values: dict[int, Any]) -> Codec:
     def read_tag(reader: Reader) -> Any:
-        tag = _U8_CODEC.read(reader)
+        tag = reader.read_bytes(1)[0]
         if tag not in values:
             raise FormatError(f"invalid tag {tag}: expected one of {list(values)}")
         return values[tag]
@@ -156,19 +169,43 @@ def _create_tag_codec(values: dict[int, Any]) -> Codec:
     return Codec(read_tag, lambda value: _U8_CODEC.write(int(value)))
 
 
+def _create_fields_reader(codecs: list[Codec]) -> Callable[[Reader], tuple[Any, ...]]:
+    """Return a reader of consecutive fields that all have a layout, or of one that has none."""
+    if codecs[0].layout is None:
+        read_field = codecs[0].read
+        return lambda reader: (read_field(reader),)
+    layout = struct.Struct("<" + "".join(str(codec.layout) for codec in codecs))
+    return lambda reader: layout.unpack(reader.read_bytes(layout.size))
+
+
 def _create_struct_codec(struct_type: Any) -> Codec:
     annotations = typing.get_type_hints(struct_type, include_extras=True)
     codecs = {f.name: _get_codec(annotations[f.name]) for f in dataclasses.fields(struct_type)}
-    return Codec(
-        lambda reader: struct_type(*[codec.read(reader) for codec in codecs.values()]),
-        lambda value: b"".join([c.write(getattr(value, name)) for name, c in codecs.items()]),
-    )
+    runs = itertools.groupby(codecs.items(), lambda item: item[1].layout is None and item[0])
+    readers = [_create_fields_reader([codec for _, codec in run]) for _, run in runs]
+    writers = [(operator.attrgetter(name), codec.write) for name, codec in codecs.items()]
+
+    def read_struct(reader: Reader) -> Any:
+        values: tuple[Any, ...] = ()
+        for read_fields in readers:
+            values += read_fields(reader)
+        return struct_type(*values)
+
+    return Codec(read_struct, lambda value: b"".join([write(get(value)) for get, write in writers]))
 
 
 def _create_vector_codec(element: Codec) -> Codec:
-    # The declared length allocates nothing: reading fails at the end of the input.
+    layout = element.layout and struct.Struct("<" + element.layout)
+
+    def read_vector(reader: Reader) -> tuple[Any, ...]:
+        # The declared length allocates nothing: reading fails at the end of the input.
+        length = _U32_CODEC.read(reader)
+        if not layout:
+            return tuple(element.read(reader) for _ in range(length))
+        return tuple(itertools.chain(*layout.iter_unpack(reader.read_bytes(length * layout.size))))
+
     return Codec(
-        lambda reader: tuple(element.read(reader) for _ in range(_U32_CODEC.read(reader))),
+        read_vector,
         lambda values: _U32_CODEC.write(len(values)) + b"".join(map(element.write, values)),
     )
 

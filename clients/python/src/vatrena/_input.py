@@ -71,7 +71,7 @@ def normalize_account(name: str) -> str:
 
 def normalize_operation(operation: Operation) -> Operation:
     if isinstance(operation, Pay):
-        return replace(operation, payee=normalize_account(operation.payee))
+        return Pay(normalize_account(operation.payee), operation.currency, operation.amount)
     if isinstance(operation, OpenAccount | SetFrozen | RotateKey | SetCreditLimit | Issue | Redeem):
         return replace(operation, account=normalize_account(operation.account))
     return operation

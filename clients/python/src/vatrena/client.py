@@ -27,7 +27,7 @@ from ._input import (
 )
 from ._retention import find_date_error, is_receipt_final
 from .account import Account, AccountProof, Member
-from .certificate import ResultCertificate, ResultHeader, StateHeader
+from .certificate import ResultCertificate, ResultHeader, StateHeader, verify_certificate
 from .crypto import SigningKey
 from .directory import Directory, MemberRecord
 from .errors import (
@@ -67,7 +67,11 @@ _LOG_STREAM_TIMEOUT_FACTOR = 3
 _RETRY_PAUSE_S = 0.2
 # A transaction stays valid for this long after the timeout, which allows for clock differences.
 _EXPIRY_MARGIN_S = 60
-_MAX_TRANSACTIONS_IN_FLIGHT = 1_000
+_MAX_TRANSACTIONS_IN_FLIGHT = 5_000
+# A message of `SubmitBatches` ends with the request that takes it past this size, which keeps it
+# within the node's limits. Each request counts `_REQUEST_OVERHEAD_BYTES` extra.
+_REQUEST_BATCH_BYTES = 60_000
+_REQUEST_OVERHEAD_BYTES = 64
 _FORGOTTEN_ID_MESSAGE = "another payment has the id, and the network may have forgotten this one"
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
@@ -118,6 +122,8 @@ def _convert_report(submitted: Transaction, report: Outcome | str) -> VatrenaErr
 
 
 def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Settlement:
+    if receipt.transaction is submitted:
+        return Settlement(receipt.proof.outcome, False, receipt)
     own, first = submitted.details, receipt.transaction.details
     # A detail that the repetition omits is not compared, as on the command line.
     repetition = submitted
@@ -128,6 +134,21 @@ def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Se
         outcome = Outcome.ID_USED if submitted.has_payment_id() else Outcome.SEQUENCE_USED
         return Settlement(outcome, False, receipt)
     return Settlement(receipt.proof.outcome, receipt.transaction.id != submitted.id, receipt)
+
+
+def _create_request_batches(
+    transactions: dict[int, Transaction],
+) -> list[ledger_pb2.SubmitBatchesRequest]:
+    batches: list[ledger_pb2.SubmitBatchesRequest] = []
+    size_bytes = _REQUEST_BATCH_BYTES
+    for tag, transaction in transactions.items():
+        if size_bytes >= _REQUEST_BATCH_BYTES:
+            batches.append(ledger_pb2.SubmitBatchesRequest())
+            size_bytes = 0
+        encoded = transaction.encode_bytes()
+        batches[-1].requests.add(tag=tag, transaction=encoded)
+        size_bytes += len(encoded) + _REQUEST_OVERHEAD_BYTES
+    return batches
 
 
 def _create_lookup_request(claim: Claim) -> ledger_pb2.GetSettlementRequest:
@@ -299,7 +320,7 @@ class Client:
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Settlement]:
         """Submit `transactions` and return their outcomes. They execute in no particular order.
 
-        The timeout applies to each group of 1,000; once it has passed, no further group is sent.
+        The timeout applies to each group of 5,000; once it has passed, no further group is sent.
         Unless all have an outcome, it raises an `OutcomeUnknownError` whose `results` has the
         settlement or the error of each one. Submitting all of them again is safe.
         """
@@ -410,8 +431,7 @@ class Client:
             if response.HasField("absence"):
                 self._check_freshness(response.absence, minimum_timestamp_ms)
                 return None
-            transaction = Transaction.decode_bytes(response.settlement.transaction)
-            return self._verify_settlement(response.settlement, transaction, [claim], {})
+            return self._verify_settlement(response.settlement, [claim], {})
 
         return self._read_value(ask_validator)
 
@@ -538,15 +558,12 @@ class Client:
         self, index: int, pending: dict[int, Transaction], timeout_s: float
     ) -> Iterator[tuple[int, Settlement | Outcome | str]]:
         """Yield each tag with its settlement, an unproven outcome, or why its quota refuses it."""
-        requests = [
-            ledger_pb2.SubmitRequest(tag=tag, transaction=transaction.encode_bytes())
-            for tag, transaction in pending.items()
-        ]
+        requests = _create_request_batches(pending)
         certificates: dict[ResultHeader, ResultCertificate] = {}
         with self._connect_validator(index).open_stream(
-            "Submit", requests, ledger_pb2.SubmitResponse, timeout_s
-        ) as responses:
-            for response in responses:
+            "SubmitBatches", requests, ledger_pb2.SubmitBatchesResponse, timeout_s
+        ) as batches:
+            for response in (response for batch in batches for response in batch.responses):
                 kind = response.WhichOneof("event")
                 if kind not in _LAST_ANSWER_KINDS or response.tag not in pending:
                     continue
@@ -573,8 +590,10 @@ class Client:
         submitted: Transaction,
         certificates: dict[ResultHeader, ResultCertificate],
     ) -> Settlement:
-        consumer = Transaction.decode_bytes(event.transaction) if event.transaction else submitted
-        receipt = self._verify_settlement(event, consumer, submitted.list_claims(), certificates)
+        if event.transaction:
+            receipt = self._verify_settlement(event, submitted.list_claims(), certificates)
+        else:
+            receipt = self._verify_outcome(event, submitted, certificates)
         if not is_receipt_final(self.genesis.id_retention_days, submitted, receipt):
             raise VerificationError(_FORGOTTEN_ID_MESSAGE)
         return _create_settlement(submitted, receipt)
@@ -582,20 +601,30 @@ class Client:
     def _verify_settlement(
         self,
         event: ledger_pb2.Settlement,
-        transaction: Transaction,
         expected: list[Claim],
         certificates: dict[ResultHeader, ResultCertificate],
     ) -> SettlementReceipt:
-        """Verify a settlement. `certificates` holds those that its stream does not repeat."""
+        """Verify a settlement whose transaction the validator supplies."""
+        transaction = Transaction.decode_bytes(event.transaction)
         if set(expected).isdisjoint(transaction.list_claims()):
             raise VerificationError(f"the settlement is not for {expected[0]}")
+        transaction.verify_signature(self.genesis.chain_id)
+        return self._verify_outcome(event, transaction, certificates)
+
+    def _verify_outcome(
+        self,
+        event: ledger_pb2.Settlement,
+        transaction: Transaction,
+        certificates: dict[ResultHeader, ResultCertificate],
+    ) -> SettlementReceipt:
+        """Verify a proof. `certificates` holds verified ones, which its stream does not repeat."""
         proof = decode_value(SettlementProof, event.proof)
-        certificate = certificates.get(proof.header) or decode_value(
-            ResultCertificate, event.certificate
-        )
+        proof.verify_outcome(transaction.id)
+        if (certificate := certificates.get(proof.header)) is None:
+            certificate = decode_value(ResultCertificate, event.certificate)
+            verify_certificate(certificate, proof.header, self.genesis)
+            certificates[proof.header] = certificate
         receipt = SettlementReceipt(transaction, proof, certificate)
-        receipt.verify_receipt(self.genesis)
-        certificates[proof.header] = certificate
         self._raise_high_water_mark(proof.header.height)
         return receipt
 

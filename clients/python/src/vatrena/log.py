@@ -109,8 +109,8 @@ def _read_content(responses: _Responses, header: BlockHeader, genesis: Genesis) 
     transactions = [transaction for batch in batches for transaction in batch.transactions]
     if len(item.outcomes) != len(transactions):
         raise VerificationError(f"expected {len(transactions)} outcomes, got {len(item.outcomes)}")
-    outcomes = (decode_value(Outcome, bytes([code])) for code in item.outcomes)
-    results = tuple(zip(transactions, outcomes, strict=True))
+    outcomes = {code: decode_value(Outcome, bytes([code])) for code in set(item.outcomes)}
+    results = tuple(zip(transactions, map(outcomes.__getitem__, item.outcomes), strict=True))
     leaves = (hash_result(transaction.id, outcome) for transaction, outcome in results)
     results_root = compute_root(
         hash_leaf(compute_root(itertools.islice(leaves, len(batch.transactions))))

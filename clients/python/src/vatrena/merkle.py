@@ -40,20 +40,18 @@ class MerklePath:
 
     def compute_root(self, leaf: bytes) -> bytes:
         """Return the root that the path implies for `leaf`."""
-        is_left_sibling = []
-        index, width = self.index, self.leaf_count
+        node, siblings = leaf, iter(self.siblings)
+        index, width, sibling_count = self.index, self.leaf_count, 0
         while width > 1:
             if index ^ 1 < width:
-                is_left_sibling.append(index % 2 == 1)
+                sibling, sibling_count = next(siblings, b""), sibling_count + 1
+                node = _hash_node(sibling, node) if index & 1 else _hash_node(node, sibling)
             index, width = index // 2, (width + 1) // 2
-        if self.index >= self.leaf_count or len(is_left_sibling) != len(self.siblings):
+        if self.index >= self.leaf_count or sibling_count != len(self.siblings):
             raise VerificationError(
                 f"{len(self.siblings)} siblings are not a Merkle path "
                 f"for leaf {self.index} of {self.leaf_count}"
             )
-        node = leaf
-        for is_left, sibling in zip(is_left_sibling, self.siblings, strict=True):
-            node = _hash_node(sibling, node) if is_left else _hash_node(node, sibling)
         return _hash_root(self.leaf_count, node)
 
     def verify_leaf(self, leaf: bytes, root: bytes, subject: str) -> None:

@@ -94,6 +94,13 @@ class SettlementProof:
     batch_path: MerklePath
     header: ResultHeader
 
+    def verify_outcome(self, transaction_id: bytes) -> None:
+        """Check that `header` commits to a final `outcome` of the transaction."""
+        if not self.outcome.consumes_sequence():
+            raise VerificationError(f"outcome {self.outcome.name} is not final")
+        batch_root = self.result_path.compute_root(hash_result(transaction_id, self.outcome))
+        self.batch_path.verify_leaf(hash_leaf(batch_root), self.header.results_root, "outcome")
+
 
 @dataclass(frozen=True)
 class SettlementReceipt:
@@ -104,13 +111,9 @@ class SettlementReceipt:
     certificate: ResultCertificate
 
     def verify_receipt(self, genesis: Genesis) -> None:
-        proof = self.proof
-        if not proof.outcome.consumes_sequence():
-            raise VerificationError(f"outcome {proof.outcome.name} is not final")
+        self.proof.verify_outcome(self.transaction.id)
         self.transaction.verify_signature(genesis.chain_id)
-        batch_root = proof.result_path.compute_root(hash_result(self.transaction.id, proof.outcome))
-        proof.batch_path.verify_leaf(hash_leaf(batch_root), proof.header.results_root, "outcome")
-        verify_certificate(self.certificate, proof.header, genesis)
+        verify_certificate(self.certificate, self.proof.header, genesis)
 
 
 Receipt = CommitReceipt | SettlementReceipt

@@ -175,20 +175,18 @@ class Transaction:
             body = replace(body, sequence=secrets.randbits(64))
         signed_bytes = _encode_signed_bytes(body, details, business_date, nonce, remittance)
         _check_length(len(signed_bytes) + _SIGNATURE_BYTES)
-        return cls(
-            body,
-            remittance,
-            key.sign_message(_DOMAIN, hash_message(_DOMAIN, signed_bytes)),
-            details,
-            nonce,
-            business_date,
-        )
+        transaction_id = hash_message(_DOMAIN, signed_bytes)
+        signature = key.sign_message(_DOMAIN, transaction_id)
+        transaction = cls(body, remittance, signature, details, nonce, business_date)
+        vars(transaction).update(id=transaction_id, _signed_bytes=signed_bytes)
+        return transaction
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
         """Parse `data` without verifying the signature."""
         _check_length(len(data))
-        reader = Reader(data[:-_SIGNATURE_BYTES])
+        signed_bytes = data[:-_SIGNATURE_BYTES]
+        reader = Reader(signed_bytes)
         if (version := reader.read_bytes(1)[0]) not in range(1, 6):
             raise FormatError(f"transaction version {version} is not supported, expected 1 to 5")
         body = reader.read_value(TransactionBody)
@@ -202,16 +200,22 @@ class Transaction:
         transaction = cls(body, remittance, data[-_SIGNATURE_BYTES:], details, nonce, business_date)
         if details and transaction.encode_bytes() != data:
             raise FormatError("the payment details are not in canonical form")
+        vars(transaction)["id"] = hash_message(_DOMAIN, signed_bytes)
         return transaction
 
     def encode_bytes(self) -> bytes:
+        return self._signed_bytes + self.signature
+
+    # `sign_body` and `decode_bytes` fill the cached properties from the bytes that they have.
+    @functools.cached_property
+    def _signed_bytes(self) -> bytes:
         fields = (self.body, self.details, self.business_date, self.nonce, self.remittance)
-        return _encode_signed_bytes(*fields) + self.signature
+        return _encode_signed_bytes(*fields)
 
     @functools.cached_property
     def id(self) -> bytes:
         """The hash of every field but the signature."""
-        return hash_message(_DOMAIN, self.encode_bytes().removesuffix(self.signature))
+        return hash_message(_DOMAIN, self._signed_bytes)
 
     def hash_leaf(self) -> bytes:
         return hash_leaf(self.id + self.signature)

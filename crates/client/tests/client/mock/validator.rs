@@ -162,7 +162,15 @@ impl MockValidator {
 #[tonic::async_trait]
 impl Ledger for MockValidator {
     type SubmitStream = BoxStream<'static, Result<SubmitResponse, Status>>;
+    type SubmitBatchesStream = BoxStream<'static, Result<SubmitBatchesResponse, Status>>;
     type ReadLogStream = BoxStream<'static, Result<ReadLogResponse, Status>>;
+
+    async fn submit_batches(
+        &self,
+        _request: Request<Streaming<SubmitBatchesRequest>>,
+    ) -> Result<Response<Self::SubmitBatchesStream>, Status> {
+        Err(Status::unimplemented("the library calls Submit"))
+    }
 
     async fn submit(
         &self,
