@@ -316,8 +316,9 @@ fn everyone_obtains_withheld_and_varied_bodies() {
 
 #[test]
 fn leader_that_is_slower_than_its_deadlines_is_blamed() {
+    // Byzantine peers would get the proposals at once, and serve their headers in time.
     for seed in 0..4 {
-        let mut scenario = Scenario::create_default(seed, 5, 2);
+        let mut scenario = Scenario::create_default(seed, 5, 1);
         scenario.leader_strategies = vec![LeaderStrategy::SlowLeader];
         scenario.attack.leader_delay = 8 * scenario.get_delta();
         let coverage = run_passing_scenario(&scenario).coverage;

@@ -360,8 +360,10 @@ impl World {
         else {
             return;
         };
-        let is_censoring = self.get_strategy(self.checker.highest_view)
-            == Some(LeaderStrategy::CensorUntilComplaint);
+        let withholds_headers = matches!(
+            self.get_strategy(self.checker.highest_view),
+            Some(LeaderStrategy::CensorUntilComplaint | LeaderStrategy::SlowLeader)
+        );
         match message {
             Message::Heartbeat { .. } => return,
             Message::Complaint(complaint) => self.record_complaint(sender, complaint),
@@ -375,7 +377,7 @@ impl World {
             Message::OwnerPoll(poll) if self.scenario.has_behavior(Behavior::FalseAck) => {
                 self.attest_at_once(sender, Attestation::attest_all(poll));
             }
-            Message::HeaderRequest(hash) if !is_censoring && self.random.draw_percent(70) => {
+            Message::HeaderRequest(hash) if !withholds_headers && self.random.draw_percent(70) => {
                 if let Some(header) = self.transcript.headers.get(hash).cloned() {
                     let target = ValidatorSet::from_iter([sender]);
                     self.inject_message(attacker, target, Duration::ZERO, &Message::Header(header));
