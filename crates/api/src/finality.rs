@@ -33,9 +33,9 @@ impl RecentBlocks {
     /// Starts from the stored head, so that reads work even while the network finalizes nothing.
     pub fn new(log: &FinalizedLog) -> Result<Self, StorageError> {
         let mut head = None;
-        for height in
-            Height::iter_range(Height(1)..=log.get_block_store().get_contiguous_height()).rev()
-        {
+        let blocks = log.get_block_store();
+        let first_height = blocks.get_base_height().unwrap_or_default() + 1;
+        for height in Height::iter_range(first_height..=blocks.get_contiguous_height()).rev() {
             head = log
                 .get_block(height)?
                 .filter(|block| block.certificate.is_some());

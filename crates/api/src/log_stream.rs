@@ -115,6 +115,7 @@ impl Cursor {
                 .ok(),
             ..Chunk::default()
         };
+        let missing_heights = api.context.log.get_missing_heights();
         while !chunk.is_full() {
             let has_pending_content = self.has_pending_content();
             let height = if has_pending_content {
@@ -122,6 +123,15 @@ impl Cursor {
             } else {
                 self.next_header_height
             };
+            if let Some(heights) = &missing_heights
+                && heights.contains(&height)
+            {
+                return Err(Status::unavailable(format!(
+                    "this node started from a snapshot, and is still fetching the blocks {} to {}",
+                    heights.start(),
+                    heights.end()
+                )));
+            }
             let Some(block) = api.get_block(height).map_err(to_unavailable)? else {
                 // Any other missing block arrives, or is repaired, without an operator.
                 if api

@@ -27,7 +27,8 @@ const MAX_INPUTS_PER_PASS: usize = 1024;
 const COALESCING_INTERVAL: Duration = Duration::from_millis(4);
 const REQUEST_QUEUE_BYTES: usize = 64 << 20;
 
-struct StoredRecords<'a>(&'a ResultStore);
+/// The result store, as the state machines use it.
+pub struct StoredRecords<'a>(pub &'a ResultStore);
 
 impl RecordStore for StoredRecords<'_> {
     type Error = StorageError;
@@ -53,7 +54,8 @@ impl RecordStore for StoredRecords<'_> {
     }
 }
 
-struct StoredLog<'a>(&'a FinalizedLog);
+/// The log, as the state machines use it.
+pub struct StoredLog<'a>(pub &'a FinalizedLog);
 
 impl OrderedLog for StoredLog<'_> {
     fn get_header(&self, height: Height) -> Option<BlockHeader> {

@@ -9,9 +9,14 @@ use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedul
 use vatrena_replica::certification::{Input, MAX_BACKLOG_BLOCKS};
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
 use vatrena_storage::sequence_index::{Entry, Key, Position};
-use vatrena_types::{Batch, BlockHeader};
+use vatrena_types::{Batch, BlockHeader, Outcome};
 
-use super::{ExecutionContext, Shared, reader::Chunk, receive_item, state::StateInput};
+use super::{
+    ExecutionContext, Shared,
+    reader::{Chunk, IdCheck},
+    receive_item,
+    state::StateInput,
+};
 
 /// The memory of the executed blocks that wait for their certificates: one to two seconds at 150,000 transactions a second.
 const MAX_BACKLOG_BYTES: usize = 96 << 20;
@@ -78,8 +83,14 @@ pub fn start_thread(
             if !executor.load_used_ids(&chunk)? {
                 break;
             }
+            let mut certified_outcomes = match &chunk.id_check {
+                Some(IdCheck::Certified(outcomes)) => Some(&outcomes[..]),
+                _ => None,
+            };
             for batch in &chunk.batches {
-                executor.execute_batch(&chunk.block, batch);
+                let outcomes = (certified_outcomes.as_mut())
+                    .and_then(|outcomes| outcomes.split_off(..batch.get_transactions().len()));
+                executor.execute_batch(&chunk.block, batch, outcomes);
             }
             if chunk.ends_block {
                 executor.finish_block(chunk.block)?;
@@ -93,7 +104,7 @@ pub fn start_thread(
 impl Executor {
     /// Waits while the index is being rebuilt, if `chunk` has ids. Returns false when the node stops.
     fn load_used_ids(&mut self, chunk: &Chunk) -> Result<bool> {
-        let Some(reply) = &chunk.id_search else {
+        let Some(IdCheck::Search(reply)) = &chunk.id_check else {
             return Ok(true);
         };
         let Some(mut search) = receive_item(&self.context, reply) else {
@@ -109,10 +120,19 @@ impl Executor {
         Ok(false)
     }
 
-    fn execute_batch(&mut self, block: &BlockHeader, batch: &Batch) {
+    fn execute_batch(
+        &mut self,
+        block: &BlockHeader,
+        batch: &Batch,
+        certified_outcomes: Option<&[Outcome]>,
+    ) {
         let transactions = batch.get_transactions();
         let mut ledger = self.shared.ledger.write();
-        let executions = ledger.execute_batch(transactions, block.timestamp_ms, &mut self.used_ids);
+        let (timestamp_ms, used_ids) = (block.timestamp_ms, &mut self.used_ids);
+        let executions = match certified_outcomes {
+            Some(outcomes) => ledger.replay_batch(transactions, outcomes, timestamp_ms, used_ids),
+            None => ledger.execute_batch(transactions, timestamp_ms, used_ids),
+        };
         let mut executed_bytes = self.shared.executed_bytes.lock();
         for (transaction, execution) in transactions.iter().zip(&executions) {
             if let Some(index) = execution.consumer {

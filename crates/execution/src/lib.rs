@@ -45,7 +45,7 @@ use vatrena_storage::{
 use vatrena_types::{Day, Genesis, Height};
 
 pub use self::{
-    certification::is_divergence,
+    certification::{StoredLog, StoredRecords, is_divergence},
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
     settlements::{LookupError, Settlements},
 };
@@ -63,6 +63,8 @@ struct Shared {
     results: ResultStore,
     backlog: Backlog,
     is_snapshot_requested: AtomicBool,
+    /// See [`Settlements::needs_result_records`].
+    needs_result_records: AtomicBool,
     /// Per member and then for all issuers, for the API's quotas.
     executed_bytes: Mutex<Vec<u64>>,
     certified_state: RwLock<CertifiedState>,
@@ -76,6 +78,8 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         &context.directory.get_results_directory(),
         context.segment_bytes,
     )?;
+    let base_height = context.log.get_gap().get_base_height();
+    results.get_height_store().set_base_height(base_height);
     let snapshot_directory = context.directory.get_snapshot_directory();
     let snapshot = load_snapshot(
         &snapshot_directory,
@@ -117,6 +121,7 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         results,
         backlog: Backlog::default(),
         is_snapshot_requested: AtomicBool::new(false),
+        needs_result_records: AtomicBool::new(false),
         executed_bytes: Mutex::new(vec![0; context.genesis.count_volume_holders()]),
         certified_state: RwLock::new(CertifiedState::new(
             ledger.get_accounts().to_vec(),

@@ -1,14 +1,16 @@
 //! The threads that work ahead of the executor. One reads the log: during catch-up it parses and hashes
 //! the batches from disk, which costs more than executing them. The other looks up their payment ids.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
-use vatrena_ledger::ResultRecord;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
 use vatrena_storage::{LogError, sequence_index::IdSearch};
-use vatrena_types::{Batch, BlockHeader, Day, Height, IdDigest, Outcome};
+use vatrena_types::{Batch, BlockHeader, Day, Height, Outcome, Transaction};
 
 use crate::{ExecutionContext, Shared, receive_item};
 
@@ -22,9 +24,18 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Chunk {
     pub block: BlockHeader,
     pub batches: Vec<Arc<Batch>>,
-    /// Delivers the search for those ids of the transactions that an earlier block may have consumed.
-    pub id_search: Option<Receiver<IdSearch>>,
+    /// `None` if no transaction has an id.
+    pub id_check: Option<IdCheck>,
     pub ends_block: bool,
+}
+
+/// How the executor learns which payment ids of a chunk are used.
+pub enum IdCheck {
+    /// Delivers the search for them in the index.
+    Search(Receiver<IdSearch>),
+    /// The certified outcome of each transaction says so. In a replay, a search would cost a read per
+    /// id, since the index has them by now. After a state transfer, the index lacks the old ids.
+    Certified(Vec<Outcome>),
 }
 
 pub fn start_thread(
@@ -34,16 +45,12 @@ pub fn start_thread(
 ) -> Result<Receiver<Chunk>> {
     let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_CHUNKS);
     let searches = start_search_thread(context, shared.clone())?;
-    let (shared, stored_height) = (shared.clone(), shared.results.get_stored_height());
+    let shared = shared.clone();
     context.spawn_thread("execution-read", move |context| {
         let mut height = first_height;
         while !context.is_stopping() {
             if context.log.wait_for_height(height, STOP_CHECK_INTERVAL) >= height {
-                let record = match height <= stored_height {
-                    true => shared.results.read_record(height)?,
-                    false => None,
-                };
-                if !send_block(context, height, record, &searches, &sender)? {
+                if !send_block(context, &shared, height, &searches, &sender)? {
                     break;
                 }
                 height += 1;
@@ -74,13 +81,10 @@ fn start_search_thread(
 }
 
 /// Returns false if the node stopped before the whole block was sent.
-///
-/// A block that is replayed has a `record` of its certified outcomes. The ids of a transaction that
-/// consumed them were unused. Looking those up would cost a read each, since the index has them by now.
 fn send_block(
     context: &ExecutionContext,
+    shared: &Shared,
     height: Height,
-    record: Option<ResultRecord>,
     searches: &Sender<SearchRequest>,
     sender: &Sender<Chunk>,
 ) -> Result<bool> {
@@ -94,40 +98,44 @@ fn send_block(
     let Some(header) = wait_for_data(context, read_header)? else {
         return Ok(false);
     };
-    let mut stored_outcomes = record
-        .filter(|record| record.certificates.results.statement.block_hash == header.get_hash())
-        .into_iter()
-        .flat_map(|record| record.batches)
-        .flat_map(|results| results.outcomes);
-    let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| {
-        let mut unchecked_ids = Vec::<IdDigest>::new();
-        for transaction in batches.iter().flat_map(|batch| batch.get_transactions()) {
-            if !stored_outcomes
-                .next()
-                .is_some_and(Outcome::consumes_sequence)
-            {
-                unchecked_ids.extend(transaction.get_id_digests());
+    let (mut outcomes, mut sent_count) = (None, 0);
+    let mut send_chunk = |batches: Vec<Arc<Batch>>, ends_block| -> Result<bool> {
+        let transactions = || batches.iter().flat_map(|batch| batch.get_transactions());
+        let ordinals = sent_count..sent_count + transactions().count();
+        sent_count = ordinals.end;
+        let mut ids = (transactions()
+            .flat_map(Transaction::get_id_digests)
+            .copied())
+        .peekable();
+        let id_check = if ids.peek().is_some() {
+            if outcomes.is_none() {
+                outcomes = wait_for_outcomes(context, shared, &header)?;
             }
-        }
-        let id_search = (!unchecked_ids.is_empty()).then(|| {
-            let search = IdSearch::new(
-                unchecked_ids,
-                height,
-                Day::from_timestamp_ms(header.timestamp_ms),
-            );
-            let (reply_sender, reply) = crossbeam_channel::bounded(1);
-            // The receiver is gone only when the node stops.
-            _ = searches.send((search, reply_sender));
-            reply
-        });
-        sender
-            .send(Chunk {
-                block: header.clone(),
-                batches,
-                id_search,
-                ends_block,
-            })
-            .is_ok()
+            Some(
+                match outcomes
+                    .as_ref()
+                    .and_then(|outcomes| outcomes.get(ordinals))
+                {
+                    Some(outcomes) => IdCheck::Certified(outcomes.to_vec()),
+                    None => {
+                        let day = Day::from_timestamp_ms(header.timestamp_ms);
+                        let (reply_sender, reply) = crossbeam_channel::bounded(1);
+                        // The receiver is gone only when the node stops.
+                        _ = searches.send((IdSearch::new(ids, height, day), reply_sender));
+                        IdCheck::Search(reply)
+                    }
+                },
+            )
+        } else {
+            None
+        };
+        let chunk = Chunk {
+            block: header.clone(),
+            batches,
+            id_check,
+            ends_block,
+        };
+        Ok(sender.send(chunk).is_ok())
     };
     let (mut batches, mut size_bytes) = (Vec::new(), 0);
     for (lane, lane_height) in header.iter_batches() {
@@ -142,12 +150,39 @@ fn send_block(
         batches.push(batch);
         if size_bytes >= CHUNK_BYTES {
             size_bytes = 0;
-            if !send_chunk(std::mem::take(&mut batches), false) {
+            if !send_chunk(std::mem::take(&mut batches), false)? {
                 return Ok(false);
             }
         }
     }
-    Ok(send_chunk(batches, true))
+    send_chunk(batches, true)
+}
+
+/// Returns the certified outcomes of the block, if its record is stored. While the index has a gap below
+/// the block, it waits for that record.
+fn wait_for_outcomes(
+    context: &ExecutionContext,
+    shared: &Shared,
+    header: &BlockHeader,
+) -> Result<Option<Vec<Outcome>>> {
+    let read_outcomes = || {
+        let record = (shared.results.read_record(header.height)?)
+            .filter(|record| record.certificates.results.statement.block_hash == header.get_hash());
+        if let Some(record) = record {
+            let batches = record.batches.into_iter();
+            return Ok(Some(Some(
+                batches.flat_map(|results| results.outcomes).collect(),
+            )));
+        }
+        // A gap above the certified height closes only if the executor reaches it.
+        let has_gap = (shared.index.find_gap())
+            .is_some_and(|gap| *gap.end() <= shared.results.get_certified_height());
+        shared
+            .needs_result_records
+            .store(has_gap, Ordering::Relaxed);
+        Ok((!has_gap).then_some(None))
+    };
+    Ok(wait_for_data(context, read_outcomes)?.flatten())
 }
 
 /// Repeats `read_data` until it returns a value. Returns `None` when the node stops.

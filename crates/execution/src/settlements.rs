@@ -61,6 +61,13 @@ impl Settlements {
         (&self.shared.results, &self.shared.index)
     }
 
+    /// Returns whether execution meets payment ids that a gap in the index may hide. It then proceeds
+    /// with the blocks whose verified records another thread puts into the result store.
+    pub fn needs_result_records(&self) -> bool {
+        self.shared.needs_result_records.load(Ordering::Relaxed)
+            && self.shared.index.find_gap().is_some()
+    }
+
     /// Has a snapshot taken at the next complete checkpoint.
     pub fn request_snapshot(&self) {
         (self.shared.is_snapshot_requested).store(true, Ordering::Relaxed);

@@ -7,7 +7,7 @@ use std::sync::{
 
 use anyhow::Result;
 use crossbeam_channel::Sender;
-use vatrena_ledger::AccountState;
+use vatrena_ledger::{AccountState, StateTree};
 use vatrena_storage::snapshot_store::{encode_snapshot, write_snapshot};
 use vatrena_types::{Day, Height, StateCertificate, StateHeader};
 
@@ -35,14 +35,17 @@ impl SnapshotScheduler {
         &mut self,
         context: &ExecutionContext,
         certificate: &StateCertificate,
-        accounts: &[AccountState],
+        (accounts, tree): (&[AccountState], &StateTree),
         transaction_count: u64,
     ) {
         let height = certificate.statement.height;
         let interval_transactions = (accounts.len() as u64 * INTERVAL_TRANSACTIONS_PER_ACCOUNT)
             .max(MIN_INTERVAL_TRANSACTIONS);
+        // All nodes start an interval at the same checkpoint, and count transactions from there. So their
+        // snapshots have the same heights, and a state transfer can draw on all of them.
+        let get_interval = |height: Height| height.0 / context.snapshot_interval_blocks;
         let is_due = transaction_count - self.last_transaction_count >= interval_transactions
-            || height - self.last_height >= context.snapshot_interval_blocks
+            || get_interval(height) > get_interval(self.last_height)
             || self.shared.is_snapshot_requested.load(Ordering::Relaxed);
         if is_due && !self.is_writing.swap(true, Ordering::Relaxed) {
             (self.shared.is_snapshot_requested).store(false, Ordering::Relaxed);
@@ -50,7 +53,7 @@ impl SnapshotScheduler {
             // The receiver is gone only when the node stops.
             _ = self.writer.send((
                 certificate.statement,
-                encode_snapshot(certificate, accounts),
+                encode_snapshot(certificate, accounts, tree),
             ));
         }
     }

@@ -136,10 +136,11 @@ pub fn start_thread(
                     shared
                         .certified_state_height
                         .send_replace(certificate.statement.height);
+                    let state = shared.certified_state.read();
                     snapshots.offer_state(
                         context,
                         &certificate,
-                        &shared.certified_state.read().accounts,
+                        (&state.accounts, &state.tree),
                         transaction_count,
                     );
                 }

@@ -114,6 +114,8 @@ pub enum Input<L> {
     Read(ReadRequest<L>, Option<Bytes>),
     /// These ordered batches are corrupt on disk.
     Repair(BatchRange),
+    /// Like `Repair`, for batches that [`Lanes::skip_blocks`](crate::Lanes::skip_blocks) has skipped. All other requests go first.
+    Backfill(BatchRange),
 }
 
 #[derive(Debug, Clone)]

@@ -353,6 +353,16 @@ impl<L: Copy> Lane<L> {
         self.progress.assembled_height = entry.height;
     }
 
+    /// Forgets the stored batches up to the finalized `height`, which assembly skips.
+    pub fn skip_heights(&mut self, height: u64) {
+        let is_stored = |_: &Key, entry: &mut Entry<L>| entry.get_location().is_some();
+        (self
+            .entries
+            .extract_if(get_key_range(0..=height), is_stored))
+        .for_each(drop);
+        self.progress.assembled_height = height;
+    }
+
     /// Counts stored bytes that no block will order.
     pub fn record_abandoned(&mut self, now: Duration, size_bytes: u64) {
         self.abandoned_bytes.consume_tokens(now, size_bytes);

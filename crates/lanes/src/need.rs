@@ -12,6 +12,8 @@ pub(crate) enum Purpose {
         block_height: Height,
         is_catch_up: bool,
     },
+    /// It is ordered below a transferred snapshot, so nothing waits for it.
+    Backfill,
     /// It is ordered, and its stored copy is corrupt.
     Repair,
 }
@@ -42,7 +44,7 @@ impl Need {
             Purpose::Ordered {
                 is_catch_up: true,
                 ..
-            }
+            } | Purpose::Backfill
         )
     }
 
@@ -60,6 +62,7 @@ impl Need {
         match self.purpose {
             Purpose::Ancestor => 0,
             Purpose::Repair => 1,
+            Purpose::Backfill => u64::MAX,
             Purpose::Ordered { block_height, .. } => u64::from(block_height).saturating_add(1),
         }
     }

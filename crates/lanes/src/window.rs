@@ -252,6 +252,13 @@ impl Windows {
         }
     }
 
+    /// Forgets the estimates up to `height`, which assembly skips and so never corrects.
+    pub fn skip_heights(&mut self, lane: ValidatorIndex, height: u64) {
+        let lane = &mut self.lanes[lane];
+        lane.assembled_height = height;
+        lane.estimates = lane.estimates.split_off(&(height + 1));
+    }
+
     /// Credits each lane with its batches in an assembled block, and corrects their estimates.
     pub fn record_assembled<'a>(
         &mut self,

@@ -199,7 +199,7 @@ impl Certificates {
 }
 
 /// What the result store holds for a complete block, after a version byte.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct ResultRecord {
     pub certificates: Certificates,
     pub batches: Vec<BatchResults>,

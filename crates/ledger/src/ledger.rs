@@ -207,6 +207,29 @@ impl Ledger {
         executions
     }
 
+    /// Like [`Self::execute_batch`], but `used_ids` need not have the ids of earlier blocks: the certified
+    /// `outcomes` say which transactions repeat an id. All other outcomes are computed.
+    pub fn replay_batch(
+        &mut self,
+        transactions: &[Transaction],
+        outcomes: &[Outcome],
+        timestamp_ms: u64,
+        used_ids: &mut UsedIds,
+    ) -> Vec<Execution> {
+        let mut executions = Vec::with_capacity(transactions.len());
+        for run in outcomes.split_inclusive(|&outcome| outcome == Outcome::IdUsed) {
+            let is_repetition = run.ends_with(&[Outcome::IdUsed]);
+            let others =
+                &transactions[executions.len()..][..run.len() - usize::from(is_repetition)];
+            executions.extend(self.execute_batch(others, timestamp_ms, used_ids));
+            executions.extend(is_repetition.then_some(Execution {
+                outcome: Outcome::IdUsed,
+                consumer: None,
+            }));
+        }
+        executions
+    }
+
     /// Returns the accounts that changed since the last call, in ascending order of index.
     pub fn take_changes(&mut self) -> Vec<(AccountIndex, AccountState)> {
         let indexes = self.take_changed_indexes();

@@ -16,6 +16,7 @@ mod members;
 mod operations;
 mod results;
 mod salts;
+mod state_chunk;
 mod state_tree;
 
 pub use account_state::{AccountIndex, AccountState};
@@ -28,4 +29,5 @@ pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use results::{
     build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,
 };
+pub use state_chunk::{MAX_CHUNK_ACCOUNTS, StateChunk};
 pub use state_tree::{StateTree, TreeUpdate};

@@ -64,6 +64,10 @@ impl HeaderStore for StoredHeaders {
         self.0.get_heights()
     }
 
+    fn get_base_height(&self) -> Option<Height> {
+        self.0.get_base_height()
+    }
+
     fn get_contiguous_height(&self) -> Height {
         self.0.get_contiguous_height()
     }

@@ -16,6 +16,7 @@ pub mod scan;
 pub mod setup;
 pub mod signals;
 pub mod status;
+pub mod transfer;
 mod wiring;
 
 pub use vatrena_keys::file as key_file;

@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, read_checksummed, write_checksummed};
+use vatrena_storage::{
+    BatchStore, BlockStore, FinalizedLog, LogGap, read_checksummed, write_checksummed,
+};
 use vatrena_types::Digest;
 
 use crate::{
@@ -85,6 +87,7 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         committee,
         ..
     } = identity;
+    LogGap::mark_if_empty(directory)?;
     let blocks = BlockStore::open_with_segment_bytes(
         &directory.get_blocks_directory(),
         config.segment_mib << 20,

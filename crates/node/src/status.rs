@@ -87,6 +87,9 @@ pub struct Status {
     // Scan threads.
     pub scan: Mutex<crate::scan::ScanReport>,
 
+    // Transfer thread.
+    pub transfer: Mutex<Option<crate::transfer::TransferReport>>,
+
     // Execution thread.
     pub executed_height: Gauge,
     pub executed_timestamp_ms: Gauge,

@@ -21,6 +21,7 @@ use crate::{
     operator::{self, OperatorContext},
     scan::{self, ScanContext},
     status::Status,
+    transfer::{self, TransferContext},
 };
 
 const MIB: usize = 1 << 20;
@@ -54,6 +55,7 @@ pub(crate) fn start_subsystems(
     let (to_bulk, bulk_inputs) = supervisor.create_queue("bulk", 256 * MIB);
     let (to_chain, chain_inputs) = supervisor.create_queue("chain", 64 * MIB);
     let (to_execution, execution_inputs) = supervisor.create_queue("execution", 64 * MIB);
+    let (to_transfer, transfer_inputs) = supervisor.create_queue("transfer", 512 * MIB);
     let (to_receipts, finalized_blocks) = supervisor.create_queue("receipts", 16 * MIB);
     let (own_batch_sender, own_batches) = supervisor.create_queue("own_batches", 256 * MIB);
     let (share_sender, bulk_shares) = supervisor.create_queue("bulk_shares", MIB);
@@ -141,6 +143,7 @@ pub(crate) fn start_subsystems(
             control: to_control.clone(),
             chain: to_chain.clone(),
             execution: to_execution,
+            transfer: to_transfer,
         },
         BulkWatches {
             connected_count: connected_count_writer,
@@ -153,47 +156,36 @@ pub(crate) fn start_subsystems(
     if let Some(context) = control {
         control::start_threads(&Arc::new(context), hooks.control)?;
     }
-    let settlements = vatrena_execution::start_threads(
-        ExecutionContext {
-            supervisor: supervisor.clone(),
-            directory: directory.clone(),
-            genesis: genesis.clone(),
-            committee: committee.clone(),
-            role: role.clone(),
-            peers: peers.clone(),
-            segment_bytes: config.segment_mib << 20,
-            id_filter_bytes: config.id_filter_mib << 20,
-            snapshot_interval_blocks: config.snapshot_interval_blocks,
-            log: log.clone(),
-            finalized_height: finalized_height.clone(),
-            executed_height: executed_height_writer,
-            metrics: ExecutionMetrics {
-                executed_height: status.executed_height.create_writer(),
-                executed_timestamp_ms: status.executed_timestamp_ms.create_writer(),
-                executed_transaction_count: status.executed_transaction_count.create_writer(),
-                certified_height: status.certified_height.create_writer(),
-                snapshot_height: status.snapshot_height.create_writer(),
-                index: status.index.clone(),
-                stages: status.stages.clone(),
-            },
-        },
-        ExecutionQueues {
-            input: execution_inputs,
-
-            control: to_control,
-            bulk: to_bulk,
-            chain: to_chain,
-        },
-    )?;
-    scan::start_threads(ScanContext {
+    let execution_context = ExecutionContext {
         supervisor: supervisor.clone(),
         directory: directory.clone(),
-        config: config.clone(),
-        chain_id: committee.get_chain_id(),
+        genesis: genesis.clone(),
+        committee: committee.clone(),
+        role: role.clone(),
+        peers: peers.clone(),
+        segment_bytes: config.segment_mib << 20,
+        id_filter_bytes: config.id_filter_mib << 20,
+        snapshot_interval_blocks: config.snapshot_interval_blocks,
         log: log.clone(),
-        settlements: settlements.clone(),
-        status: status.clone(),
-    })?;
+        finalized_height: finalized_height.clone(),
+        executed_height: executed_height_writer,
+        metrics: ExecutionMetrics {
+            executed_height: status.executed_height.create_writer(),
+            executed_timestamp_ms: status.executed_timestamp_ms.create_writer(),
+            executed_transaction_count: status.executed_transaction_count.create_writer(),
+            certified_height: status.certified_height.create_writer(),
+            snapshot_height: status.snapshot_height.create_writer(),
+            index: status.index.clone(),
+            stages: status.stages.clone(),
+        },
+    };
+    let execution_queues = ExecutionQueues {
+        input: execution_inputs,
+        control: to_control,
+        bulk: to_bulk.clone(),
+        chain: to_chain,
+    };
+    let (scan_config, scan_status) = (config.clone(), status.clone());
     let api_context = ApiContext {
         supervisor: supervisor.clone(),
         config: ApiConfig {
@@ -222,7 +214,39 @@ pub(crate) fn start_subsystems(
         stages: status.stages.clone(),
         metrics: status.api.clone(),
     };
-    vatrena_api::start_threads(&Arc::new(api_context), settlements, hooks.api_filter)?;
+    let scan_directory = directory.clone();
+    let start_execution = move || {
+        let settlements = vatrena_execution::start_threads(execution_context, execution_queues)?;
+        scan::start_threads(ScanContext {
+            supervisor: api_context.supervisor.clone(),
+            directory: scan_directory,
+            config: scan_config,
+            chain_id: api_context.committee.get_chain_id(),
+            log: api_context.log.clone(),
+            settlements: settlements.clone(),
+            status: scan_status,
+        })?;
+        vatrena_api::start_threads(
+            &Arc::new(api_context),
+            settlements.clone(),
+            hooks.api_filter,
+        )?;
+        Ok(settlements)
+    };
+    transfer::start_threads(
+        TransferContext {
+            supervisor: supervisor.clone(),
+            directory: directory.clone(),
+            committee: committee.clone(),
+            peers: peers.clone(),
+            log: log.clone(),
+            min_free_disk_mib: config.min_free_disk_mib,
+            bulk: to_bulk,
+            status: status.clone(),
+        },
+        transfer_inputs,
+        start_execution,
+    )?;
     operator::start_thread(&Arc::new(OperatorContext {
         supervisor: supervisor.clone(),
         directory: directory.clone(),

@@ -17,5 +17,6 @@ pub mod header_sync;
 pub mod role;
 pub mod routing;
 mod sources;
+pub mod state_transfer;
 
 pub use role::{Peer, Role};

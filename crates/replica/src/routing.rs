@@ -73,6 +73,7 @@ pub enum Channel {
     Lanes = 0,
     Chain = 1,
     Execution = 2,
+    Transfer = 3,
 }
 
 #[derive(Debug)]
@@ -83,6 +84,8 @@ pub enum BulkInput {
     BlocksStored,
     /// The stored copies of these ordered batches are corrupt.
     Repair(BatchRange),
+    /// These ordered batches are below a transferred snapshot, and were never stored.
+    Backfill(BatchRange),
     /// The validator holds the own lane up to `height`.
     Acknowledged { peer: ValidatorIndex, height: u64 },
     /// How a request of another machine ended, for the table in [`PeerEvent::Scores`].
@@ -98,7 +101,7 @@ pub enum BulkInput {
 
 impl Channel {
     pub fn from_tag(tag: u8) -> Option<Self> {
-        [Self::Lanes, Self::Chain, Self::Execution]
+        [Self::Lanes, Self::Chain, Self::Execution, Self::Transfer]
             .into_iter()
             .find(|&channel| channel as u8 == tag)
     }

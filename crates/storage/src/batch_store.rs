@@ -20,7 +20,7 @@ use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
 use crate::index::LocationIndex;
 use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
 use crate::restart_set::RestartSet;
-use crate::{CHECKPOINT_FILE, DirectReader, SEGMENT_DIRECTORY};
+use crate::{CHECKPOINT_FILE, DirectReader, LogGap, SEGMENT_DIRECTORY};
 
 const CHECKPOINT_VERSION: u32 = 1;
 
@@ -162,7 +162,12 @@ pub(crate) fn read_restart_set(
     let ranges = executed_lane_heights.iter().zip(&checkpoint.lane_heights);
     for (lane, (&executed_height, &assembled_height)) in ranges.enumerate() {
         for height in executed_height + 1..=assembled_height {
-            numbers.insert(index.get_entry(lane, height)?.position.segment);
+            match index.get_entry(lane, height) {
+                Ok(location) => _ = numbers.insert(location.position.segment),
+                // The node fetches this batch from its peers, and appends it to the last segment.
+                Err(error) if error.is_corruption() => {}
+                Err(error) => return Err(error),
+            }
         }
     }
     Ok(RestartSet {
@@ -178,6 +183,7 @@ struct Shared {
     index: LocationIndex,
     /// The lane heights of the last checkpoint: up to them, a missing index entry is corruption.
     assembled_lane_heights: Mutex<Vec<u64>>,
+    gap: Mutex<LogGap>,
 }
 
 impl Shared {
@@ -203,8 +209,10 @@ impl Shared {
                 expected: lane_count,
             });
         }
+        let gap = LogGap::read_file(directory)?;
         for lane in 0..lane_count {
-            if !index.is_plausible(lane, checkpoint.lane_heights[lane])? {
+            let is_in_gap = |height| gap.contains_batch(lane, height);
+            if !index.is_plausible(lane, checkpoint.lane_heights[lane], is_in_gap)? {
                 checkpoint = create_empty();
             }
         }
@@ -219,6 +227,7 @@ impl Shared {
             records: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
             index,
             assembled_lane_heights: Mutex::new(lane_heights.clone()),
+            gap: Mutex::new(gap),
         };
         let mut recovered = Recovered {
             assembled_height,
@@ -451,8 +460,42 @@ impl BatchReader {
         };
         match self.shared.index.get_entry(lane.into(), lane_height) {
             Ok(location) => self.read_batch(location).map(Some),
-            Err(error) if error.is_corruption() && lane_height > assembled_height => Ok(None),
+            Err(error)
+                if error.is_corruption()
+                    && (lane_height > assembled_height || self.is_in_gap(lane, lane_height)) =>
+            {
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns whether the index has an entry for the ordered batch. It reads no segment.
+    pub fn is_indexed(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
+        self.shared
+            .index
+            .get_entry(lane.into(), lane_height)
+            .is_ok()
+    }
+
+    /// Returns whether the batch is in the [`LogGap`], so that its absence is no damage.
+    pub fn is_in_gap(&self, lane: ValidatorIndex, lane_height: u64) -> bool {
+        (self.shared.gap.lock()).contains_batch(lane.into(), lane_height)
+    }
+
+    /// Returns whether every index entry up to `lane_heights` is durable.
+    pub fn is_index_durable(&self, lane_heights: &[u64]) -> bool {
+        let mut lanes = lane_heights.iter().enumerate();
+        !lanes.any(|(lane, &height)| self.shared.index.has_unflushed(lane, height))
+    }
+
+    pub(crate) fn get_gap(&self) -> LogGap {
+        self.shared.gap.lock().clone()
+    }
+
+    pub(crate) fn store_gap(&self, gap: LogGap) -> Result<()> {
+        gap.write_file(&self.shared.directory)?;
+        *self.shared.gap.lock() = gap;
+        Ok(())
     }
 }

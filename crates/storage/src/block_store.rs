@@ -146,7 +146,16 @@ impl BlockStore {
         self.0.store.sync_records()
     }
 
-    /// Returns the greatest `h` for which all blocks `1..=h` are stored.
+    /// See [`LogGap::get_base_height`](crate::LogGap::get_base_height).
+    pub fn get_base_height(&self) -> Option<Height> {
+        self.0.store.get_base_height()
+    }
+
+    pub(crate) fn set_base_height(&self, height: Option<Height>) {
+        self.0.store.set_base_height(height);
+    }
+
+    /// See [`HeightStore::get_contiguous_height`].
     pub fn get_contiguous_height(&self) -> Height {
         self.0.store.get_contiguous_height()
     }

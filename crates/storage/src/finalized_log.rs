@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,7 +14,7 @@ use vatrena_types::{
     Batch, BatchId, BlockHeader, FinalizedBlock, Height, SignedBatchHeader, ValidatorIndex,
 };
 
-use crate::{BatchReader, BlockStore, Location, StorageError};
+use crate::{BatchReader, BlockStore, Location, LogGap, StorageError};
 
 /// Execution and live readers follow within milliseconds, so older batches only occupy memory.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
@@ -50,6 +51,7 @@ impl FinalizedLog {
         assembled_height: Height,
         cache_bytes: usize,
     ) -> Self {
+        blocks.set_base_height(batches.get_gap().get_base_height());
         Self {
             blocks,
             batches,
@@ -66,6 +68,23 @@ impl FinalizedLog {
 
     pub fn get_block_store(&self) -> &BlockStore {
         &self.blocks
+    }
+
+    pub fn get_gap(&self) -> LogGap {
+        self.batches.get_gap()
+    }
+
+    /// Replaces the gap durably. Everything that it no longer covers must be durable.
+    pub fn store_gap(&self, gap: LogGap) -> Result<(), StorageError> {
+        let base_height = gap.get_base_height();
+        self.batches.store_gap(gap)?;
+        self.blocks.set_base_height(base_height);
+        Ok(())
+    }
+
+    /// Returns the heights below a transferred snapshot that the node has yet to fetch.
+    pub fn get_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+        self.get_gap().get_missing_heights()
     }
 
     /// Returns the finalized block at `height`, or `None` while it is missing or being repaired.
@@ -105,7 +124,8 @@ impl FinalizedLog {
         }
     }
 
-    /// Returns the height up to which the body of every block is stored.
+    /// Returns the height up to which the body of every block is stored, except for
+    /// [`Self::get_missing_heights`].
     pub fn get_assembled_height(&self) -> Height {
         *self.assembled_height.lock()
     }

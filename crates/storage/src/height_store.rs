@@ -48,6 +48,8 @@ pub struct HeightStore {
     reader: RecordReader,
     index: LocationIndex,
     heights: Mutex<HeightSet>,
+    /// See [`LogGap::get_base_height`](crate::LogGap::get_base_height).
+    base_height: Mutex<Option<Height>>,
     corrupt_heights: Mutex<BTreeSet<Height>>,
     checkpoint_mutex: Mutex<()>,
     _lock: Option<DirectoryLock>,
@@ -217,9 +219,18 @@ impl HeightStore {
         self.heights.lock().contains_height(height)
     }
 
-    /// Returns the greatest `h` for which all of `1..=h` are stored.
+    /// Returns the greatest `h` for which all heights above the base height and up to `h` are stored.
     pub fn get_contiguous_height(&self) -> Height {
-        self.heights.lock().get_contiguous_height()
+        let base_height = self.get_base_height().unwrap_or_default();
+        self.heights.lock().get_contiguous_height_above(base_height)
+    }
+
+    pub fn get_base_height(&self) -> Option<Height> {
+        *self.base_height.lock()
+    }
+
+    pub fn set_base_height(&self, height: Option<Height>) {
+        *self.base_height.lock() = height;
     }
 
     /// Returns every stored height, including those whose values were found corrupt.
@@ -241,7 +252,11 @@ impl HeightStore {
         let mut checkpoint: Checkpoint =
             read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?
                 .unwrap_or_default();
-        if !index.is_plausible(0, u64::from(checkpoint.heights.get_contiguous_height()))? {
+        if !index.is_plausible(
+            0,
+            u64::from(checkpoint.heights.get_contiguous_height()),
+            |_| false,
+        )? {
             checkpoint = Checkpoint::default();
         }
         let store = Self {
@@ -250,6 +265,7 @@ impl HeightStore {
             reader: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
             index,
             heights: Mutex::new(checkpoint.heights),
+            base_height: Mutex::new(Some(Height(0))),
             corrupt_heights: Mutex::default(),
             checkpoint_mutex: Mutex::default(),
             _lock: lock,

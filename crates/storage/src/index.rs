@@ -69,6 +69,14 @@ impl LocationIndex {
         self.unflushed.lock().len()
     }
 
+    pub(crate) fn has_unflushed(&self, stream: usize, last_height: u64) -> bool {
+        let unflushed = self.unflushed.lock();
+        unflushed
+            .range((stream, 0)..=(stream, last_height))
+            .next()
+            .is_some()
+    }
+
     pub(crate) fn get_unflushed(&self, key: Key) -> Option<Location> {
         self.unflushed.lock().get(&key).copied()
     }
@@ -102,12 +110,18 @@ impl LocationIndex {
     }
 
     /// Returns false if a file that holds heights `1..=last_height` of `stream` is missing,
-    /// truncated or overwritten. It reads one entry per file.
-    pub(crate) fn is_plausible(&self, stream: usize, last_height: u64) -> Result<bool> {
+    /// truncated or overwritten. It reads one entry per file, unless that `may_be_absent`.
+    pub(crate) fn is_plausible(
+        &self,
+        stream: usize,
+        last_height: u64,
+        may_be_absent: impl Fn(u64) -> bool,
+    ) -> Result<bool> {
         let file_ends = (HEIGHTS_PER_FILE - 1..last_height).step_by(HEIGHTS_PER_FILE as usize);
         for height in file_ends.chain((last_height > 0).then_some(last_height)) {
             match self.get_entry(stream, height) {
                 Ok(_) => {}
+                Err(error) if error.is_corruption() && may_be_absent(height) => {}
                 Err(error) if error.is_corruption() => {
                     tracing::warn!(%error, "rebuilding the index from the segments");
                     return Ok(false);
@@ -239,11 +253,19 @@ mod tests {
         }
         assert!(index.get_entry(0, 2).unwrap_err().is_corruption());
         assert!(index.get_entry(0, u64::MAX).unwrap_err().is_corruption());
-        assert!(index.is_plausible(2, HEIGHTS_PER_FILE + 1).unwrap());
+        assert!(
+            index
+                .is_plausible(2, HEIGHTS_PER_FILE + 1, |_| false)
+                .unwrap()
+        );
 
         std::fs::remove_file(index.files.get_path(0)).unwrap();
         let index = LocationIndex::new(directory.path(), 3);
-        assert!(!index.is_plausible(2, HEIGHTS_PER_FILE + 1).unwrap());
+        assert!(
+            !index
+                .is_plausible(2, HEIGHTS_PER_FILE + 1, |_| false)
+                .unwrap()
+        );
     }
 
     #[test]

@@ -33,12 +33,14 @@ mod files;
 mod finalized_log;
 mod height_store;
 mod index;
+mod log_gap;
 mod node_directory;
 mod record_log;
 mod restart_set;
 mod result_store;
 mod segment;
 pub mod sequence_index;
+mod snapshot_chunks;
 pub mod snapshot_store;
 mod wal;
 
@@ -57,12 +59,14 @@ pub use files::{
 };
 pub use finalized_log::{FinalizedLog, LanePosition, LogError};
 pub use height_store::HeightStore;
+pub use log_gap::{LogCursor, LogGap};
 pub use node_directory::NodeDirectory;
 pub use record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, PendingSync, Position, RecordLog, RecordReader,
 };
 pub use result_store::{ResultStore, read_result_record};
 pub use segment::MAX_RECORD_BYTES;
+pub use snapshot_chunks::{SnapshotEncoder, SnapshotSource};
 pub use wal::Wal;
 
 /// The subdirectory of a store that holds its segments.

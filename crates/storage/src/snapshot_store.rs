@@ -1,7 +1,7 @@
 //! Certified snapshots of the accounts, which bound the replay at start-up.
 //!
-//! A file is a version byte, a state certificate, the accounts and a CRC-32C. The loader verifies the
-//! certificate and recomputes the state root; the checksum lets the scan do without that.
+//! A file is a version byte, a state certificate, the accounts, a table of chunks and a CRC-32C. The loader
+//! verifies the certificate and recomputes the state root; the checksum lets the scan do without that.
 
 use std::{
     fs::{self, File},
@@ -13,20 +13,24 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use vatrena_ledger::{AccountState, Ledger, StateTree};
 use vatrena_types::{Committee, Height, StateCertificate, decode};
 
-use crate::{DirectReader, create_directory, direct_reader::WINDOW_BYTES, sync_directory};
+use crate::{
+    DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES,
+    snapshot_chunks::strip_table, sync_directory,
+};
 
 /// Version 2 adds the members' records; a file of version 1 is a valid one without any. Version 3
-/// adds the checksum.
-const FORMAT_VERSION: u8 = 3;
-const CHECKSUM_BYTES: usize = 4;
-const CURRENT_FILE: &str = "current";
+/// adds the checksum, and version 4 the table of chunks.
+pub(crate) const FORMAT_VERSION: u8 = 4;
+const FIRST_CHECKSUM_VERSION: u8 = 3;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
+pub(crate) const CURRENT_FILE: &str = "current";
 /// Used if the current snapshot is corrupt.
-const PREVIOUS_FILE: &str = "previous";
+pub(crate) const PREVIOUS_FILE: &str = "previous";
 const TEMPORARY_FILE: &str = "incomplete";
 
 /// Above the size of a typical encoded account.
@@ -69,13 +73,25 @@ pub fn decode_snapshot(
     max_height: Height,
 ) -> Result<Snapshot> {
     let encoding = match (&contents[..], contents.split_last_chunk::<CHECKSUM_BYTES>()) {
-        ([1..FORMAT_VERSION, encoding @ ..], _) => encoding,
-        (_, Some((body @ [FORMAT_VERSION, encoding @ ..], checksum))) => {
+        ([1..FIRST_CHECKSUM_VERSION, encoding @ ..], _) => encoding,
+        (
+            _,
+            Some((
+                body @ [
+                    version @ FIRST_CHECKSUM_VERSION..=FORMAT_VERSION,
+                    encoding @ ..,
+                ],
+                checksum,
+            )),
+        ) => {
             ensure!(
                 crc32_iscsi(body).to_le_bytes() == *checksum,
                 "it fails its checksum"
             );
-            encoding
+            match *version {
+                FIRST_CHECKSUM_VERSION => encoding,
+                _ => strip_table(encoding).context("its table of chunks is malformed")?,
+            }
         }
         _ => bail!("its format version is not between 1 and {FORMAT_VERSION}"),
     };
@@ -99,13 +115,16 @@ pub fn decode_snapshot(
     })
 }
 
-pub fn encode_snapshot(certificate: &StateCertificate, accounts: &[AccountState]) -> Vec<u8> {
-    let mut contents = Vec::with_capacity(accounts.len() * ESTIMATED_ACCOUNT_BYTES);
-    (FORMAT_VERSION, certificate, accounts)
-        .serialize(&mut contents)
-        .expect("writing to a vector succeeds");
-    contents.extend(crc32_iscsi(&contents).to_le_bytes());
-    contents
+/// `tree` is that of `accounts`.
+pub fn encode_snapshot(
+    certificate: &StateCertificate,
+    accounts: &[AccountState],
+    tree: &StateTree,
+) -> Vec<u8> {
+    let capacity_bytes = accounts.len() * ESTIMATED_ACCOUNT_BYTES;
+    let mut encoder = SnapshotEncoder::new(certificate, accounts.len() as u32, capacity_bytes);
+    encoder.append_accounts(accounts, tree);
+    encoder.finish_contents()
 }
 
 /// Returns the height of the oldest snapshot, at which a restart may resume, or 0. It verifies nothing.
@@ -127,8 +146,8 @@ pub struct SnapshotFaults {
     /// The files that failed their checksum. They have been deleted.
     pub corrupt_count: u64,
     pub lacks_current: bool,
-    /// A file of an earlier version cannot be verified.
-    pub lacks_checksum: bool,
+    /// A file of an earlier version cannot be served, and the oldest versions cannot be verified.
+    pub has_old_format: bool,
 }
 
 /// Checks both snapshots on the disk. It stops early once `is_cancelled` returns true.
@@ -148,9 +167,11 @@ pub fn verify_snapshots(
             continue;
         };
         reader.clear_windows();
-        if let Some([1..FORMAT_VERSION]) = reader.read_range(&path, 0, 1).as_deref() {
-            faults.lacks_checksum = true;
-            continue;
+        if let Some(&[version @ 1..FORMAT_VERSION]) = reader.read_range(&path, 0, 1).as_deref() {
+            faults.has_old_format = true;
+            if version < FIRST_CHECKSUM_VERSION {
+                continue;
+            }
         }
         let is_intact = verify_checksum(&path, metadata.len(), reader, &is_cancelled).is_some();
         let is_same_file = || path.metadata().is_ok_and(|now| now.ino() == metadata.ino());
@@ -241,7 +262,7 @@ mod tests {
             &block,
             StateTree::new(&accounts).get_root(),
         ));
-        let contents = encode_snapshot(&certificate, &accounts);
+        let contents = encode_snapshot(&certificate, &accounts, &StateTree::new(&accounts));
 
         let snapshot = decode_snapshot(contents.clone(), &network.committee, Height(1)).unwrap();
         assert_eq!(snapshot.ledger.get_accounts(), accounts);

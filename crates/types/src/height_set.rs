@@ -37,8 +37,13 @@ impl HeightSet {
 
     /// Returns the greatest `h` for which the set contains all of `1..=h`.
     pub fn get_contiguous_height(&self) -> Height {
-        self.get_range(Height(1))
-            .map_or(Height(0), |range| *range.end())
+        self.get_contiguous_height_above(Height(0))
+    }
+
+    /// Returns the greatest `h` for which the set contains all of `base_height + 1..=h`.
+    pub fn get_contiguous_height_above(&self, base_height: Height) -> Height {
+        self.get_range(base_height + 1)
+            .map_or(base_height, |range| *range.end())
     }
 
     /// Returns the greatest height, or 0 for the empty set.

@@ -6,7 +6,8 @@ use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use vatrena_ledger::ResultRecord;
 use vatrena_storage::{
-    BatchReader, BatchStore, BlockStore, HeightStore, Location, NodeDirectory, read_result_record,
+    BatchReader, BatchStore, BlockStore, HeightStore, Location, LogGap, NodeDirectory,
+    read_result_record,
 };
 use vatrena_types::{BatchId, BlockHeader, FinalizedBlock, Height, ValidatorIndex};
 
@@ -38,6 +39,14 @@ pub struct StoredLog {
 
 impl StoredLog {
     pub fn open(directory: &NodeDirectory, lane_count: usize) -> Result<Self> {
+        let gap = LogGap::read_file(&directory.get_batches_directory())?;
+        if let Some(heights) = gap.get_missing_heights() {
+            anyhow::bail!(
+                "the node started from a snapshot and lacks the blocks {} to {}; run it until it has fetched them",
+                heights.start(),
+                heights.end()
+            );
+        }
         let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
         let (batches, recovered) =
             BatchStore::open_read_only(&directory.get_batches_directory(), lane_count)?;

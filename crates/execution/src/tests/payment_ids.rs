@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use vatrena_storage::{LogCursor, LogGap};
 use vatrena_types::{
     Claim, Height, Outcome, PaymentDetails, PaymentId, Transaction, ValidatorIndex,
 };
@@ -101,4 +102,57 @@ fn an_id_stays_used_whatever_derived_files_are_lost() {
         run_and_check(&mut cluster);
         cluster.stop_nodes().unwrap();
     }
+}
+
+/// The follower has the validator's snapshot, and neither an index nor the results below it.
+#[test]
+fn an_id_stays_used_on_a_node_that_starts_from_a_transferred_snapshot() {
+    let mut cluster = Cluster::new(1);
+    cluster.snapshot_interval_blocks = 20;
+    append_blocks(&mut cluster);
+    run_and_check(&mut cluster);
+    cluster.run_until(|cluster| cluster.get_node(0).snapshot_height.get() == 20);
+    cluster.stop_nodes().unwrap();
+    let [source, destination] =
+        [0, 1].map(|index| cluster.get_directory(index).get_snapshot_directory());
+    fs::create_dir_all(&destination).unwrap();
+    fs::copy(source.join("current"), destination.join("current")).unwrap();
+    let filled = LogCursor {
+        height: Height(0),
+        lane_heights: vec![0],
+    };
+    let base = LogCursor::from(&cluster.blocks[19].0.header);
+    (cluster
+        .write_log(1)
+        .store_gap(LogGap::Open { filled, base }))
+    .unwrap();
+
+    append_blocks(&mut cluster);
+    run_and_check(&mut cluster);
+    cluster.start_nodes([1]);
+    cluster.run_until(|cluster| cluster.get_node(1).settlements.needs_result_records());
+    assert_eq!(cluster.get_node(1).executed_height.get(), 20);
+    let [source, destination] =
+        [0, 1].map(|index| cluster.get_node(index).settlements.get_stores().0);
+    for height in Height::iter_range(Height(21)..=Height(40)) {
+        let record = source.read_record(height).unwrap().unwrap();
+        destination
+            .write_record(&record.certificates, &record.batches)
+            .unwrap();
+    }
+    cluster.run_until_complete();
+    let balance = prove_account(&cluster, 1, "bob").unwrap().account.balance;
+    assert_eq!(balance as u64, OPENING_BALANCE + 40);
+    let settlements = &cluster.get_node(1).settlements;
+    let find_receipt =
+        |number| settlements.find_first_settlement(&sign_payment(&cluster, number, 2));
+    assert!(matches!(
+        find_receipt(20),
+        Err(crate::LookupError::Unavailable(_))
+    ));
+    assert_eq!(
+        find_receipt(21).unwrap().unwrap().transaction,
+        sign_payment(&cluster, 21, 1)
+    );
+    cluster.stop_nodes().unwrap();
 }

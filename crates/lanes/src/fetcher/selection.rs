@@ -81,7 +81,7 @@ impl Fetcher {
                         1.0 / LIKELIHOOD_RATIO
                     },
                 ),
-                Purpose::Repair => (false, 1.0),
+                Purpose::Backfill | Purpose::Repair => (false, 1.0),
                 // It may not exist at all, so nobody else is asked on a guess.
                 Purpose::Ancestor => {
                     let is_own_lane = !peers.is_source(id.lane.into());

@@ -48,6 +48,19 @@ impl<L: Copy> Lanes<L> {
             .then(|| self.assembled_height + self.blocks.len() as u64 + 1)
     }
 
+    /// Reports the finalized block with `header` as assembled, without its body or any earlier one. No
+    /// block may have been added yet.
+    pub fn skip_blocks(&mut self, now: Duration, header: BlockHeader) {
+        self.raise_finalized_heights(now, &header);
+        for (lane, entry) in ValidatorIndex::enumerate(&header.lanes) {
+            self.lanes[lane].skip_heights(entry.height);
+            self.windows.skip_heights(lane, entry.height);
+        }
+        self.assembled_height = header.height;
+        self.actions
+            .push_back(Action::Assembled(header, Vec::new()));
+    }
+
     pub(super) fn handle_finality(&mut self, now: Duration, header: &BlockHeader) {
         if let Some(resumption) = &mut self.resumption {
             resumption.handle_finality(now);
@@ -180,12 +193,12 @@ impl<L: Copy> Lanes<L> {
         }
     }
 
-    pub(super) fn start_repair(&mut self, now: Duration, range: BatchRange) {
+    pub(super) fn start_repair(&mut self, now: Duration, range: BatchRange, purpose: Purpose) {
         if range.tip.height <= self.lanes[range.tip.lane].progress.assembled_height {
             self.request_batches(
                 range.tip,
                 Need {
-                    purpose: Purpose::Repair,
+                    purpose,
                     first_height: range.first_height,
                 },
                 now,

@@ -21,6 +21,7 @@ use crate::{
     interface::RemovedRule,
     lane::{Entry, Lane},
     message::MAX_LIST_LENGTH,
+    need::Purpose,
     resumption::Resumption,
     routing::Router,
     statuses::Statuses,
@@ -171,7 +172,8 @@ impl<L: Copy> Lanes<L> {
             Input::Stored(id, location) => self.handle_stored(now, id, location),
             Input::Invalid(id) => self.handle_invalid(now, id),
             Input::Read(request, bytes) => self.send_read_batch(now, request, bytes),
-            Input::Repair(range) => self.start_repair(now, range),
+            Input::Repair(range) => self.start_repair(now, range, Purpose::Repair),
+            Input::Backfill(range) => self.start_repair(now, range, Purpose::Backfill),
         }
     }
 

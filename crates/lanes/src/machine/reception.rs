@@ -183,7 +183,8 @@ impl<L: Copy> Lanes<L> {
             .signed_header;
         if id.height <= lane.progress.assembled_height {
             lane.remove_entry(&id);
-            if need.is_some_and(|need| need.purpose == Purpose::Repair) {
+            if need.is_some_and(|need| matches!(need.purpose, Purpose::Backfill | Purpose::Repair))
+            {
                 self.actions.push_back(Action::Repaired(id, location));
             } else {
                 lane.record_abandoned(now, signed_header.header.size_bytes.into());

@@ -272,6 +272,7 @@ impl Driver {
             Action::OwnFinalized(height) => context.own_lane.release_finalized(height),
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),
             Action::Chain(event) => forward_event(&self.queues.chain, event, ChainInput::Peer),
+            Action::Transfer(event) => forward_event(&self.queues.transfer, event, |event| event),
             Action::Execution(event) => {
                 forward_event(&self.queues.execution, event, ExecutionInput::Peer)
             }

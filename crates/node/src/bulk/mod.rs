@@ -17,7 +17,7 @@ use vatrena_api::OwnLane;
 use vatrena_network::{BulkShares, UsageMeter};
 use vatrena_replica::{
     Peer, Role,
-    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
+    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput, PeerEvent},
 };
 use vatrena_runtime::{
     QueueReceiver, QueueSender, Supervisor, WatchWriter,
@@ -56,6 +56,7 @@ pub(crate) struct BulkQueues {
     pub control: QueueSender<ControlInput>,
     pub chain: QueueSender<ChainInput>,
     pub execution: QueueSender<ExecutionInput>,
+    pub transfer: QueueSender<PeerEvent>,
 }
 
 pub(crate) struct BulkWatches {

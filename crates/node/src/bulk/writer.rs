@@ -60,11 +60,13 @@ pub(super) fn run_writer(
                     has_new_entries = true;
                 }
                 WriteJob::Repaired(id, location) => {
-                    tracing::info!(
-                        lane = id.lane.0,
-                        height = id.height,
-                        "stored a corrupt batch again"
-                    );
+                    if !(context.log.get_batch_reader()).is_in_gap(id.lane, id.height) {
+                        tracing::info!(
+                            lane = id.lane.0,
+                            height = id.height,
+                            "stored a corrupt batch again"
+                        );
+                    }
                     writer.mark_ordered(id.lane, id.height, location);
                     has_new_entries = true;
                 }

@@ -115,6 +115,8 @@ impl StatusCollector {
             executed: get_position(&status.executed_height, &status.executed_timestamp_ms),
             certified_height: Height(status.certified_height.get()),
             snapshot_height: Height(status.snapshot_height.get()),
+            transfer: *status.transfer.lock(),
+            missing_heights: context.log.get_missing_heights(),
             assembled_transaction_count: status.assembled_transaction_count.get(),
             assembled_bytes: status.assembled_bytes.get(),
             batch_bytes: (status.batch_traffic.lock().iter_causes())

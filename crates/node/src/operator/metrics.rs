@@ -87,6 +87,7 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("executed_height", "The newest executed block", Value::from_integer(report.executed.height)),
         ("certified_height", "The block up to which results are certified", Value::from_integer(report.certified_height)),
         ("snapshot_height", "The block of the newest state snapshot", Value::from_integer(report.snapshot_height)),
+        ("missing_blocks", "Blocks below a transferred snapshot that the node has yet to fetch", Value::from_integer(report.missing_heights.as_ref().map_or(0, |heights| *heights.end() + 1 - *heights.start()))),
         ("finality_age_seconds", "Time since a block was finalized", Value::from_milliseconds(report.finality_age_ms)),
         ("assembly_lag_seconds", "How long a finalized block has waited for its data", Value::from_milliseconds(report.waits.assembly_ms)),
         ("execution_lag_seconds", "How long a stored block has waited for execution", Value::from_milliseconds(report.waits.execution_ms)),

@@ -43,13 +43,19 @@ pub struct StatusReport {
     pub leader: ValidatorIndex,
     /// The newest block with a commit certificate.
     pub finalized: LogPosition,
-    /// The newest block up to which every body is stored.
+    /// The newest block up to which every body is stored, except those of `missing_heights`.
     pub assembled: LogPosition,
     pub executed: LogPosition,
     /// The height up to which the results of every block have a certificate.
     pub certified_height: Height,
     /// The height after which execution would resume on a restart.
     pub snapshot_height: Height,
+    /// Present while a node that started without data has no state to execute from.
+    #[serde(default)]
+    pub transfer: Option<crate::transfer::TransferReport>,
+    /// The blocks below a transferred snapshot that the node has yet to fetch.
+    #[serde(default)]
+    pub missing_heights: Option<std::ops::RangeInclusive<Height>>,
     /// Whether the node has learned of a finalized block since it started.
     pub has_finalized: bool,
     /// The time since the finalized height last rose, or since the node started.

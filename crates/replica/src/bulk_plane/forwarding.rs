@@ -7,7 +7,7 @@ use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter, ServingBudget};
 use vatrena_types::PeerIndex;
 
-use crate::{certification, header_sync, routing::Channel};
+use crate::{certification, header_sync, routing::Channel, state_transfer};
 
 /// Without this limit per peer, half a million tiny frames would queue in front of finalized blocks
 /// and result signatures.
@@ -87,5 +87,6 @@ pub(super) fn is_request(channel: Channel, payload: &[u8]) -> bool {
         Channel::Lanes => false,
         Channel::Chain => header_sync::message::Message::is_request(payload),
         Channel::Execution => certification::messages::BulkMessage::is_request(payload),
+        Channel::Transfer => state_transfer::message::Message::is_request(payload),
     }
 }

@@ -119,4 +119,6 @@ pub enum Action<L> {
     Chain(PeerEvent),
     /// For [`ExecutionInput::Peer`](crate::routing::ExecutionInput::Peer).
     Execution(PeerEvent),
+    /// For the machines of [`state_transfer`](crate::state_transfer).
+    Transfer(PeerEvent),
 }

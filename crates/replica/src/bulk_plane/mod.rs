@@ -18,7 +18,8 @@ use std::{
 use bytes::Bytes;
 use vatrena_lanes::{self as lanes, Config, Lanes, Message, Priority, Recovered};
 use vatrena_types::{
-    BlockHeader, Committee, Digest, PeerIndex, SignedBatchHeader, ValidatorIndex, ValidatorSet,
+    BlockHeader, Committee, Digest, Height, PeerIndex, SignedBatchHeader, ValidatorIndex,
+    ValidatorSet,
 };
 
 use self::{
@@ -136,8 +137,11 @@ impl<L: Copy> BulkPlane<L> {
         if now >= self.next_scores_at {
             self.next_scores_at = now + SCORES_INTERVAL;
             let event = PeerEvent::Scores(Arc::new(self.lanes.get_peer_scores().clone()), now);
-            self.actions
-                .extend([Action::Chain(event.clone()), Action::Execution(event)]);
+            self.actions.extend([
+                Action::Chain(event.clone()),
+                Action::Transfer(event.clone()),
+                Action::Execution(event),
+            ]);
         }
         // Before the lanes, whose backlog would otherwise take every token of a peer that catches up.
         for (peer, channel, payload) in self
@@ -206,8 +210,11 @@ impl<L: Copy> BulkPlane<L> {
             PeerEvent::Connected(peer) => lanes::Input::Connected(peer),
             PeerEvent::Disconnected(peer) => lanes::Input::Disconnected(peer),
         };
-        self.actions
-            .extend([Action::Chain(event.clone()), Action::Execution(event)]);
+        self.actions.extend([
+            Action::Chain(event.clone()),
+            Action::Transfer(event.clone()),
+            Action::Execution(event),
+        ]);
         Some(input)
     }
 
@@ -244,6 +251,7 @@ impl<L: Copy> BulkPlane<L> {
         let event = PeerEvent::Message(peer, payload);
         self.actions.push_back(match channel {
             Channel::Chain => Action::Chain(event),
+            Channel::Transfer => Action::Transfer(event),
             Channel::Lanes | Channel::Execution => Action::Execution(event),
         });
     }
@@ -270,6 +278,7 @@ impl<L: Copy> BulkPlane<L> {
             // Every call of `handle_timers` looks for new blocks.
             BulkInput::BlocksStored => None,
             BulkInput::Repair(range) => Some(lanes::Input::Repair(range)),
+            BulkInput::Backfill(range) => Some(lanes::Input::Backfill(range)),
             BulkInput::Acknowledged { peer, height } => {
                 Some(lanes::Input::Acknowledged(peer, height))
             }
@@ -284,12 +293,16 @@ impl<L: Copy> BulkPlane<L> {
                 channel,
                 payload,
             } => {
+                let mut priority = Priority::Repair;
                 if !is_request(channel, &payload) {
+                    if channel == Channel::Transfer {
+                        priority = Priority::CatchUp;
+                    }
                     (self.lanes.get_serving_budget()).charge_answer(now, peer, payload.len());
                 }
                 self.actions.push_back(Action::Send {
                     peer,
-                    priority: Priority::Repair,
+                    priority,
                     head: vec![channel as u8].into(),
                     body: payload,
                 });
@@ -300,6 +313,15 @@ impl<L: Copy> BulkPlane<L> {
 
     /// Feeds consecutive headers to assembly, and returns whether its look-ahead filled up.
     fn add_headers(&mut self, now: Duration, store: &impl HeaderStore) -> bool {
+        let Some(base_height) = store.get_base_height() else {
+            return false;
+        };
+        if base_height > 0 && self.lanes.get_next_block_height() == Some(Height(1)) {
+            let Some(block) = store.get_block(base_height) else {
+                return false;
+            };
+            self.lanes.skip_blocks(now, block.header);
+        }
         let contiguous_height = store.get_contiguous_height();
         while let Some(height) = self.lanes.get_next_block_height() {
             while self

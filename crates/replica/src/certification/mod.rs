@@ -18,6 +18,7 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
+pub(crate) use self::server::verify_record;
 pub use self::{
     certifier::Certifier,
     rounds::Divergence,

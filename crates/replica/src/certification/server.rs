@@ -7,8 +7,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use vatrena_ledger::{Certificates, ResultRecord};
-use vatrena_types::{Height, PeerIndex};
+use vatrena_flow::Outcome;
+use vatrena_ledger::{Certificates, ResultRecord, SettledBlock};
+use vatrena_types::{Committee, Height, PeerIndex};
 
 use super::{
     Config, OrderedLog, RecordStore,
@@ -162,32 +163,45 @@ impl ResultServer {
     ) -> Result<(), S::Error> {
         let certificates = record.certificates.clone();
         let height = certificates.results.statement.height;
-        let Some(header) = log.get_header(height) else {
-            return Ok(());
-        };
-        let block = record.into_block();
-        let positions = block
-            .get_batches()
-            .iter()
-            .map(|batch| (batch.lane, batch.lane_height));
-        let is_valid = certificates.verify_quorums(&self.config.committee).is_ok()
-            && certificates
-                .state
-                .as_ref()
-                .is_none_or(|state| state.statement.height == height)
-            && block.matches_certificate()
-            && positions.eq(header.iter_batches())
-            && header.iter_batches().all(|(lane, lane_height)| {
-                log.read_batch(lane, lane_height)
-                    .is_some_and(|batch| block.create_prover(&batch).is_some())
-            });
-        if is_valid {
+        if let Ok(block) = verify_record(record, &self.config.committee, log) {
             tracing::info!(height = height.0, "repaired a result record from a peer");
             store.write_record(&certificates, block.get_batches())?;
             self.next_repair_at = Duration::ZERO;
         }
         Ok(())
     }
+}
+
+/// Returns the block of a peer's `record` if its certificates are valid and it agrees with them and with
+/// the log. The error is [`Outcome::Incomplete`] if the log lacks the block.
+pub(crate) fn verify_record(
+    record: ResultRecord,
+    committee: &Committee,
+    log: &impl OrderedLog,
+) -> Result<SettledBlock, Outcome> {
+    let certificates = record.certificates.clone();
+    let statement = certificates.results.statement;
+    let header = log
+        .get_header(statement.height)
+        .ok_or(Outcome::Incomplete)?;
+    let block = record.into_block();
+    let positions = (block.get_batches().iter()).map(|batch| (batch.lane, batch.lane_height));
+    let is_valid = statement.block_hash == header.get_hash()
+        && certificates.verify_quorums(committee).is_ok()
+        && (certificates.state.as_ref())
+            .is_none_or(|state| state.statement.height == statement.height)
+        && block.matches_certificate()
+        && positions.eq(header.iter_batches());
+    if !is_valid {
+        return Err(Outcome::Invalid);
+    }
+    for (lane, lane_height) in header.iter_batches() {
+        let batch = log
+            .read_batch(lane, lane_height)
+            .ok_or(Outcome::Incomplete)?;
+        block.create_prover(&batch).ok_or(Outcome::Invalid)?;
+    }
+    Ok(block)
 }
 
 fn read_certificates<S: RecordStore>(

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use vatrena_flow::{Outcome, RequestTracker};
-use vatrena_types::{Height, HeightSet, PeerIndex};
+use vatrena_types::{Height, PeerIndex};
 
 use super::message::{Query, Request};
 use crate::{routing::PeerEvent, sources::Sources};
@@ -136,16 +136,18 @@ impl Fetcher {
         self.table.record_outcome(now, peer, outcome);
     }
 
-    /// Returns the requests to send now, given the `stored` heights and the `corrupt` ones of them.
+    /// Returns the requests to send now, given the `gaps` below the highest stored height, most urgent
+    /// first, and the `corrupt` stored heights.
     pub fn poll_requests(
         &mut self,
         now: Duration,
-        stored: &HeightSet,
+        highest_height: Height,
+        gaps: &[RangeInclusive<Height>],
         corrupt: &BTreeSet<Height>,
     ) -> Vec<(PeerIndex, Request)> {
         self.expire_requests(now);
-        let mut requests = self.request_tails(now, stored.get_highest_height());
-        for chunk in self.list_chunks(stored, corrupt) {
+        let mut requests = self.request_tails(now, highest_height);
+        for chunk in self.list_chunks(gaps, corrupt) {
             let (first_height, last_height) = chunk.into_inner();
             let mut expected = PeerIndex::iter_below(self.sources.len())
                 .flat_map(|peer| self.expected_ranges.iter_keys(peer));
@@ -228,10 +230,10 @@ impl Fetcher {
     /// their neighbors arrive.
     fn list_chunks(
         &self,
-        stored: &HeightSet,
+        gaps: &[RangeInclusive<Height>],
         corrupt: &BTreeSet<Height>,
     ) -> Vec<RangeInclusive<Height>> {
-        let (length, highest_height) = (self.chunk_length, stored.get_highest_height());
+        let (length, highest_height) = (self.chunk_length, self.highest_height);
         let clip_chunk = |index: u64, bounds: &RangeInclusive<Height>| {
             let first_height = Height(index * length);
             first_height.max(*bounds.start())..=(first_height + length - 1).min(*bounds.end())
@@ -243,12 +245,12 @@ impl Fetcher {
             .into_iter()
             .rev()
             .map(|index| clip_chunk(index, &(Height(1)..=highest_height)));
-        let gaps = stored.iter_gaps(highest_height).flat_map(|gap| {
+        let gaps = gaps.iter().flat_map(|gap| {
             // The top chunk has a stored child, so it can be proven even if it has no certificate.
             let top_index = gap.end().0 / length;
             std::iter::once(top_index)
                 .chain(gap.start().0 / length..top_index)
-                .map(move |index| clip_chunk(index, &gap))
+                .map(move |index| clip_chunk(index, gap))
         });
         repairs
             .take(WINDOW_CHUNK_COUNT / 2)

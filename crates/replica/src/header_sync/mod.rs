@@ -16,6 +16,7 @@ pub mod verify;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -57,7 +58,13 @@ pub trait HeaderStore {
     /// Returns every stored height, including the corrupt ones.
     fn get_heights(&self) -> HeightSet;
 
-    /// Returns the greatest `h` for which all of `1..=h` are stored.
+    /// Returns the height of the transferred snapshot below which blocks are missing, or else 0. Returns
+    /// `None` while a node without data has not decided where its execution starts.
+    fn get_base_height(&self) -> Option<Height> {
+        Some(Height(0))
+    }
+
+    /// Returns the greatest `h` for which all heights above the base height and up to `h` are stored.
     fn get_contiguous_height(&self) -> Height;
 
     /// Returns the heights at which a read found a corrupt record.
@@ -197,23 +204,26 @@ impl HeaderSync {
         if self.is_halted {
             return;
         }
-        let contiguous_height = heights.get_contiguous_height();
+        let contiguous_height = store.get_contiguous_height();
+        let gaps = list_gaps(&heights, store);
         if contiguous_height > self.announced_height {
             self.announced_height = contiguous_height;
             self.actions
                 .push_back(Action::Bulk(BulkInput::BlocksStored));
         }
-        for (peer, request) in
-            self.fetcher
-                .poll_requests(now, &heights, &store.get_corrupt_heights())
-        {
+        for (peer, request) in self.fetcher.poll_requests(
+            now,
+            heights.get_highest_height(),
+            &gaps,
+            &store.get_corrupt_heights(),
+        ) {
             self.actions
                 .push_back(Action::Bulk(Message::Request(request).address_to(peer)));
         }
         self.actions
             .extend(self.fetcher.table.drain_reports().map(Action::Bulk));
         if self.is_validator
-            && let Some(request) = self.poll_header_request(now, &heights, store)
+            && let Some(request) = self.poll_header_request(now, &gaps, store)
         {
             self.actions.push_back(Action::Control(request));
         }
@@ -390,14 +400,11 @@ impl HeaderSync {
     fn poll_header_request(
         &mut self,
         now: Duration,
-        heights: &HeightSet,
+        gaps: &[RangeInclusive<Height>],
         store: &impl HeaderStore,
     ) -> Option<ControlInput> {
         let is_walking_back = std::mem::take(&mut self.is_walking_back);
-        let gap = heights
-            .iter_gaps(heights.get_highest_height())
-            .next()?
-            .into_inner();
+        let gap = gaps.first()?.clone().into_inner();
         let due_at = match self.stalled_gap {
             _ if is_walking_back => now,
             Some((stalled_gap, due_at)) if stalled_gap == gap => due_at,
@@ -437,4 +444,15 @@ impl HeaderSync {
             self.actions.push_back(Action::Halt(evidence));
         }
     }
+}
+
+/// Returns the gaps below the highest block, most urgent first: the lowest, unless execution starts from
+/// a transferred snapshot.
+fn list_gaps(heights: &HeightSet, store: &impl HeaderStore) -> Vec<RangeInclusive<Height>> {
+    let mut gaps = Vec::from_iter(heights.iter_gaps(heights.get_highest_height()));
+    match store.get_base_height() {
+        Some(base_height) => gaps.sort_by_key(|gap| *gap.end() < base_height),
+        None => gaps.reverse(),
+    }
+    gaps
 }

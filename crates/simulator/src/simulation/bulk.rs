@@ -166,6 +166,8 @@ impl World {
             Action::Execution(event) => {
                 self.post_execution_input(host, ExecutionInput::Peer(event))
             }
+            // No simulated node has a snapshot to transfer.
+            Action::Transfer(_) => {}
             Action::Repaired(..) => unreachable!("the simulator corrupts no batch"),
             Action::PauseReception(_) => {
                 unreachable!("the simulated batches are too small for that")

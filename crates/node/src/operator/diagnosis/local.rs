@@ -27,6 +27,7 @@ impl Diagnosis<'_> {
             ));
         }
         self.check_startup();
+        self.check_transfer();
         self.check_queues();
         self.check_disks();
         self.check_damage();
@@ -54,6 +55,35 @@ impl Diagnosis<'_> {
             ),
         };
         self.add_finding(Finding::new(code, Verdict::NotServing, message, action));
+    }
+
+    fn check_transfer(&mut self) {
+        if let Some(transfer) = self.report.transfer {
+            let progress = match transfer.height.0 {
+                0 => "is asking its peers for a snapshot".to_owned(),
+                height => format!(
+                    "has verified {} of {} accounts of the snapshot at height {height}",
+                    transfer.verified_account_count, transfer.account_count
+                ),
+            };
+            self.add_finding(Finding::new(
+                Code::StateTransfer,
+                Verdict::NotServing,
+                format!("This node started without data, and {progress}."),
+                "Wait. If nothing advances, check its bulk connections.",
+            ));
+        }
+        if let Some(heights) = &self.report.missing_heights {
+            self.add_finding(Finding::new_degraded(
+                Code::IncompleteLog,
+                format!(
+                    "This node started from a peer's snapshot, and is still fetching the blocks {} to {}. Until it has them, it counts as faulty.",
+                    heights.start(),
+                    heights.end()
+                ),
+                "Wait, and delete no other node's data meanwhile. The fetch pauses while the disk is nearly full; `vatrena archive` frees space.",
+            ));
+        }
     }
 
     fn check_credentials(&mut self) {
@@ -103,7 +133,7 @@ impl Diagnosis<'_> {
             self.add_finding(Finding::new_degraded(
                 Code::IndexRebuild,
                 format!(
-                    "The index of ids and sequences lacks {} blocks and is being rebuilt from the log. Until then, this node executes no new payment with an id.",
+                    "The index of ids and sequences lacks {} blocks and is being rebuilt from the log. Until then, this node executes a payment with an id only after its peers have certified the result.",
                     index.missing_block_count
                 ),
                 "Wait, and keep the archive mounted. If the count does not fall, connect the node to a peer that has the log.",

@@ -299,8 +299,12 @@ fn range_whose_answers_were_dropped_is_requested_again_at_growing_intervals() {
     let mut stored = HeightSet::default();
     stored.insert_height(Height(2));
     let has_range_request = |&time_s: &u64| {
-        let requests =
-            fetcher.poll_requests(Duration::from_secs(time_s), &stored, &BTreeSet::new());
+        let requests = fetcher.poll_requests(
+            Duration::from_secs(time_s),
+            stored.get_highest_height(),
+            &Vec::from_iter(stored.iter_gaps(stored.get_highest_height())),
+            &BTreeSet::new(),
+        );
         (requests.iter()).any(|(_, request)| matches!(request.query, Query::Range { .. }))
     };
     let times_s: Vec<_> = (0..15).filter(has_range_request).collect();

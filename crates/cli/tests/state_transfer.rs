@@ -1,0 +1,132 @@
+//! Nodes without data start from their peers' snapshot, and fetch the older log later.
+
+mod harness;
+
+use std::fs;
+
+use harness::cluster::Cluster;
+use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
+use vatrena_node::operator::{FindingCode, StatusReport};
+use vatrena_types::Height;
+
+const WIPED: &str = "validator-0";
+const FOLLOWER: &str = "follower";
+const OLD_PAYMENT: &str = "pay --from alice --to member-0.EUR --amount 10 --reference OLD";
+
+/// Starts three validators whose snapshots cover a payment with an id, and some without.
+fn start_with_history(cluster: &mut Cluster) {
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 2);
+    }
+    cluster.start_validators();
+    cluster.run_command(OLD_PAYMENT).assert_exit(0);
+    cluster.send_payments(150);
+    let height = cluster.read_status(WIPED).unwrap().finalized.height;
+    for name in cluster.list_validators() {
+        // The second snapshot replaces every older one.
+        let is_above = |height| move |report: &StatusReport| report.snapshot_height > height;
+        let report = cluster.wait_for_report(&name, "a snapshot", is_above(height));
+        cluster.wait_for_report(&name, "another snapshot", is_above(report.snapshot_height));
+    }
+}
+
+/// A node that seems to be short of disk space does not fetch the older log.
+fn set_backfill_paused(cluster: &Cluster, name: &str, is_paused: bool) {
+    cluster.edit_config(name, |config| {
+        config.min_free_disk_mib = is_paused.then_some(1 << 30)
+    });
+}
+
+fn wait_for_execution(cluster: &Cluster, name: &str) -> StatusReport {
+    let height = cluster.read_status("validator-1").unwrap().finalized.height;
+    cluster.wait_for_report(name, "the newest block is certified", |report| {
+        report.certified_height >= height
+    })
+}
+
+#[test]
+fn wiped_validator_executes_without_the_old_log_and_then_completes_it() {
+    let mut cluster = Cluster::create_stopped(3);
+    start_with_history(&mut cluster);
+    cluster.stop_node(WIPED, Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("validator-0/data")).unwrap();
+    set_backfill_paused(&cluster, WIPED, true);
+    cluster.start_node(WIPED);
+    let report = wait_for_execution(&cluster, WIPED);
+    let missing_heights = report.missing_heights.clone().unwrap();
+    assert_eq!(*missing_heights.start(), Height(1));
+    assert!((report.findings.iter()).any(|finding| finding.code == FindingCode::IncompleteLog));
+
+    cluster.stop_node(WIPED, Signal::KILL);
+    cluster
+        .run_command(&format!("audit --genesis genesis.toml {WIPED}"))
+        .assert_exit(1)
+        .assert_contains("lacks the blocks 1 to");
+    cluster.start_node(WIPED);
+    cluster.send_payments(10);
+    cluster
+        .run_command("pay --from alice --to member-0.EUR --amount 7 --reference NEW")
+        .assert_exit(0);
+    let report = wait_for_execution(&cluster, WIPED);
+    assert_eq!(report.missing_heights, Some(missing_heights));
+
+    cluster.stop_node(WIPED, Signal::TERM);
+    set_backfill_paused(&cluster, WIPED, false);
+    cluster.start_node(WIPED);
+    cluster.wait_for_report(WIPED, "the log and the index are complete", |report| {
+        report.certified_height > 0
+            && report.missing_heights.is_none()
+            && report.index.missing_block_count == 0
+    });
+    cluster.assert_serves_payments(WIPED);
+    // The wiped validator is now needed for every quorum.
+    cluster.stop_node("validator-2", Signal::KILL);
+    cluster
+        .run_command(&(OLD_PAYMENT.replace("10", "11") + " --json"))
+        .assert_exit(3)
+        .assert_contains("id_used");
+    cluster
+        .run_command("pay --from alice --to member-0.EUR --amount 7 --reference LAST")
+        .assert_exit(0);
+    cluster.assert_passes_audit(WIPED);
+}
+
+#[test]
+fn new_follower_proves_balances_and_names_the_heights_that_it_lacks() {
+    let mut cluster = Cluster::create_stopped(3);
+    let base_port = reserve_ports(PORTS_PER_NODE);
+    cluster
+        .run_command(&format!(
+            "follower init --dir {FOLLOWER} --genesis genesis.toml --base-port {base_port} --upstream member-1"
+        ))
+        .assert_exit(0);
+    let key = cluster.read_key(FOLLOWER);
+    cluster.edit_config("validator-1", |config| config.followers.push(key));
+    start_with_history(&mut cluster);
+    set_backfill_paused(&cluster, FOLLOWER, true);
+    cluster.start_node(FOLLOWER);
+    cluster.send_payments(10);
+    let report = wait_for_execution(&cluster, FOLLOWER);
+    let last_height = *report.missing_heights.unwrap().end();
+
+    let address = cluster.read_config(FOLLOWER).api_listen;
+    let config =
+        format!("timeout_s = 2\nfollowers = [{{ key = \"{key}\", api_address = \"{address}\" }}]");
+    fs::write(cluster.get_path("reader.toml"), config).unwrap();
+    wait_until("the follower proves the final balance", || {
+        let output = cluster.run_command("balance --config reader.toml bob");
+        output.stdout.contains("1000160.00")
+    });
+    cluster
+        .run_command("log --config reader.toml --from 1")
+        .assert_contains(&format!("still fetching the blocks 1 to {last_height}"));
+
+    cluster.stop_node(FOLLOWER, Signal::KILL);
+    set_backfill_paused(&cluster, FOLLOWER, false);
+    cluster.start_node(FOLLOWER);
+    cluster.wait_for_report(FOLLOWER, "the log is complete", |report| {
+        report.certified_height > 0 && report.missing_heights.is_none()
+    });
+    cluster.assert_serves_payments(FOLLOWER);
+    cluster.assert_passes_audit(FOLLOWER);
+}

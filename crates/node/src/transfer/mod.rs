@@ -1,0 +1,261 @@
+//! State transfer: how a node without data starts from a peer's snapshot, and completes its log later.
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | `transfer` | Downloads the snapshot; then fetches the older log, and the results that execution needs |
+//! | `transfer-server` | Reads the chunks and the result records that peers ask for |
+
+mod backfill;
+mod server;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use vatrena_execution::{Settlements, StoredLog, StoredRecords};
+use vatrena_ledger::StateChunk;
+use vatrena_replica::{
+    Peer,
+    routing::{BulkInput, HeapSize, PeerEvent},
+    state_transfer::{
+        Download, DownloadAction, RecordFetcher,
+        message::{Message, Offer, Request},
+    },
+};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
+use vatrena_storage::{
+    FinalizedLog, LogCursor, LogGap, NodeDirectory, SnapshotEncoder, snapshot_store::write_snapshot,
+};
+use vatrena_types::{Committee, FinalizedBlock, Height, PeerIndex};
+
+use self::backfill::Backfill;
+use crate::status::Status;
+
+/// How often requests are renewed while any data is missing.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const REQUEST_QUEUE_BYTES: usize = 1 << 20;
+
+/// The progress of a download. It exists until the node executes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferReport {
+    /// The height of the chosen snapshot; 0 while the node collects offers.
+    pub height: Height,
+    pub verified_account_count: u32,
+    pub account_count: u32,
+}
+
+/// What the node gives to the transfer threads.
+pub(crate) struct TransferContext {
+    pub supervisor: Supervisor,
+    pub directory: NodeDirectory,
+    pub committee: Arc<Committee>,
+    pub peers: Arc<[Peer]>,
+    pub log: Arc<FinalizedLog>,
+    pub min_free_disk_mib: Option<u64>,
+    pub bulk: QueueSender<BulkInput>,
+    pub status: Arc<Status>,
+}
+
+impl TransferContext {
+    fn push_bulk(&self, input: BulkInput) {
+        let heap_bytes = input.get_heap_bytes();
+        self.bulk.push_or_drop(input, heap_bytes);
+    }
+}
+
+struct TransferThread {
+    context: Arc<TransferContext>,
+    inputs: QueueReceiver<PeerEvent>,
+    server: QueueSender<(PeerIndex, Request)>,
+    records: RecordFetcher,
+    origin: Instant,
+}
+
+/// Calls `start_execution` once the snapshot directory has the state from which execution starts. Unless
+/// the data directory was empty, that is before this function returns.
+pub(crate) fn start_threads(
+    context: TransferContext,
+    inputs: QueueReceiver<PeerEvent>,
+    start_execution: impl FnOnce() -> Result<Settlements> + Send + 'static,
+) -> Result<()> {
+    let (supervisor, context) = (context.supervisor.clone(), Arc::new(context));
+    let (server, requests) = supervisor.create_queue("transfer_requests", REQUEST_QUEUE_BYTES);
+    let settlements = Arc::new(OnceLock::new());
+    let (server_context, server_settlements) = (context.clone(), settlements.clone());
+    supervisor.spawn_thread("transfer-server", move |_| {
+        server::run_server(&server_context, &requests, &server_settlements)
+    })?;
+    let is_undecided = context.log.get_gap() == LogGap::Undecided;
+    let mut thread = TransferThread {
+        records: RecordFetcher::new(context.committee.clone(), &context.peers, rand::random()),
+        context,
+        inputs,
+        server,
+        origin: Instant::now(),
+    };
+    if !is_undecided {
+        let started = start_execution()?;
+        return supervisor.spawn_thread("transfer", move |_| {
+            thread.fetch_missing_data(settlements.get_or_init(|| started))
+        });
+    }
+    *thread.context.status.transfer.lock() = Some(TransferReport::default());
+    supervisor.spawn_thread("transfer", move |supervisor| {
+        thread.download_state()?;
+        if supervisor.is_stopping() {
+            return Ok(());
+        }
+        let started = start_execution()?;
+        *thread.context.status.transfer.lock() = None;
+        thread.fetch_missing_data(settlements.get_or_init(|| started))
+    })
+}
+
+impl TransferThread {
+    /// Passes a request to the server, and returns any other event.
+    fn receive_event(&mut self, timeout: Duration) -> Option<PeerEvent> {
+        let event = self.inputs.pop_with_timeout(timeout)?;
+        if let PeerEvent::Message(peer, payload) = &event
+            && Message::is_request(payload)
+        {
+            if let Some(Message::Request(request)) = Message::decode(payload) {
+                self.server.push_or_drop((*peer, request), 0);
+            }
+            return None;
+        }
+        Some(event)
+    }
+
+    /// Returns when the log's gap is decided, or the node stops.
+    fn download_state(&mut self) -> Result<()> {
+        let context = self.context.clone();
+        let mut download = Download::new(context.committee.clone(), &context.peers, rand::random());
+        let mut height = Height(0);
+        while !context.supervisor.is_stopping() {
+            if let Some(event) = self.receive_event(POLL_INTERVAL) {
+                download.handle_input(self.origin.elapsed(), &event);
+                if !matches!(event, PeerEvent::Message(..)) {
+                    self.records.handle_input(self.origin.elapsed(), &event);
+                }
+            }
+            download.handle_timers(self.origin.elapsed());
+            while let Some(action) = download.poll_action() {
+                match action {
+                    DownloadAction::Bulk(input) => context.push_bulk(input),
+                    // Header sync then completes the chain above this block first.
+                    DownloadAction::Started(header) => {
+                        height = header.height;
+                        tracing::info!(height = height.0, "downloading a snapshot from the peers");
+                        let certificate = None;
+                        (context.log.get_block_store()).put_block(&FinalizedBlock {
+                            header,
+                            certificate,
+                        })?;
+                    }
+                    DownloadAction::Completed(offer, chunks) => {
+                        return install_snapshot(&context, &offer, chunks);
+                    }
+                    DownloadAction::Declined => {
+                        tracing::info!(
+                            "the peers offer no snapshot, so execution starts at height 1"
+                        );
+                        return Ok(context.log.store_gap(LogGap::Absent)?);
+                    }
+                }
+            }
+            let (verified_account_count, account_count) = download.count_accounts();
+            *context.status.transfer.lock() = Some(TransferReport {
+                height,
+                verified_account_count,
+                account_count,
+            });
+        }
+        Ok(())
+    }
+
+    fn fetch_missing_data(&mut self, settlements: &Settlements) -> Result<()> {
+        let context = self.context.clone();
+        let (results, _) = settlements.get_stores();
+        let is_stored = |height| results.get_height_store().contains_height(height);
+        let mut backfill = Backfill::resume_from_log(&context, results);
+        let (mut timeout, mut next_poll_at) = (Duration::ZERO, Duration::ZERO);
+        while !context.supervisor.is_stopping() {
+            if let Some(event) = self.receive_event(timeout) {
+                self.records.handle_input(self.origin.elapsed(), &event);
+            }
+            let now = self.origin.elapsed();
+            let needs_records = settlements.needs_result_records();
+            if now >= next_poll_at {
+                next_poll_at = now + POLL_INTERVAL;
+                if let Some(open) = &mut backfill
+                    && open.advance_window()?
+                {
+                    backfill = None;
+                }
+                let live_heights = needs_records.then(|| {
+                    results.get_certified_height() + 1..=context.log.get_assembled_height()
+                });
+                let ranges = live_heights
+                    .into_iter()
+                    .chain(backfill.as_ref().map(Backfill::get_assembled_heights));
+                for input in self.records.poll_requests(now, ranges, is_stored) {
+                    context.push_bulk(input);
+                }
+            }
+            // An answer that has just arrived may be more urgent than those that wait.
+            let is_busy = self.inputs.get_queued_bytes() > 0
+                && now < next_poll_at - POLL_INTERVAL / 2
+                || (self.records).store_answer(
+                    now,
+                    &mut StoredRecords(results),
+                    &StoredLog(&context.log),
+                )?;
+            timeout = if is_busy {
+                Duration::ZERO
+            } else if needs_records || backfill.is_some() {
+                POLL_INTERVAL
+            } else {
+                STOP_CHECK_INTERVAL
+            };
+        }
+        Ok(())
+    }
+}
+
+/// Stores the snapshot, and then lets assembly continue from its block.
+fn install_snapshot(
+    context: &TransferContext,
+    offer: &Offer,
+    chunks: Vec<StateChunk>,
+) -> Result<()> {
+    let account_count = chunks[0].path.leaf_count;
+    let size_bytes: usize = chunks.iter().map(|chunk| chunk.accounts.len()).sum();
+    let mut encoder = SnapshotEncoder::new(
+        &offer.certificate,
+        account_count,
+        size_bytes + size_bytes / 64,
+    );
+    chunks
+        .into_iter()
+        .for_each(|chunk| encoder.append_chunk(chunk));
+    let directory = context.directory.get_snapshot_directory();
+    write_snapshot(&directory, &encoder.finish_contents(), || true)?;
+    context.log.get_block_store().sync_blocks()?;
+    let base = LogCursor::from(&offer.header);
+    let filled = LogCursor {
+        height: Height(0),
+        lane_heights: vec![0; base.lane_heights.len()],
+    };
+    tracing::info!(
+        height = base.height.0,
+        account_count,
+        size_bytes,
+        "stored the transferred snapshot"
+    );
+    context.log.store_gap(LogGap::Open { filled, base })?;
+    context.push_bulk(BulkInput::BlocksStored);
+    Ok(())
+}

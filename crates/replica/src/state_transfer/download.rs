@@ -1,0 +1,289 @@
+//! Chooses a snapshot among those that the sources offer, and collects its chunks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use vatrena_flow::Outcome;
+use vatrena_ledger::{AccountIndex, MAX_CHUNK_ACCOUNTS, StateChunk};
+use vatrena_types::{BlockHeader, Committee, Height, PeerIndex, decode};
+
+use super::{
+    message::{MAX_OFFER_COUNT, Message, Offer, Request},
+    requests::Requests,
+};
+use crate::{
+    Peer,
+    routing::{BulkInput, PeerEvent},
+};
+
+/// How often a source that has not answered is asked for its offers.
+const OFFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest wait for a majority's offers, and for the next chunk.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub enum DownloadAction {
+    Bulk(BulkInput),
+    /// The download of the state after this finalized block has begun.
+    Started(BlockHeader),
+    /// The verified chunks of all accounts, in order. The machine emits nothing after this.
+    Completed(Offer, Vec<StateChunk>),
+    /// The sources have no snapshot, so execution starts at height 1. The machine emits nothing after this.
+    Declined,
+}
+
+/// The answers to one round of requests for offers.
+#[derive(Default)]
+struct Survey {
+    /// Set once a source is connected.
+    deadline: Option<Duration>,
+    next_request_times: BTreeMap<PeerIndex, Duration>,
+    heights: BTreeMap<PeerIndex, Vec<Height>>,
+    offers: BTreeMap<Height, Offer>,
+}
+
+struct Attempt {
+    offer: Offer,
+    /// The end of each chunk and its content, by first index.
+    chunks: BTreeMap<AccountIndex, (AccountIndex, StateChunk)>,
+    /// The indexes at which an absent chunk starts.
+    missing: BTreeSet<AccountIndex>,
+    deadline: Duration,
+}
+
+pub struct Download {
+    committee: Arc<Committee>,
+    source_count: usize,
+    requests: Requests,
+    survey: Survey,
+    attempt: Option<Attempt>,
+    /// The sources that offered a snapshot and did not deliver it.
+    stalled_sources: BTreeSet<PeerIndex>,
+    is_finished: bool,
+    actions: VecDeque<DownloadAction>,
+}
+
+impl Download {
+    pub fn new(committee: Arc<Committee>, peers: &[Peer], seed: u64) -> Self {
+        Self {
+            committee,
+            source_count: peers.iter().filter(|peer| peer.is_source).count(),
+            requests: Requests::new(peers, seed),
+            survey: Survey::default(),
+            attempt: None,
+            stalled_sources: BTreeSet::new(),
+            is_finished: false,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_input(&mut self, now: Duration, event: &PeerEvent) {
+        let &PeerEvent::Message(peer, ref payload) = event else {
+            return self.requests.handle_event(now, event);
+        };
+        match Message::decode(payload) {
+            Some(Message::Offers(offers)) => self.record_offers(peer, &offers),
+            Some(Message::Chunk {
+                height,
+                index,
+                chunk,
+            }) if self.requests.accept_answer(peer, index.into()) => {
+                let attempt = self.attempt.as_mut();
+                if let Some(attempt) =
+                    attempt.filter(|attempt| attempt.offer.header.height == height)
+                {
+                    let outcome = chunk.map_or(Outcome::Incomplete, |chunk| {
+                        attempt.add_chunk(now, index, chunk)
+                    });
+                    self.requests.record_outcome(now, peer, outcome);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_timers(&mut self, now: Duration) {
+        if self.is_finished {
+            return;
+        }
+        if let Some(attempt) = self.attempt.take_if(|attempt| attempt.missing.is_empty()) {
+            let chunks = attempt.chunks.into_values().map(|(_, chunk)| chunk);
+            return self.finish_with(DownloadAction::Completed(attempt.offer, chunks.collect()));
+        }
+        if let Some(attempt) = self.attempt.take_if(|attempt| attempt.deadline <= now) {
+            let height = attempt.offer.header.height;
+            tracing::warn!(
+                height = height.0,
+                "no peer delivers the snapshot, so the transfer starts again"
+            );
+            let survey = std::mem::take(&mut self.survey);
+            self.stalled_sources.extend(survey.iter_holders(height));
+        }
+        self.request_offers(now);
+        if self.attempt.is_none() {
+            self.choose_snapshot(now);
+        }
+        if let Some(attempt) = &self.attempt {
+            let height = attempt.offer.header.height;
+            let keys = attempt.missing.iter().map(|&index| index.into());
+            let is_holder = |peer| self.survey.is_holder(peer, height);
+            for (peer, key) in self.requests.assign_keys(now, keys, is_holder) {
+                let index = key as AccountIndex;
+                self.send_request(peer, Request::Chunk { height, index });
+            }
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<DownloadAction> {
+        self.actions.pop_front()
+    }
+
+    /// Returns the number of verified accounts, and of all accounts once that is known.
+    pub fn count_accounts(&self) -> (u32, u32) {
+        let chunks = self.attempt.iter().flat_map(|attempt| &attempt.chunks);
+        chunks.fold((0, 0), |(count, _), (start, (end, chunk))| {
+            (count + (end - start), chunk.path.leaf_count)
+        })
+    }
+
+    /// Goes on during an attempt, so that sources that connect late serve chunks too.
+    fn request_offers(&mut self, now: Duration) {
+        for peer in Vec::from_iter(self.requests.get_scores().iter_sources()) {
+            self.survey.deadline.get_or_insert(now + STALL_TIMEOUT);
+            let due_at = self.survey.next_request_times.entry(peer).or_insert(now);
+            if *due_at <= now && !self.survey.heights.contains_key(&peer) {
+                *due_at = now + OFFER_REQUEST_INTERVAL;
+                self.send_request(peer, Request::Offers);
+            }
+        }
+    }
+
+    fn record_offers(&mut self, peer: PeerIndex, encoding: &[u8]) {
+        let survey = &mut self.survey;
+        if !survey.next_request_times.contains_key(&peer) || survey.heights.contains_key(&peer) {
+            return;
+        }
+        let heights = survey.heights.entry(peer).or_default();
+        let offers: Vec<Offer> = decode(encoding).unwrap_or_default();
+        for offer in offers.into_iter().take(MAX_OFFER_COUNT) {
+            let height = offer.header.height;
+            // Only one state has a certificate at a height.
+            if !survey.offers.contains_key(&height) && is_valid_offer(&offer, &self.committee) {
+                survey.offers.insert(height, offer);
+            }
+            heights.extend(survey.offers.contains_key(&height).then_some(height));
+        }
+    }
+
+    /// Any peer can offer any past state, since certificates are public. So the choice is a snapshot that
+    /// most sources offer, of which one is honest; failing that, the one that the most sources offer.
+    fn choose_snapshot(&mut self, now: Duration) {
+        let survey = &self.survey;
+        let is_majority = |count| 2 * count > self.source_count;
+        let mut heights = survey.offers.keys().copied();
+        let mut choice =
+            (heights.clone()).rfind(|&height| is_majority(survey.iter_holders(height).count()));
+        if choice.is_none() {
+            let empty_count = survey
+                .heights
+                .values()
+                .filter(|heights| heights.is_empty())
+                .count();
+            if is_majority(empty_count) {
+                return self.finish_with(DownloadAction::Declined);
+            }
+            let is_overdue = survey.deadline.is_some_and(|deadline| deadline <= now);
+            if !is_overdue && survey.heights.len() < self.source_count {
+                return;
+            }
+            choice = heights.by_ref().max_by_key(|&height| {
+                let holders = survey.iter_holders(height);
+                holders
+                    .filter(|peer| !self.stalled_sources.contains(peer))
+                    .count()
+            });
+        }
+        let Some(height) = choice else {
+            return self.finish_with(DownloadAction::Declined);
+        };
+        let offer = survey.offers[&height].clone();
+        self.actions
+            .push_back(DownloadAction::Started(offer.header.clone()));
+        self.attempt = Some(Attempt {
+            offer,
+            chunks: BTreeMap::new(),
+            // Its path proves the number of accounts.
+            missing: BTreeSet::from([0]),
+            deadline: now + STALL_TIMEOUT,
+        });
+    }
+
+    fn send_request(&mut self, peer: PeerIndex, request: Request) {
+        let input = Message::Request(request).address_to(peer);
+        self.actions.push_back(DownloadAction::Bulk(input));
+    }
+
+    fn finish_with(&mut self, action: DownloadAction) {
+        self.is_finished = true;
+        self.actions.push_back(action);
+    }
+}
+
+fn is_valid_offer(
+    Offer {
+        certificate,
+        header,
+    }: &Offer,
+    committee: &Committee,
+) -> bool {
+    certificate.statement.block_hash == header.get_hash()
+        && certificate.verify_quorum(committee).is_ok()
+}
+
+impl Survey {
+    fn is_holder(&self, peer: PeerIndex, height: Height) -> bool {
+        (self.heights.get(&peer)).is_some_and(|heights| heights.contains(&height))
+    }
+
+    fn iter_holders(&self, height: Height) -> impl Iterator<Item = PeerIndex> {
+        (self.heights.keys().copied()).filter(move |&peer| self.is_holder(peer, height))
+    }
+}
+
+impl Attempt {
+    fn add_chunk(&mut self, now: Duration, index: AccountIndex, chunk: StateChunk) -> Outcome {
+        let root = &self.offer.certificate.statement.accounts_root;
+        let indexes = chunk.verify_accounts(root);
+        let Some(Range { start, end }) = indexes.filter(|indexes| indexes.contains(&index)) else {
+            return Outcome::Invalid;
+        };
+        if self.find_chunk_end(start) >= Some(end) {
+            return Outcome::Answered;
+        }
+        let account_count = chunk.path.leaf_count;
+        if self.chunks.is_empty() {
+            (self.missing).extend((0..account_count).step_by(MAX_CHUNK_ACCOUNTS as usize));
+        }
+        // Subtrees are nested or disjoint.
+        self.chunks
+            .extract_if(start..end, |_, _| true)
+            .for_each(drop);
+        self.missing.extract_if(start..end, |_| true).for_each(drop);
+        self.chunks.insert(start, (end, chunk));
+        if end < account_count && self.find_chunk_end(end).is_none() {
+            self.missing.insert(end);
+        }
+        self.deadline = now + STALL_TIMEOUT;
+        Outcome::Answered
+    }
+
+    /// Returns the end of the chunk that has the account at `index`.
+    fn find_chunk_end(&self, index: AccountIndex) -> Option<AccountIndex> {
+        let (_, &(end, _)) = self.chunks.range(..=index).next_back()?;
+        (index < end).then_some(end)
+    }
+}

@@ -1,0 +1,102 @@
+//! The part of the log that a node lacks because it started from a transferred snapshot.
+//!
+//! The file is an optimization. Without it the node takes the absent batches for corrupt ones, and
+//! executes from height 1.
+
+use std::{
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vatrena_types::{BlockHeader, Height};
+
+use crate::{
+    NodeDirectory, Result, create_directory,
+    error::IoContext,
+    files::{read_checkpoint, sync_directory, write_checksummed},
+};
+
+const FILE_NAME: &str = "gap";
+const FORMAT_VERSION: u32 = 1;
+
+/// A block, and the height of each lane in it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogCursor {
+    pub height: Height,
+    pub lane_heights: Vec<u64>,
+}
+
+impl From<&BlockHeader> for LogCursor {
+    fn from(header: &BlockHeader) -> Self {
+        Self {
+            height: header.height,
+            lane_heights: header.lanes.iter().map(|entry| entry.height).collect(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LogGap {
+    /// The log starts at height 1.
+    Absent,
+    /// The data directory was empty, and the node has not chosen yet where execution starts.
+    Undecided,
+    /// The node may lack the headers, batches and results above `filled`, up to and including `base`.
+    Open { filled: LogCursor, base: LogCursor },
+}
+
+impl LogGap {
+    /// Marks the data directory as [`Self::Undecided`] if it has neither a log nor a write-ahead log.
+    /// The first start of a network has the latter.
+    pub fn mark_if_empty(node: &NodeDirectory) -> Result<()> {
+        let mut directories =
+            (node.list_log_directories().into_iter()).chain([node.get_wal_directory()]);
+        if directories.any(|directory| directory.exists()) {
+            return Ok(());
+        }
+        create_directory(&node.get_batches_directory())?;
+        Self::Undecided.write_file(&node.get_batches_directory())
+    }
+
+    /// Reads the gap of the batch store in `directory`.
+    pub fn read_file(directory: &Path) -> Result<Self> {
+        Ok(read_checkpoint(&get_path(directory), FORMAT_VERSION)?.unwrap_or(Self::Absent))
+    }
+
+    pub(crate) fn write_file(&self, directory: &Path) -> Result<()> {
+        let path = get_path(directory);
+        if *self != Self::Absent {
+            return write_checksummed(&path, FORMAT_VERSION, self);
+        }
+        if path.exists() {
+            std::fs::remove_file(&path).with_path("delete", &path)?;
+        }
+        sync_directory(directory)
+    }
+
+    /// Returns the height above which the node stores every block, or `None` while that is undecided.
+    pub fn get_base_height(&self) -> Option<Height> {
+        match self {
+            Self::Absent => Some(Height(0)),
+            Self::Undecided => None,
+            Self::Open { base, .. } => Some(base.height),
+        }
+    }
+
+    pub fn get_missing_heights(&self) -> Option<RangeInclusive<Height>> {
+        match self {
+            Self::Open { filled, base } => Some(filled.height + 1..=base.height),
+            Self::Absent | Self::Undecided => None,
+        }
+    }
+
+    pub(crate) fn contains_batch(&self, lane: usize, lane_height: u64) -> bool {
+        let is_covered = |cursor: &LogCursor| cursor.lane_heights.get(lane) >= Some(&lane_height);
+        matches!(self, Self::Open { filled, base } if !is_covered(filled) && is_covered(base))
+    }
+}
+
+fn get_path(directory: &Path) -> PathBuf {
+    directory.join(FILE_NAME)
+}

@@ -1,0 +1,294 @@
+//! The table at the end of a snapshot, with which a node serves it in [`StateChunk`]s without parsing or
+//! hashing an account.
+//!
+//! ```text
+//! table = Borsh (certificate, chunk entries) | its length: u32 | its checksum
+//! ```
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::crc32_iscsi;
+use vatrena_ledger::{AccountIndex, AccountState, MAX_CHUNK_ACCOUNTS, StateChunk, StateTree};
+use vatrena_types::{Height, StateCertificate, decode, encode, merkle::MerklePath};
+
+use crate::snapshot_store::{CHECKSUM_BYTES, CURRENT_FILE, FORMAT_VERSION, PREVIOUS_FILE};
+
+/// A larger chunk is split, unless it is one account.
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+const TRAILER_BYTES: usize = 8;
+/// A replaced snapshot stays open for this long after its last read, so that a transfer can finish.
+const RETENTION_TIME: Duration = Duration::from_secs(30);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ChunkEntry {
+    path: MerklePath,
+    offset: u64,
+    length: u32,
+    checksum: u32,
+}
+
+/// Builds the contents of a snapshot from consecutive chunks.
+pub struct SnapshotEncoder<'a> {
+    certificate: &'a StateCertificate,
+    contents: Vec<u8>,
+    entries: Vec<ChunkEntry>,
+}
+
+impl<'a> SnapshotEncoder<'a> {
+    pub fn new(
+        certificate: &'a StateCertificate,
+        account_count: u32,
+        capacity_bytes: usize,
+    ) -> Self {
+        let mut contents = Vec::with_capacity(capacity_bytes);
+        contents.extend(encode(&(FORMAT_VERSION, certificate, account_count)));
+        Self {
+            certificate,
+            contents,
+            entries: Vec::new(),
+        }
+    }
+
+    pub fn append_chunk(&mut self, chunk: StateChunk) {
+        let offset = self.contents.len();
+        self.contents.extend_from_slice(&chunk.accounts);
+        self.record_chunk(chunk.path, offset);
+    }
+
+    pub(crate) fn append_accounts(&mut self, accounts: &[AccountState], tree: &StateTree) {
+        let groups = accounts.chunks(MAX_CHUNK_ACCOUNTS as usize);
+        for (group, first_index) in groups.zip((0..).step_by(MAX_CHUNK_ACCOUNTS as usize)) {
+            self.append_subtree(group, first_index, tree);
+        }
+    }
+
+    fn append_subtree(
+        &mut self,
+        accounts: &[AccountState],
+        first_index: AccountIndex,
+        tree: &StateTree,
+    ) {
+        let offset = self.contents.len();
+        for account in accounts {
+            (account.serialize(&mut self.contents)).expect("writing to a vector succeeds");
+            if accounts.len() > 1 && self.contents.len() - offset > MAX_CHUNK_BYTES {
+                self.contents.truncate(offset);
+                let (left, right) = accounts.split_at(accounts.len().next_power_of_two() / 2);
+                self.append_subtree(left, first_index, tree);
+                return self.append_subtree(right, first_index + left.len() as u32, tree);
+            }
+        }
+        self.record_chunk(tree.get_path(first_index), offset);
+    }
+
+    fn record_chunk(&mut self, path: MerklePath, offset: usize) {
+        let bytes = &self.contents[offset..];
+        self.entries.push(ChunkEntry {
+            path,
+            offset: offset as u64,
+            length: bytes.len() as u32,
+            checksum: crc32_iscsi(bytes),
+        });
+    }
+
+    pub fn finish_contents(mut self) -> Vec<u8> {
+        let table = encode(&(self.certificate, &self.entries));
+        self.contents.extend(&table);
+        (self.contents).extend(encode(&(table.len() as u32, crc32_iscsi(&table))));
+        (self.contents).extend(crc32_iscsi(&self.contents).to_le_bytes());
+        self.contents
+    }
+}
+
+/// Returns `body`, a snapshot without its final checksum, without its table.
+pub(crate) fn strip_table(body: &[u8]) -> Option<&[u8]> {
+    let (rest, trailer) = body.split_last_chunk::<TRAILER_BYTES>()?;
+    let (length, _): (u32, u32) = decode(trailer).ok()?;
+    rest.get(..rest.len().checked_sub(length as usize)?)
+}
+
+struct OpenSnapshot {
+    file: File,
+    inode: u64,
+    certificate: StateCertificate,
+    entries: Vec<ChunkEntry>,
+    read_at: Instant,
+}
+
+impl OpenSnapshot {
+    /// Returns `None` for a damaged table, and for a format without one.
+    fn open_file(path: &Path) -> Option<Self> {
+        let file = File::open(path).ok()?;
+        let metadata = file.metadata().ok()?;
+        let end = (metadata.len()).checked_sub((TRAILER_BYTES + CHECKSUM_BYTES) as u64)?;
+        (read_range(&file, 0, 1).ok()? == [FORMAT_VERSION]).then_some(())?;
+        let (length, checksum): (u32, u32) =
+            decode(&read_range(&file, end, TRAILER_BYTES).ok()?).ok()?;
+        let table = read_range(&file, end.checked_sub(length.into())?, length as usize).ok()?;
+        (crc32_iscsi(&table) == checksum).then_some(())?;
+        let (certificate, entries) = decode(&table).ok()?;
+        Some(Self {
+            file,
+            inode: metadata.ino(),
+            certificate,
+            entries,
+            read_at: Instant::now(),
+        })
+    }
+}
+
+fn read_range(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+}
+
+/// Reads the stored snapshots for peers.
+pub struct SnapshotSource {
+    directory: PathBuf,
+    stored: Vec<OpenSnapshot>,
+    /// At most one deleted file keeps its disk space.
+    replaced: Option<OpenSnapshot>,
+}
+
+impl SnapshotSource {
+    pub fn new(directory: PathBuf) -> Self {
+        Self {
+            directory,
+            stored: Vec::new(),
+            replaced: None,
+        }
+    }
+
+    /// Returns the certificates of the stored snapshots, newest first.
+    pub fn list_certificates(&mut self) -> Vec<StateCertificate> {
+        self.close_replaced();
+        for path in self.list_paths() {
+            let inode = read_inode(&path);
+            if self.stored.iter().all(|open| Some(open.inode) != inode) {
+                self.stored.extend(OpenSnapshot::open_file(&path));
+            }
+        }
+        (self.stored).sort_by_key(|open| std::cmp::Reverse(open.certificate.statement.height));
+        let certificates = self.stored.iter().map(|open| open.certificate.clone());
+        certificates.collect()
+    }
+
+    /// Returns the chunk with the account at `index` of a listed snapshot, unless it is damaged.
+    pub fn read_chunk(&mut self, height: Height, index: AccountIndex) -> Option<StateChunk> {
+        let mut snapshots = self.stored.iter_mut().chain(&mut self.replaced);
+        let open = snapshots.find(|open| open.certificate.statement.height == height)?;
+        open.read_at = Instant::now();
+        let entry_count = (open.entries).partition_point(|entry| entry.path.index <= index);
+        let entry = open.entries[..entry_count].last()?;
+        let accounts = read_range(&open.file, entry.offset, entry.length as usize).ok()?;
+        (crc32_iscsi(&accounts) == entry.checksum).then(|| StateChunk {
+            path: entry.path.clone(),
+            accounts: accounts.into(),
+        })
+    }
+
+    /// Closes the files that newer snapshots have replaced, except one that a peer is still reading.
+    pub fn close_replaced(&mut self) {
+        if !self.stored.is_empty() {
+            let inodes = self.list_paths().map(|path| read_inode(&path));
+            let replaced = (self.stored).extract_if(.., |open| !inodes.contains(&Some(open.inode)));
+            self.replaced = (replaced.chain(self.replaced.take())).max_by_key(|open| open.read_at);
+        }
+        (self.replaced).take_if(|open| open.read_at.elapsed() > RETENTION_TIME);
+    }
+
+    fn list_paths(&self) -> [PathBuf; 2] {
+        [CURRENT_FILE, PREVIOUS_FILE].map(|name| self.directory.join(name))
+    }
+}
+
+fn read_inode(path: &Path) -> Option<u64> {
+    Some(path.metadata().ok()?.ino())
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_ledger::create_state_header;
+    use vatrena_types::{
+        BlockHeader, PublicKey, Role, ValidatorIndex,
+        testing::{TestNetwork, extend_block, parse_account},
+    };
+
+    use super::*;
+    use crate::snapshot_store::{decode_snapshot, encode_snapshot, write_snapshot};
+
+    const ACCOUNT_COUNT: u32 = MAX_CHUNK_ACCOUNTS + 100;
+
+    /// Returns a snapshot at height 1 in which three adjacent accounts have 0.6 MiB of sequences each.
+    fn create_snapshot(network: &TestNetwork) -> (StateCertificate, Vec<u8>) {
+        let role = Role::Member {
+            member: ValidatorIndex(0),
+        };
+        let create_account = |index| {
+            AccountState::new(
+                parse_account(&format!("a-{index}")),
+                role,
+                PublicKey([1; 32]),
+            )
+        };
+        let mut accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+        for account in &mut accounts[9..12] {
+            (0..40_000).for_each(|index| account.sequences.insert_sequence(2 * index));
+        }
+        let tree = StateTree::new(&accounts);
+        let block = extend_block(&BlockHeader::create_genesis(&network.committee), &[]);
+        let certificate = network.certify_statement(create_state_header(&block, tree.get_root()));
+        let contents = encode_snapshot(&certificate, &accounts, &tree);
+        (certificate, contents)
+    }
+
+    #[test]
+    fn chunks_are_bounded_and_rebuild_the_snapshot_after_its_file_is_replaced() {
+        let (network, directory) = (TestNetwork::new(1), tempfile::tempdir().unwrap());
+        let (certificate, contents) = create_snapshot(&network);
+        write_snapshot(directory.path(), &contents, || true).unwrap();
+        let mut source = SnapshotSource::new(directory.path().to_owned());
+        assert_eq!(
+            source.list_certificates(),
+            std::slice::from_ref(&certificate)
+        );
+        std::fs::remove_file(directory.path().join(CURRENT_FILE)).unwrap();
+        assert_eq!(source.list_certificates(), []);
+
+        let (mut encoder, mut index) = (SnapshotEncoder::new(&certificate, ACCOUNT_COUNT, 0), 0);
+        while index < ACCOUNT_COUNT {
+            let chunk = source.read_chunk(Height(1), index).unwrap();
+            let indexes = chunk
+                .verify_accounts(&certificate.statement.accounts_root)
+                .unwrap();
+            assert!(indexes.start == index && chunk.accounts.len() <= MAX_CHUNK_BYTES);
+            assert_eq!(
+                source.read_chunk(Height(1), indexes.end - 1).unwrap(),
+                chunk
+            );
+            encoder.append_chunk(chunk);
+            index = indexes.end;
+        }
+        assert!(encoder.finish_contents() == contents);
+        decode_snapshot(contents, &network.committee, Height(1)).unwrap();
+    }
+
+    #[test]
+    fn damaged_chunk_is_not_served() {
+        let directory = tempfile::tempdir().unwrap();
+        let (_, mut contents) = create_snapshot(&TestNetwork::new(1));
+        contents[500] ^= 1;
+        write_snapshot(directory.path(), &contents, || true).unwrap();
+        let mut source = SnapshotSource::new(directory.path().to_owned());
+        source.list_certificates();
+        assert_eq!(source.read_chunk(Height(1), 0), None);
+        assert!(source.read_chunk(Height(1), ACCOUNT_COUNT - 1).is_some());
+    }
+}
