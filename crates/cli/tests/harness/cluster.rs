@@ -73,8 +73,11 @@ impl Cluster {
         );
     }
 
+    /// Returns the key with which the node authenticates its connections.
     pub fn read_key(&self, name: &str) -> PublicKey {
-        read_secret_key(&NodeDirectory(self.get_path(name)).get_key_path())
+        let directory = NodeDirectory(self.get_path(name));
+        let path = Some(directory.get_transport_key_path()).filter(|path| path.exists());
+        read_secret_key(&path.unwrap_or_else(|| directory.get_key_path()))
             .unwrap()
             .get_public_key()
     }

@@ -309,7 +309,12 @@ fn only_the_certified_outcomes_are_stored() {
         create_record(Outcome::IdUsed),
         create_record(Outcome::Settled),
     );
-    let mut forgeries = [certified.clone(), certified.clone(), settled.clone(), certified.clone()];
+    let mut forgeries = [
+        certified.clone(),
+        certified.clone(),
+        settled.clone(),
+        certified.clone(),
+    ];
     forgeries[3].batches[0].outcomes.push(Outcome::IdUsed);
     forgeries[0].batches[0].outcomes[0] = Outcome::Settled;
     forgeries[1].batches = settled.batches;
