@@ -120,6 +120,30 @@ fn paused_and_stopped_validators_get_different_actions() {
 }
 
 #[test]
+fn wiped_validator_reports_its_state_transfer_and_then_its_incomplete_log() {
+    const WIPED: &str = "validator-0";
+    let mut cluster = Cluster::create_monitored(3, crate::network::DELTA_MS);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 1);
+    }
+    // The older log is not fetched while the disk seems nearly full.
+    cluster.edit_config(WIPED, |config| config.min_free_disk_mib = Some(1 << 30));
+    std::fs::remove_dir_all(cluster.get_path(WIPED).join("data")).unwrap();
+    cluster.start_node(WIPED);
+    cluster.wait_for_finding(WIPED, Code::StateTransfer, &[]);
+    cluster.stop_node(WIPED, Signal::TERM);
+
+    let peers = ["validator-1", "validator-2"];
+    peers.iter().for_each(|name| cluster.start_node(name));
+    cluster.send_payments(1);
+    for name in peers {
+        cluster.wait_for_report(name, "a snapshot", |report| report.snapshot_height > 0);
+    }
+    cluster.start_node(WIPED);
+    cluster.wait_for_finding(WIPED, Code::IncompleteLog, &[]);
+}
+
+#[test]
 fn majority_with_unmounted_volumes_is_told_to_mount_them() {
     let mut cluster = Cluster::start_healthy(3);
     let names = ["validator-1", "validator-2"];
