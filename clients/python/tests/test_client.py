@@ -157,6 +157,21 @@ def test_log_lists_many_transactions_in_order(client: Client, devnet: Path) -> N
     assert outcomes.count(Outcome.SETTLED) == 1_202
 
 
+def test_bulk_call_of_large_and_small_transactions_fits_the_message_limits(
+    client: Client, devnet: Path
+) -> None:
+    key, payment = load_key(devnet, "alice"), Pay("bob", "EUR", 1)
+    lengths = [59_000, 65_000, 65_000, *[0] * 1_100]
+    transactions = [
+        client.sign_operation(key, "alice", sequence, payment, bytes(length))
+        for sequence, length in enumerate(lengths)
+    ]
+    for settlement in client.submit_transactions(transactions):
+        assert settlement.is_settled
+        receipt = verify_receipt_file(encode_receipt_file(settlement.receipt), client.genesis)
+        assert receipt == settlement.receipt
+
+
 def test_failover_and_unknown_outcome(client: Client, devnet: Path) -> None:
     blocks = client.follow_log()
     assert next(blocks).height == 1

@@ -123,7 +123,7 @@ pub fn start_threads(
         freshness: Freshness::new(&context.genesis.parameters),
         volume_quotas: VolumeQuotas::new(context.genesis.clone(), config.member_quota_mib_s << 20),
         disk_shortage: DiskShortage::default(),
-        read_pool: ReadPool::new(),
+        read_pool: ReadPool::new(config.api_threads),
         admission: Admission::new(context.role.is_validator()),
         certificate_groups: CertificateGroups::default(),
         recent_blocks: RecentBlocks::new(&context.log)?,

@@ -18,11 +18,12 @@ use vatrena_runtime::STOP_CHECK_INTERVAL;
 
 use crate::{ApiState, access::Principal};
 
-/// Reads get this fraction of the cores.
+/// Reads get this fraction of the cores. The shards, which also handle payments, count as two cores
+/// each at most, so that reads cannot fill them on a larger machine.
 const CPU_SHARE_DIVISOR: u64 = 4;
 const CPU_BURST_DURATION: Duration = Duration::from_millis(250);
 /// Estimates of what a read costs its shard: per call, and per byte that it encrypts and sends.
-const CALL_COST_NS: u64 = 20_000;
+const CALL_COST_NS: u64 = 50_000;
 const BYTE_COST_NS: u64 = 1;
 /// A call is refused while its credential has this many queued, or one for [`MAX_READ_QUEUE_DELAY`].
 const MAX_CREDENTIAL_JOBS: usize = 4_096;
@@ -119,8 +120,9 @@ pub(crate) struct ReadPool {
 }
 
 impl ReadPool {
-    pub fn new() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    pub fn new(shard_count: usize) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = core_count.min(2 * shard_count) as u64;
         let rate = core_count * 1_000_000_000 / CPU_SHARE_DIVISOR;
         Self {
             origin: Instant::now(),
@@ -230,7 +232,7 @@ mod tests {
     fn a_backlog_is_refused_and_delays_no_other_credential() {
         let principals = Principals::new(TestNetwork::new(1).genesis.into());
         let [heavy, light] = [(); 2].map(|()| principals.create_anonymous());
-        let (pool, now) = (ReadPool::new(), Instant::now());
+        let (pool, now) = (ReadPool::new(1), Instant::now());
         let mut state = pool.state.lock();
         let create_job = |queued_at| Job {
             queued_at,

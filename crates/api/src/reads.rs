@@ -75,6 +75,7 @@ impl<'a> Read<'a> {
                 Day::MAX.0
             ))
         })?;
+        let known_certificates = request.known_certificates.unwrap_or_default();
         let look_up = |reports_absence: bool| {
             let (claim, submitted_id) = (claim.clone(), request.transaction_id.clone());
             let submitted_bytes = request.transaction.clone();
@@ -105,7 +106,11 @@ impl<'a> Read<'a> {
                         None => can_read_absence(ledger, principal, &claim, submitted.as_ref()),
                     });
                     match receipt {
-                        Some(receipt) if is_visible => {
+                        Some(mut receipt) if is_visible => {
+                            known_certificates.omit_signatures(
+                                receipt.proof.header.height,
+                                &mut receipt.certificate,
+                            );
                             Ok(Some(Settlement(encode_settlement(&receipt))))
                         }
                         _ if !reports_absence => Ok(None),
@@ -134,6 +139,7 @@ impl<'a> Read<'a> {
             .parse()
             .map_err(|error: NameError| Status::invalid_argument(error.to_string()))?;
         let with_sequences = request.with_sequences;
+        let known_certificates = request.known_certificates.unwrap_or_default();
         let (mut minimum_height, mut reports_absence) =
             (Height(request.minimum_height.max(1)), false);
         loop {
@@ -154,9 +160,11 @@ impl<'a> Read<'a> {
                     Some(index) if is_visible => {
                         let proof = api.settlements.prove_account(index, with_sequences);
                         proof
-                            .map(|proof| {
+                            .map(|mut proof| {
                                 api.freshness
                                     .check_timestamp(proof.certificate.statement.timestamp_ms)?;
+                                let height = proof.certificate.statement.height;
+                                known_certificates.omit_signatures(height, &mut proof.certificate);
                                 Ok(Proof(encode(&proof).into()))
                             })
                             .transpose()

@@ -10,7 +10,7 @@ use vatrena_types::{
     decode,
 };
 
-use crate::NodeError;
+use crate::{NodeError, proto::KnownCertificates};
 
 /// The span of heights kept: at most 1 MB per kind of certificate at 64 validators.
 const MAX_CACHED_HEIGHTS: u64 = 512;
@@ -63,6 +63,38 @@ impl<T: HeightStatement> CertificateCache<T> {
             .get(&statement.get_height())
             .filter(|certificate| certificate.statement == *statement)
             .cloned()
+    }
+
+    /// Lists the newest certificates, for a request whose answer may omit their signatures.
+    pub fn list_known_certificates(&self) -> Option<KnownCertificates> {
+        let by_height = self.by_height.read();
+        let highest_height = *by_height.last_key_value()?.0;
+        let bit_indexes = by_height
+            .keys()
+            .rev()
+            .map(|height| highest_height - *height);
+        Some(KnownCertificates {
+            highest_height: highest_height.0,
+            height_mask: (bit_indexes.take_while(|index| *index < u64::from(u64::BITS)))
+                .fold(0, |mask, index| mask | (1 << index)),
+        })
+    }
+
+    /// Like [`Self::verify_certificate`], for the answer to such a request.
+    pub fn restore_certificate(
+        &self,
+        candidate: Arc<Certificate<T>>,
+    ) -> Result<Arc<Certificate<T>>, NodeError> {
+        if !candidate.signatures.is_empty() {
+            return self.verify_certificate(candidate);
+        }
+        // The certificate may have been evicted since the request, so the node is not at fault.
+        self.get_certificate(&candidate.statement).ok_or_else(|| {
+            NodeError::Inconclusive(format!(
+                "the answer omits the signatures of height {}, which are not cached",
+                candidate.statement.get_height()
+            ))
+        })
     }
 
     /// Waits until any connection has delivered a valid certificate on `statement`.

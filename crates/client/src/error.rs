@@ -47,7 +47,8 @@ pub enum NodeError {
     /// More nodes than may be faulty have denied access. It holds the reason that the last one gave.
     #[error("access denied: {0}")]
     AccessDenied(String),
-    /// The answer is valid, but concerns an id that the network may have forgotten.
+    /// The answer decides nothing, through no fault of the node. For example, it concerns an id that
+    /// the network may have forgotten.
     #[error("{0}")]
     Inconclusive(String),
 }

@@ -19,6 +19,7 @@
 //! ```
 
 mod backlog;
+mod call_stream;
 mod certificates;
 mod client;
 mod clock;

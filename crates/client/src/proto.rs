@@ -1,11 +1,11 @@
 //! The messages, client and server generated from `proto/vatrena/v1/ledger.proto`.
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, sync::Arc};
 
 use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
-use vatrena_types::{Claim, Height, PaymentId, ValidatorIndex};
+use vatrena_types::{Certificate, Claim, Height, PaymentId, ValidatorIndex};
 
 tonic::include_proto!("vatrena.v1");
 
@@ -25,6 +25,21 @@ impl ReadLogRequest {
     /// Returns the index of the stripe that has the batch at `position` of the block at `height`.
     pub fn get_batch_stripe(&self, height: Height, position: usize) -> u32 {
         (height.0.wrapping_add(position as u64) % u64::from(self.stripe_count.max(1))) as u32
+    }
+}
+
+impl KnownCertificates {
+    /// Removes the signatures from `certificate`, which is of `height`, if the client holds it.
+    pub fn omit_signatures<T: Clone>(self, height: Height, certificate: &mut Arc<Certificate<T>>) {
+        let bit_index = self.highest_height.checked_sub(height.0);
+        if bit_index.is_some_and(|index| {
+            index < u64::from(u64::BITS) && (self.height_mask >> index) & 1 == 1
+        }) {
+            *certificate = Arc::new(Certificate {
+                statement: certificate.statement.clone(),
+                signatures: Vec::new(),
+            });
+        }
     }
 }
 

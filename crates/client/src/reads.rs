@@ -250,6 +250,7 @@ impl Client {
                 transaction: (submitted.filter(|_| cannot_read))
                     .map_or_else(Default::default, |own| own.get_bytes().clone()),
                 business_date: business_date.map_or(0, |date| date.0.into()),
+                known_certificates: context.result_certificates.list_known_certificates(),
                 ..GetSettlementRequest::from_claim(claim, freshness.minimum_height)
             };
             let settlement = match require_result(
@@ -269,7 +270,10 @@ impl Client {
                 check_settlement(&settlement.proof, &transaction, [claim.clone()].into_iter())?;
             let certificate = context
                 .result_certificates
-                .verify_encoded(&proof.header, &settlement.certificate)?;
+                .restore_certificate(decode(&settlement.certificate)?)?;
+            if certificate.statement != proof.header {
+                return Err(ProofError::StatementMismatch.into());
+            }
             self.raise_high_water_mark(proof.header.height);
             let receipt = SettlementReceipt {
                 transaction,
@@ -302,6 +306,7 @@ impl Client {
                 name: name.to_string(),
                 minimum_height,
                 with_sequences,
+                known_certificates: context.state_certificates.list_known_certificates(),
             };
             let mut proof: AccountProof =
                 match require_result(rpc_client.get_account(request).await?.into_inner().result)? {
@@ -326,7 +331,7 @@ impl Client {
             proof.check_account()?;
             proof.certificate = context
                 .state_certificates
-                .verify_certificate(proof.certificate)?;
+                .restore_certificate(proof.certificate)?;
             self.raise_high_water_mark(height);
             Ok(Answer::Proven(proof))
         };

@@ -2,7 +2,10 @@
 
 use std::{
     error::Error,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::Duration,
 };
@@ -24,6 +27,7 @@ use vatrena_types::PublicKey;
 
 use crate::{
     Credential, NodeError,
+    call_stream::CallStream,
     proto::{CertificateGroupId, ledger_client::LedgerClient},
 };
 
@@ -111,6 +115,8 @@ impl Endpoint {
             Arc::new(config).into()
         });
         let stream = connector.connect(tls::get_server_name(), stream).await?;
+        let has_new_call = Arc::<AtomicBool>::default();
+        let stream = CallStream::new(stream, has_new_call.clone());
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -119,13 +125,19 @@ impl Endpoint {
             .await?;
         // A failure of the connection also fails every call on it, which reports the cause.
         tokio::spawn(connection);
-        Ok(Http2Channel(sender))
+        Ok(Http2Channel {
+            sender,
+            has_new_call,
+        })
     }
 }
 
 /// One HTTP/2 connection. Unlike tonic's `Channel`, it never reconnects and adds no buffer task.
 #[derive(Clone)]
-pub struct Http2Channel(SendRequest<Body>);
+pub struct Http2Channel {
+    sender: SendRequest<Body>,
+    has_new_call: Arc<AtomicBool>,
+}
 
 impl Service<http::Request<Body>> for Http2Channel {
     type Response = http::Response<Incoming>;
@@ -133,10 +145,11 @@ impl Service<http::Request<Body>> for Http2Channel {
     type Future = BoxFuture<Self::Response, Self::Error>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
-        self.0.poll_ready(context)
+        self.sender.poll_ready(context)
     }
 
     fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        Box::pin(self.0.send_request(request))
+        self.has_new_call.store(true, Relaxed);
+        Box::pin(self.sender.send_request(request))
     }
 }

@@ -76,6 +76,7 @@ _FORGOTTEN_ID_MESSAGE = "another payment has the id, and the network may have fo
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
 _VALIDATOR_ERRORS = (grpc.RpcError, OSError, FormatError, VerificationError)
+_TIMEOUT_CODE = grpc.StatusCode.DEADLINE_EXCEEDED
 _DENIAL_CODES = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
 
 _T = TypeVar("_T")
@@ -205,6 +206,8 @@ class Client:
         self._fault_limit = (validator_count - 1) // 2
         self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, self.genesis.parameters.delta_ms / 50)
         self._last_error = "no validator was asked"
+        # Whether the current attempt follows a failed one, and has only the rest of the timeout.
+        self._is_partial_retry = False
 
     def __enter__(self) -> Self:
         return self
@@ -662,11 +665,14 @@ class Client:
         """Yield the index and the time limit of one validator after another, until the timeout."""
         deadline = time.monotonic() + self.timeout_s + allowance_s
         self._denials.clear()
+        is_retry = False
         while True:
             for _ in range(len(self._queue)):
                 remaining_s = deadline - time.monotonic()
                 if remaining_s <= 0:
                     return
+                self._is_partial_retry = is_retry and remaining_s < attempt_timeout_s
+                is_retry = True
                 yield self._queue[0], min(attempt_timeout_s, remaining_s)
                 self._queue.rotate(-1)
             time.sleep(_RETRY_PAUSE_S)
@@ -677,7 +683,10 @@ class Client:
             yield
         except _VALIDATOR_ERRORS as error:
             cause = error.details() if isinstance(error, grpc.Call) else error
-            self._last_error = f"validator {index}: {cause}"
+            # An attempt that the call's own timeout ends says less than the failure before it.
+            is_timeout = isinstance(error, grpc.Call) and error.code() == _TIMEOUT_CODE
+            if not (is_timeout and self._is_partial_retry):
+                self._last_error = f"validator {index}: {cause}"
             if connection := self._connections.pop(index, None):
                 connection.close()
             if isinstance(error, grpc.Call) and error.code() in _DENIAL_CODES:

@@ -7,6 +7,7 @@ mod freshness;
 mod harness;
 mod limits;
 mod quotas;
+mod reads;
 mod revocation;
 mod standard_services;
 mod submissions;

@@ -231,7 +231,7 @@ async fn a_nearly_full_node_refuses_payments_and_keeps_serving() {
     let request = vatrena_client::proto::GetAccountRequest {
         name: "bob".to_owned(),
         minimum_height: settled.get_height(),
-        with_sequences: false,
+        ..Default::default()
     };
     rpc_client.get_account(request).await.unwrap();
     let revocation =

@@ -126,8 +126,16 @@ class GetCertificateResponse(_message.Message):
     certificate: bytes
     def __init__(self, certificate: _Optional[bytes] = ...) -> None: ...
 
+class KnownCertificates(_message.Message):
+    __slots__ = ("highest_height", "height_mask")
+    HIGHEST_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_MASK_FIELD_NUMBER: _ClassVar[int]
+    highest_height: int
+    height_mask: int
+    def __init__(self, highest_height: _Optional[int] = ..., height_mask: _Optional[int] = ...) -> None: ...
+
 class GetSettlementRequest(_message.Message):
-    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "transaction", "transaction_id")
+    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id")
     PAYER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -135,6 +143,7 @@ class GetSettlementRequest(_message.Message):
     UETR_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     BUSINESS_DATE_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_CERTIFICATES_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     payer: str
@@ -144,9 +153,10 @@ class GetSettlementRequest(_message.Message):
     uetr: str
     reference: str
     business_date: int
+    known_certificates: KnownCertificates
     transaction: bytes
     transaction_id: bytes
-    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementResponse(_message.Message):
     __slots__ = ("settlement", "absence")
@@ -165,14 +175,16 @@ class Absence(_message.Message):
     def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ...) -> None: ...
 
 class GetAccountRequest(_message.Message):
-    __slots__ = ("name", "minimum_height", "with_sequences")
+    __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences")
     NAME_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_CERTIFICATES_FIELD_NUMBER: _ClassVar[int]
     WITH_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
     name: str
     minimum_height: int
+    known_certificates: KnownCertificates
     with_sequences: bool
-    def __init__(self, name: _Optional[str] = ..., minimum_height: _Optional[int] = ..., with_sequences: _Optional[bool] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., minimum_height: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., with_sequences: _Optional[bool] = ...) -> None: ...
 
 class GetAccountResponse(_message.Message):
     __slots__ = ("proof", "absence")
