@@ -9,8 +9,10 @@ use vatrena_replica::control_plane::{
 };
 use vatrena_replica::routing::ControlInput;
 use vatrena_types::{
-    Digest, FinalizedBlock, Height, ValidatorIndex, ValidatorSet, testing::TestNetwork,
+    BatchId, Digest, FinalizedBlock, Height, ValidatorIndex, ValidatorSet, testing::TestNetwork,
 };
+
+const LAZY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Debug, PartialEq, Eq)]
 enum Call {
@@ -33,6 +35,8 @@ struct RecordingHost {
     barrier_count: u64,
     /// What receivers charge for the frames so far.
     sent_cost: u64,
+    /// Of the frames that may wait for another.
+    send_deadlines: Vec<Duration>,
     calls: Vec<Call>,
 }
 
@@ -52,7 +56,8 @@ impl ControlIo for RecordingHost {
         events.extend(self.events.drain(..));
     }
 
-    fn send_frame(&mut self, _: ValidatorSet, frame: ControlFrame, _: Option<Duration>) {
+    fn send_frame(&mut self, _: ValidatorSet, frame: ControlFrame, deadline: Option<Duration>) {
+        self.send_deadlines.extend(deadline);
         self.sent_cost += frame.encode().len() as u64 + 1_024 + ReceiveBudget::HANDLING_COST_BYTES;
         if frame.channel == ControlChannel::Execution {
             return self.calls.push(Call::SendSignatures);
@@ -102,7 +107,10 @@ impl RecordingHost {
 fn start_plane() -> (ControlPlane, RecordingHost) {
     let network = TestNetwork::new(4);
     let mut host = RecordingHost::default();
-    let config = Config::new(network.genesis.parameters);
+    let config = Config {
+        lazy_delay: LAZY_DELAY,
+        ..Config::new(network.genesis.parameters)
+    };
     let signer = network.signers[0].clone();
     let mut plane = ControlPlane::new(config, signer, Vec::new(), 0, Height(0), host.read_clock());
     host.run_iteration(&mut plane, Vec::new());
@@ -257,4 +265,24 @@ fn an_overflowing_queue_closes_its_connection_and_starts_a_recovery() {
         &host.run_iteration(&mut plane, Vec::new()),
         |message| { *message == Message::StateRequest { nonce: 1 } }
     ));
+}
+
+#[test]
+fn each_acknowledgement_may_wait_the_whole_delay_for_another_frame() {
+    let (mut plane, mut host) = start_plane();
+    host.send_deadlines.clear();
+    for height in 1..=2 {
+        host.time += Duration::from_millis(3);
+        let batch = BatchId {
+            lane: ValidatorIndex(1),
+            height,
+            digest: Digest::ZERO,
+        };
+        host.run_iteration(
+            &mut plane,
+            vec![ControlEvent::Input(ControlInput::Held(batch))],
+        );
+    }
+    let expected = [3, 6].map(|time_ms| Duration::from_millis(time_ms) + LAZY_DELAY);
+    assert_eq!(host.send_deadlines, expected);
 }

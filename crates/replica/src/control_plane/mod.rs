@@ -41,8 +41,6 @@ pub struct ControlPlane {
     validator_count: usize,
     delta: Duration,
     lazy_delay: Duration,
-    /// Shared by all lazy messages until it passes, so that one wake-up sends them all.
-    lazy_deadline: Duration,
     /// Polled but not yet handled.
     events: VecDeque<ControlEvent>,
     /// Each begins once the frames below its sequence number are written.
@@ -80,7 +78,6 @@ impl ControlPlane {
             validator_count,
             delta,
             lazy_delay: config.lazy_delay.min(delta / 2),
-            lazy_deadline: now.monotonic,
             events: VecDeque::from([ControlEvent::Input(stored)]),
             requested_barriers: VecDeque::new(),
             open_barriers: VecDeque::new(),
@@ -292,12 +289,7 @@ impl ControlPlane {
             timestamp_us: io.convert_timestamp(now.monotonic),
             payload: payload.into(),
         };
-        let deadline = (urgency == Urgency::Lazy).then(|| {
-            if self.lazy_deadline <= now.monotonic {
-                self.lazy_deadline = now.monotonic + self.lazy_delay;
-            }
-            self.lazy_deadline
-        });
+        let deadline = (urgency == Urgency::Lazy).then(|| now.monotonic + self.lazy_delay);
         self.outbox.push_frame(recipients, frame, deadline);
     }
 
