@@ -12,7 +12,7 @@ use vatrena_network::{
 };
 use vatrena_replica::{
     bulk_plane::{Action, BulkPlane, Input},
-    routing::{ChainInput, ExecutionInput, HeapSize, PeerEvent},
+    routing::{ChainInput, ControlInput, ExecutionInput, HeapSize, PeerEvent},
 };
 use vatrena_runtime::{
     QueueSender,
@@ -270,6 +270,12 @@ impl Driver {
             Action::OwnTip(tip) => context.own_lane.raise_tip(tip),
             Action::OwnDisseminated(height) => context.own_lane.mark_disseminated(height),
             Action::OwnFinalized(height) => context.own_lane.release_finalized(height),
+            // The control thread reads its queue before it answers a poll, and acknowledges lazily.
+            Action::Control(input @ ControlInput::Held(batch))
+                if Some(batch.lane) != context.role.get_validator_index() =>
+            {
+                _ = self.queues.control.try_push_without_waking(input, 0);
+            }
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),
             Action::Chain(event) => forward_event(&self.queues.chain, event, ChainInput::Peer),
             Action::Transfer(event) => forward_event(&self.queues.transfer, event, |event| event),
