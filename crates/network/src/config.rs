@@ -73,6 +73,9 @@ pub struct MeshConfig {
     pub turn_budget_bytes: usize,
     /// The input of all peers after which [`poll_events`](crate::Mesh::poll_events) returns.
     pub poll_budget_bytes: usize,
+    /// The least time between two wake-ups during a burst of events, each of which may wait that long.
+    /// Waking a thread costs more than handling a small frame; see `journal/packets-and-wake-ups.md`.
+    pub wake_interval: Duration,
     /// After a longer time without a poll, the mesh checks whether to report
     /// [`InputInterrupted`](crate::Event::InputInterrupted).
     pub stall_threshold: Option<Duration>,
@@ -130,6 +133,7 @@ impl MeshConfig {
             queue_capacity_bytes: [16 << 20, 8 << 20, 8 << 20],
             turn_budget_bytes: 256 << 10,
             poll_budget_bytes: 2 << 20,
+            wake_interval: Duration::ZERO,
             stall_threshold: None,
             control_receive_buffer_bytes: 16 << 20,
             receive_limit: None,

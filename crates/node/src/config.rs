@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 pub use vatrena_storage::NodeDirectory;
-use vatrena_types::{Genesis, PublicKey};
+use vatrena_types::{Committee, Genesis, PublicKey};
 
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub struct NodeConfig {
     /// How long an acknowledgement or a heartbeat waits for another control message to the same
     /// peer, capped at Δ/2. Under load they ride on votes, and no commit waits for them.
     pub acknowledgement_delay_ms: u64,
+    /// The least time between two wake-ups of the control or the bulk thread during a burst of
+    /// messages. By default 16 µs per validator, and at most 1 ms.
+    pub wake_interval_us: Option<u64>,
     /// The memory for recent batches. Execution that lags further behind reads them from disk.
     pub batch_cache_mib: usize,
     /// The size at which a batch segment is sealed, and can then be archived.
@@ -82,6 +85,7 @@ impl Default for NodeConfig {
             batch_interval_ms: None,
             batch_total_wait_ms: 500,
             acknowledgement_delay_ms: 30,
+            wake_interval_us: None,
             batch_cache_mib: 256,
             segment_mib: vatrena_storage::DEFAULT_SEGMENT_BYTES >> 20,
             scan_mib_s: 16,
@@ -121,6 +125,12 @@ impl NodeConfig {
         Duration::from_millis(self.batch_interval_ms.unwrap_or(recommended_ms))
     }
 
+    /// Returns the configured interval, or one that grows with the size of a burst.
+    pub(crate) fn get_wake_interval(&self, committee: &Committee) -> Duration {
+        let recommended_us = (16 * committee.get_size() as u64).min(1_000);
+        Duration::from_micros(self.wake_interval_us.unwrap_or(recommended_us))
+    }
+
     pub(crate) fn get_link_bytes_per_second(&self) -> f64 {
         self.bulk_mbit_s as f64 * 1e6 / 8.0
     }
@@ -142,6 +152,11 @@ impl NodeConfig {
                 "batch_interval_ms",
                 self.batch_interval_ms.unwrap_or(1),
                 1_000,
+            ),
+            (
+                "wake_interval_us",
+                self.wake_interval_us.unwrap_or(1),
+                2_000,
             ),
             ("batch_total_wait_ms", self.batch_total_wait_ms, 1 << 30),
             ("member_quota_mib_s", self.member_quota_mib_s, 1 << 20),

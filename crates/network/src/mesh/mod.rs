@@ -35,8 +35,6 @@ use crate::rate_control::DelaySample;
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The connections of one peer. Each makes the owner of the mesh send its whole state.
 pub const CONNECTION_LIMIT: RateLimit = RateLimit::per_second(1, 4);
-/// The control plane rounds a wait up to this, so that close deadlines share a wake-up.
-const CONTROL_TIMER_RESOLUTION_US: u128 = 250;
 /// Period of timeout checks. One timer for all peers keeps wake-ups few.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -87,6 +85,8 @@ pub struct Mesh {
     /// A time at which no peer outside `read_queue` had unread input.
     idle_at: Instant,
     last_run_at: Instant,
+    /// No wait for readiness begins before this time.
+    paused_until: Instant,
     barriers: Barriers,
     /// Peers that have output and whose socket is not known to be full.
     write_queue: IndexQueue,
@@ -137,6 +137,7 @@ impl Mesh {
             read_queue: IndexQueue::new(peer_count),
             idle_at: now,
             last_run_at: now,
+            paused_until: now,
             barriers: Barriers::default(),
             write_queue: IndexQueue::new(peer_count),
             egress_pacer: Pacer::new(shared.clock, Duration::ZERO),
@@ -230,7 +231,7 @@ impl Mesh {
     }
 
     /// Flushes, waits up to `timeout` for input or a [`Waker`], and appends what happened to
-    /// `events`. It may return earlier with no event.
+    /// `events`. It may return earlier with no event, and [`MeshConfig::wake_interval`] later.
     ///
     /// One call handles about `poll_budget_bytes` of input, from the peers in turn.
     /// [`Mesh::has_pending_input`] tells whether more remains.
@@ -238,7 +239,7 @@ impl Mesh {
         self.flush_frames();
         let checked_at = self.detect_stall(Duration::ZERO);
         let timeout = self.limit_timeout(timeout, checked_at);
-        self.wait_for_readiness(timeout);
+        self.wait_with_pause(timeout);
         let now = self.detect_stall(timeout);
         self.handle_deadlines(now);
         self.advance_pending_dials(now);
@@ -285,6 +286,22 @@ impl Mesh {
         timeout
     }
 
+    /// While wake-ups come faster than [`MeshConfig::wake_interval`], sleeps without watching the
+    /// sockets, so that one wake-up handles all events of that interval.
+    fn wait_with_pause(&mut self, timeout: Duration) {
+        if timeout.is_zero() {
+            return self.wait_for_readiness(timeout);
+        }
+        let pause = self.paused_until.saturating_duration_since(Instant::now());
+        std::thread::sleep(pause);
+        let started_at = Instant::now();
+        self.wait_for_readiness(timeout.saturating_sub(pause));
+        let (now, interval) = (Instant::now(), self.shared.config.wake_interval);
+        if now < started_at + interval {
+            self.paused_until = now + interval;
+        }
+    }
+
     fn wait_for_readiness(&mut self, mut timeout: Duration) {
         // `epoll_wait` rounds its timeout up to whole milliseconds, and `ppoll` does not.
         if self.shared.config.plane == Plane::Control && !timeout.is_zero() {
@@ -322,10 +339,8 @@ impl Mesh {
     }
 
     fn wait_precisely(&self, timeout: Duration) {
-        let timeout_us =
-            (timeout.as_nanos().div_ceil(1_000)).next_multiple_of(CONTROL_TIMER_RESOLUTION_US);
-        let timeout = Duration::from_micros(timeout_us as u64).try_into();
-        let timeout = timeout.expect("the timeout is at most the maintenance interval");
+        let timeout =
+            (timeout.try_into()).expect("the timeout is at most the maintenance interval");
         // SAFETY: `self.poll` owns the descriptor and outlives this borrow.
         let descriptor = unsafe { BorrowedFd::borrow_raw(self.poll.as_raw_fd()) };
         // An interruption only ends the wait early.

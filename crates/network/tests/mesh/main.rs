@@ -246,6 +246,30 @@ fn lazy_frame_waits_for_other_output_or_its_deadline() {
 }
 
 #[test]
+fn burst_of_wake_ups_is_paced_but_a_barrier_is_not() {
+    let interval = Duration::from_secs(2);
+    let mut config = create_config(0, &[]);
+    config.wake_interval = interval;
+    let Node { mesh, events, .. } = &mut start_node(config, MeshHooks::default());
+    // The first poll finds the maintenance due, and does not wait.
+    mesh.poll_events(Duration::ZERO, events);
+    let start = Instant::now();
+    mesh.get_waker().wake();
+    mesh.poll_events(TEST_TIMEOUT, events);
+    let id = mesh.begin_barrier();
+    mesh.poll_events(TEST_TIMEOUT, events);
+    assert_eq!(*events, [Event::BarrierPassed(id)]);
+    assert!(start.elapsed() < interval);
+    let mut poll_count = 0;
+    while start.elapsed() < interval {
+        mesh.get_waker().wake();
+        mesh.poll_events(TEST_TIMEOUT, events);
+        poll_count += 1;
+    }
+    assert!(poll_count < 50, "{poll_count} polls");
+}
+
+#[test]
 fn flooding_peer_does_not_delay_another() {
     let mut nodes = start_connected_nodes(3, |_, config, _| {
         (config.turn_budget_bytes, config.poll_budget_bytes) = (4 << 10, 16 << 10)

@@ -30,7 +30,7 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
     let validators = context.genesis.validators.iter();
     let members =
         validators.map(|validator| (validator.get_transport_key(), &validator.control_address));
-    let config = MeshConfig::new_control(
+    let mut config = MeshConfig::new_control(
         context.committee.get_chain_id(),
         &context.transport_key,
         Some(context.config.control_listen),
@@ -38,6 +38,7 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
         ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
         Duration::from_millis(context.genesis.parameters.delta_ms),
     );
+    config.wake_interval = context.config.get_wake_interval(&context.committee);
     let max_stall = config.get_max_stall();
     let mesh = Mesh::bind(config, hooks).context("cannot use control_listen")?;
     let waker = mesh.get_waker();
