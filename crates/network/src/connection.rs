@@ -69,8 +69,8 @@ impl Connection {
         Self {
             transport,
             tls,
-            send_queue: SendQueue::new(shared.config.queue_capacity_bytes),
-            receiver: Receiver::new(shared.config.max_frame_bytes, records),
+            send_queue: SendQueue::new(shared.config.queue_capacity_bytes, shared.config.chain_id),
+            receiver: Receiver::new(&shared.config, records),
             prober: Prober::default(),
             issued_grant: IssuedGrant::default(),
             received_grant: ReceivedGrant::new(shared.clock),

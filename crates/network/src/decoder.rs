@@ -2,8 +2,11 @@
 
 use bytes::Bytes;
 use thiserror::Error;
+use vatrena_types::Digest;
 
-use crate::frame::{CHUNK_HEADER_BYTES, ChunkHeader, MAX_CHUNK_BYTES, PRIORITY_COUNT, Priority};
+use crate::frame::{
+    CHUNK_HEADER_BYTES, ChunkHeader, MAX_CHUNK_BYTES, MIN_RUN_BYTES, PRIORITY_COUNT, Priority,
+};
 use crate::probe::{PROBE_BYTES, Probe};
 
 #[derive(Debug, Error, PartialEq, Eq)]
@@ -19,6 +22,11 @@ pub(crate) enum DecodeError {
     UnfinishedFrame(Priority),
     #[error("continuation chunk without a started {0:?} frame")]
     UnstartedFrame(Priority),
+    #[error("invalid run of {run_bytes} bytes in a packed chunk with {chunk_bytes} bytes left")]
+    InvalidRun {
+        run_bytes: usize,
+        chunk_bytes: usize,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -31,9 +39,17 @@ pub(crate) enum Decoded {
 enum State {
     Header,
     Probe,
-    Chunk {
+    /// In a packed chunk, of which `chunk_bytes` remain once unpacked.
+    RunLength {
+        priority: Priority,
+        chunk_bytes: usize,
+    },
+    /// A chunk that is not packed is one run.
+    Run {
         priority: Priority,
         remaining_bytes: usize,
+        /// The unpacked rest of the chunk, which starts with the chain id.
+        following_bytes: usize,
     },
 }
 
@@ -47,19 +63,21 @@ struct PartialFrame {
 /// Holds at most one partial frame per priority.
 pub(crate) struct Decoder {
     max_frame_bytes: usize,
+    chain_id: Digest,
     state: State,
-    /// The received prefix of a chunk header or a probe.
+    /// The received prefix of a chunk header, a run's length or a probe.
     field: [u8; PROBE_BYTES],
     field_bytes: usize,
     frames: [PartialFrame; PRIORITY_COUNT],
-    /// Frame bytes of each priority since the owner last took them.
+    /// Transmitted frame bytes of each priority since the owner last took them.
     pub(crate) new_bytes: [u64; PRIORITY_COUNT],
 }
 
 impl Decoder {
-    pub(crate) fn new(max_frame_bytes: usize) -> Self {
+    pub(crate) fn new(max_frame_bytes: usize, chain_id: Digest) -> Self {
         Self {
             max_frame_bytes,
+            chain_id,
             state: State::Header,
             field: [0; PROBE_BYTES],
             field_bytes: 0,
@@ -87,9 +105,34 @@ impl Decoder {
                     self.state = State::Header;
                     return Ok(Some(Decoded::Probe(Probe::decode(probe))));
                 }
-                State::Chunk {
+                State::RunLength {
+                    priority,
+                    chunk_bytes,
+                } => {
+                    let Some(length) = self.read_field(input) else {
+                        return Ok(None);
+                    };
+                    let run_bytes = usize::from(u16::from_le_bytes(length));
+                    let max_run_bytes = chunk_bytes.saturating_sub(size_of::<Digest>());
+                    if run_bytes != chunk_bytes
+                        && !(MIN_RUN_BYTES..=max_run_bytes).contains(&run_bytes)
+                    {
+                        return Err(DecodeError::InvalidRun {
+                            run_bytes,
+                            chunk_bytes,
+                        });
+                    }
+                    self.new_bytes[priority as usize] += length.len() as u64;
+                    self.state = State::Run {
+                        priority,
+                        remaining_bytes: run_bytes,
+                        following_bytes: chunk_bytes - run_bytes,
+                    };
+                }
+                State::Run {
                     priority,
                     remaining_bytes,
+                    following_bytes,
                 } => {
                     let frame = &mut self.frames[priority as usize];
                     let content = take_prefix(input, remaining_bytes);
@@ -97,11 +140,20 @@ impl Decoder {
                     self.new_bytes[priority as usize] += content.len() as u64;
                     let remaining_bytes = remaining_bytes - content.len();
                     if remaining_bytes > 0 {
-                        self.state = State::Chunk {
+                        self.state = State::Run {
                             priority,
                             remaining_bytes,
+                            following_bytes,
                         };
                         return Ok(None);
+                    }
+                    if following_bytes > 0 {
+                        frame.content.extend_from_slice(&self.chain_id.0);
+                        self.state = State::RunLength {
+                            priority,
+                            chunk_bytes: following_bytes - size_of::<Digest>(),
+                        };
+                        continue;
                     }
                     self.state = State::Header;
                     if frame.content.len() == frame.frame_bytes {
@@ -124,12 +176,13 @@ impl Decoder {
     }
 
     fn start_chunk(&mut self, header: [u8; CHUNK_HEADER_BYTES]) -> Result<State, DecodeError> {
-        let priority =
+        let (priority, is_packed) =
             match ChunkHeader::decode(header).ok_or(DecodeError::InvalidHeader(header))? {
                 ChunkHeader::Probe => return Ok(State::Probe),
                 ChunkHeader::Start {
                     priority,
                     frame_bytes,
+                    is_packed,
                 } => {
                     let max_frame_bytes = self.max_frame_bytes;
                     if frame_bytes > max_frame_bytes {
@@ -146,20 +199,30 @@ impl Decoder {
                         content: Vec::with_capacity(frame_bytes),
                         frame_bytes,
                     };
-                    priority
+                    (priority, is_packed)
                 }
-                ChunkHeader::Continuation { priority } => {
+                ChunkHeader::Continuation {
+                    priority,
+                    is_packed,
+                } => {
                     if self.frames[priority as usize].frame_bytes == 0 {
                         return Err(DecodeError::UnstartedFrame(priority));
                     }
-                    priority
+                    (priority, is_packed)
                 }
             };
         let frame = &self.frames[priority as usize];
         let remaining_bytes = (frame.frame_bytes - frame.content.len()).min(MAX_CHUNK_BYTES);
-        Ok(State::Chunk {
-            priority,
-            remaining_bytes,
+        Ok(match is_packed {
+            true => State::RunLength {
+                priority,
+                chunk_bytes: remaining_bytes,
+            },
+            false => State::Run {
+                priority,
+                remaining_bytes,
+                following_bytes: 0,
+            },
         })
     }
 }
@@ -179,9 +242,10 @@ mod tests {
     use crate::send_queue::SendQueue;
 
     const MAX_FRAME_BYTES: usize = 3 * MAX_CHUNK_BYTES;
+    const CHAIN_ID: Digest = Digest([7; 32]);
 
     fn decode_stream(stream: &[u8], read_bytes: usize) -> Result<Vec<Bytes>, DecodeError> {
-        let mut decoder = Decoder::new(MAX_FRAME_BYTES);
+        let mut decoder = Decoder::new(MAX_FRAME_BYTES, CHAIN_ID);
         let mut messages = Vec::new();
         for mut input in stream.chunks(read_bytes) {
             while let Some(decoded) = decoder.decode_next(&mut input)? {
@@ -210,7 +274,7 @@ mod tests {
 
     #[test]
     fn live_frame_overtakes_a_partly_sent_frame() {
-        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], CHAIN_ID);
         let mut stream = Vec::new();
         let history = build_frame(Priority::CatchUp, MAX_FRAME_BYTES, 5);
         queue
@@ -235,6 +299,7 @@ mod tests {
             ChunkHeader::Start {
                 priority,
                 frame_bytes,
+                is_packed: false,
             }
             .encode()
         };
@@ -247,7 +312,14 @@ mod tests {
             })
         );
         assert_eq!(
-            decode_stream(&ChunkHeader::Continuation { priority }.encode(), 4),
+            decode_stream(
+                &ChunkHeader::Continuation {
+                    priority,
+                    is_packed: false
+                }
+                .encode(),
+                4
+            ),
             Err(DecodeError::UnstartedFrame(priority))
         );
         let unfinished = [&encode_start(MAX_FRAME_BYTES)[..], &[0; MAX_CHUNK_BYTES]].concat();
@@ -261,6 +333,46 @@ mod tests {
         );
     }
 
+    fn encode_frame(frame: Frame) -> Vec<u8> {
+        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], CHAIN_ID);
+        let mut stream = Vec::new();
+        queue.push_frame(Priority::Live, frame).unwrap();
+        let byte_count =
+            queue.encode_chunks(Priority::Live, usize::MAX, |part| stream.extend(part));
+        assert_eq!(byte_count, stream.len());
+        stream
+    }
+
+    #[test]
+    fn each_chain_id_is_replaced_by_the_length_of_the_next_run() {
+        let body = [&[1; 40][..], &CHAIN_ID.0, &[2; 32], &CHAIN_ID.0].concat();
+        let frame = Frame {
+            head: vec![9].into(),
+            body: body.into(),
+        };
+        let expected = [
+            &[0x40, 137, 0, 0, 41, 0, 9][..],
+            &[1; 40],
+            &[32, 0],
+            &[2; 32],
+            &[0, 0],
+        ];
+        assert_eq!(encode_frame(frame), expected.concat());
+    }
+
+    #[test]
+    fn run_that_is_too_short_or_exceeds_its_chunk_is_rejected() {
+        for run_bytes in [0, 31, 69, 99, 101] {
+            assert_eq!(
+                decode_stream(&[0x40, 100, 0, 0, run_bytes, 0], 1),
+                Err(DecodeError::InvalidRun {
+                    run_bytes: run_bytes.into(),
+                    chunk_bytes: 100
+                })
+            );
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -272,7 +384,7 @@ mod tests {
             ),
             read_bytes in 1..70_000usize,
         ) {
-            let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+            let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], CHAIN_ID);
             let mut stream = Vec::new();
             let mut expected = Vec::new();
             for (priority_index, size_bytes, head_bytes, budget_bytes) in steps {
@@ -292,8 +404,21 @@ mod tests {
         }
 
         #[test]
+        fn frame_with_chain_ids_at_any_offsets_arrives_intact(
+            gaps in prop::collection::vec(prop_oneof![0..70usize, 0..3_000usize], 0..30),
+            head_bytes in prop_oneof![0..70usize, 0..2 * MAX_CHUNK_BYTES],
+            read_bytes in prop_oneof![1..8usize, 1..70_000usize],
+        ) {
+            let repeat_id = |&gap| [vec![1; gap], CHAIN_ID.0.to_vec()].concat();
+            let body: Vec<_> = gaps.iter().flat_map(repeat_id).take(MAX_CHUNK_BYTES).collect();
+            let frame = Frame { head: vec![2; head_bytes].into(), body: body.into() };
+            let stream = encode_frame(frame.clone());
+            prop_assert!(decode_stream(&stream, read_bytes) == Ok(vec![frame.to_bytes()]));
+        }
+
+        #[test]
         fn arbitrary_input_never_panics(
-            stream in prop::collection::vec(prop_oneof![0..3u8, 0x10..0x22u8, any::<u8>()], 0..512),
+            stream in prop::collection::vec(prop_oneof![0..3u8, 0x10..0x22u8, 0x40..0x43u8, any::<u8>()], 0..512),
             read_bytes in 1..64usize,
         ) {
             let _ = decode_stream(&stream, read_bytes);

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use vatrena_types::Digest;
+
 use crate::MeshConfig;
 use crate::clock::Clock;
 use crate::decoder::{DecodeError, Decoded, Decoder};
@@ -42,7 +44,7 @@ pub fn check_stream(stream: &[u8], read_bytes: usize) {
 }
 
 fn decode_stream(stream: &[u8], read_bytes: usize) -> (Vec<Decoded>, Option<DecodeError>) {
-    let (mut decoder, mut items) = (Decoder::new(MAX_FRAME_BYTES), Vec::new());
+    let (mut decoder, mut items) = (Decoder::new(MAX_FRAME_BYTES, Digest::ZERO), Vec::new());
     for mut input in stream.chunks(read_bytes) {
         while let Some(result) = decoder.decode_next(&mut input).transpose() {
             match result {

@@ -257,7 +257,7 @@ mod tests {
         let (mut sender, mut receiver) =
             (ReceivedGrant::new(Clock::new(now)), IssuedGrant::default());
         sender.set_rates([Some(3_000_000); PRIORITY_COUNT], now);
-        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT]);
+        let mut queue = SendQueue::new([usize::MAX; PRIORITY_COUNT], vatrena_types::Digest::ZERO);
         queue
             .push_frame(
                 Priority::Repair,

@@ -11,7 +11,7 @@ use crate::config::{MeshConfig, Plane};
 
 const MAGIC: &[u8; 7] = b"VATRENA";
 /// Version of the preface and of the chunk format.
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 const PROTOCOL_NAME_BYTES: usize = MAGIC.len() + 2 + 32;
 pub(crate) const PREFACE_BYTES: usize = PROTOCOL_NAME_BYTES + 32;
 /// The verdict byte that accepts a connection. Any other value is a [`Refusal`].

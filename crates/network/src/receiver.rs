@@ -3,6 +3,7 @@
 use std::io::{BufRead, Read};
 
 use crate::budget::ReceiveLimit;
+use crate::config::MeshConfig;
 use crate::decoder::{Decoded, Decoder};
 use crate::error::ConnectionError;
 use crate::record::RecordTracker;
@@ -51,12 +52,12 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    pub(crate) fn new(max_frame_bytes: usize, records: RecordTracker) -> Self {
+    pub(crate) fn new(config: &MeshConfig, records: RecordTracker) -> Self {
         Self {
             buffer: Vec::new(),
             unprocessed: 0..0,
             records,
-            decoder: Decoder::new(max_frame_bytes),
+            decoder: Decoder::new(config.max_frame_bytes, config.chain_id),
             is_frame_prepaid: false,
             received_bytes: 0,
             handled_bytes: 0,

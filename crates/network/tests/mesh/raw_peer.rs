@@ -17,7 +17,7 @@ pub fn create_dialer(
     key_index: usize,
     extra_name_count: usize,
 ) -> (Vec<u8>, ClientConnection) {
-    let protocol_name = [&b"VATRENA\x03"[..], &[plane as u8], &[7; 32]].concat();
+    let protocol_name = [&b"VATRENA\x04"[..], &[plane as u8], &[7; 32]].concat();
     let identity = tls::Identity::new(&create_key(key_index));
     let mut config = tls::build_mutual_client_config(&identity, &create_key(0).get_public_key());
     config.alpn_protocols = vec![vec![b'x']; extra_name_count];
