@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use vatrena_load_control::FailoverPolicy;
 use vatrena_types::{
     CommitVote, Committee, Genesis, Operation, Outcome, ResultHeader, SettlementReceipt,
-    StateHeader, Transaction,
+    StateHeader, Transaction, Validator,
 };
 
 use crate::{
@@ -34,6 +34,8 @@ pub(crate) struct GroupContext {
     pub id_retention: vatrena_types::IdRetention,
     pub has_only_checked_ids: bool,
     pub endpoints: Vec<Endpoint>,
+    /// Whether a node's index is its validator index.
+    are_endpoints_validators: bool,
     pub commit_certificates: CertificateCache<CommitVote>,
     pub result_certificates: CertificateCache<ResultHeader>,
     pub state_certificates: CertificateCache<StateHeader>,
@@ -85,6 +87,8 @@ impl GroupContext {
             directory_holder: genesis.validators[0].name,
             member_names: genesis.validators.iter().map(|entry| entry.name).collect(),
             revocation_delay: crate::get_revocation_delay(&genesis.parameters),
+            are_endpoints_validators: (endpoints.iter().map(|endpoint| endpoint.key))
+                .eq(genesis.validators.iter().map(Validator::get_transport_key)),
             committee,
             endpoints,
         }
@@ -107,6 +111,11 @@ impl GroupContext {
         };
         (ends_credentials && receipt.proof.outcome == Outcome::Settled)
             .then_some(self.revocation_delay)
+    }
+
+    pub fn find_dedicated_leader(&self, view: u64) -> Option<NodeIndex> {
+        let leader = self.committee.get_dedicated_leader(view)?;
+        self.are_endpoints_validators.then_some(leader.0)
     }
 
     /// Draws from `range` with the group's generator. The caller must not hold the policy's lock.

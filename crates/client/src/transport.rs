@@ -61,7 +61,7 @@ pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
 
 /// How to reach and authenticate one node.
 pub struct Endpoint {
-    key: PublicKey,
+    pub(crate) key: PublicKey,
     address: String,
     /// Differs per node, so that no node can claim the certificates that another one sends.
     pub(crate) certificate_group: CertificateGroupId,

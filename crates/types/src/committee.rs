@@ -10,6 +10,7 @@ use crate::{
 };
 
 pub const MAX_VALIDATORS: usize = 256;
+const MIN_SIZE_FOR_DEDICATED_LEADER: usize = 32;
 
 /// The committee is fixed by the genesis file, so every signature is made in epoch 0.
 const COMMITTEE_EPOCH: u64 = 0;
@@ -86,6 +87,12 @@ impl Committee {
 
     pub fn get_leader(&self, view: u64) -> ValidatorIndex {
         self.leader_schedule[(view % self.get_size() as u64) as usize]
+    }
+
+    /// Returns the leader of `view` if the committee is so large that it should neither serve clients
+    /// nor relay batches. Its messages grow with n, while the capacity that it withholds is 1/n.
+    pub fn get_dedicated_leader(&self, view: u64) -> Option<ValidatorIndex> {
+        (self.get_size() >= MIN_SIZE_FOR_DEDICATED_LEADER).then(|| self.get_leader(view))
     }
 
     /// Returns the term of `view`. A term is an election view, and then one view per validator.

@@ -107,6 +107,12 @@ impl ResponseHandler<'_> {
             let [started_at, now] = [started_at, now].map(|time| self.context.get_time(time));
             let mut policy = self.context.policy.lock();
             policy.record_completion(self.validator_index, stage, started_at, now);
+            if let Event::Committed(committed) = event
+                && let block = committed.receipt.certificate.statement.0
+                && let Some(leader) = self.context.find_dedicated_leader(block.view)
+            {
+                policy.record_leader(block.height.into(), leader);
+            }
         }
         Ok(())
     }

@@ -73,6 +73,7 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.finalized_timestamp_ms = header.timestamp_ms;
+        self.dedicated_leader = (self.committee.get_dedicated_leader(header.view)).map(Into::into);
         if self.config.own_lane.is_some() {
             self.windows.add_block(header);
         }

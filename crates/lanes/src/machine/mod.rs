@@ -76,6 +76,8 @@ pub struct Lanes<L> {
     partial_body: PartialBody<L>,
     assembled_height: Height,
     finalized_timestamp_ms: u64,
+    /// Of the newest finalized block.
+    dedicated_leader: Option<PeerIndex>,
     removed_rules: Vec<RemovedRule>,
     actions: VecDeque<Action<L>>,
 }
@@ -113,6 +115,7 @@ impl<L: Copy> Lanes<L> {
             blocks: VecDeque::new(),
             assembled_height: recovered.assembled_height,
             finalized_timestamp_ms: 0,
+            dedicated_leader: None,
             partial_body: PartialBody::default(),
             removed_rules: Vec::new(),
             actions: VecDeque::new(),

@@ -65,11 +65,17 @@ impl<L: Copy> Lanes<L> {
         if peers.len() + 1 < self.committee.get_quorum() {
             peers = self.peers.iter_sources().collect();
         }
+        // A dedicated leader delivers no batches, and should relay none.
+        let is_leader = |peer| self.dedicated_leader == Some(peer);
         let create_target = |peer| Target {
             peer,
-            is_contributor: self.contributions.is_contributor(now, peer),
+            is_contributor: is_leader(peer) || self.contributions.is_contributor(now, peer),
             round_trip: self.peers.get_round_trip(peer),
-            spare_bytes_per_second: self.statuses.get_spare_rate(peer),
+            spare_bytes_per_second: if is_leader(peer) {
+                0.0
+            } else {
+                self.statuses.get_spare_rate(peer)
+            },
         };
         peers.into_iter().map(create_target).collect()
     }

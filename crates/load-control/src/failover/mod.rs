@@ -71,6 +71,8 @@ pub struct FailoverPolicy {
     progress: [Progress; 2],
     /// At most one per validator.
     probe_tokens: f64,
+    /// The highest committed block of a dedicated leader, and that leader.
+    leader: Option<(u64, NodeIndex)>,
     /// The source of every random choice of the group.
     pub generator: SmallRng,
 }
@@ -82,6 +84,7 @@ impl FailoverPolicy {
             progress: [TOKENS_PER_COMMIT, TOKENS_PER_SETTLEMENT]
                 .map(|tokens| Progress::new(block_interval, tokens)),
             probe_tokens: validator_count as f64,
+            leader: None,
             generator: SmallRng::seed_from_u64(seed),
         }
     }
@@ -101,6 +104,7 @@ impl FailoverPolicy {
         let rival = (self.scoreboard.healthy_indexes.choose(&mut self.generator))
             .map(|&index| (index, &entries[usize::from(index)]))
             .filter(|(_, rival)| rival.is_usable(now));
+        let is_leader = |index| self.leader.is_some_and(|(_, leader)| leader == index);
         for index in [route.preferred, route.substitute] {
             let entry = &entries[usize::from(index)];
             if !entry.is_usable(now) {
@@ -108,8 +112,10 @@ impl FailoverPolicy {
             }
             // Payments leave in proportion to the difference, which balances the queues without a demotion.
             if let Some((rival_index, rival)) = rival
-                && (entry.score - rival.score) / self.scoreboard.noise_level
-                    > self.generator.random_range(DIVERSION_SCORES)
+                && (is_leader(index)
+                    || (!is_leader(rival_index)
+                        && (entry.score - rival.score) / self.scoreboard.noise_level
+                            > self.generator.random_range(DIVERSION_SCORES)))
             {
                 route.substitute = rival_index;
                 return Some(rival_index);
@@ -170,6 +176,12 @@ impl FailoverPolicy {
         now: Duration,
     ) {
         self.scoreboard.record_loss(index, stage, sent_at, now);
+    }
+
+    /// Records the dedicated leader of the committed block at `height`. Its load delays every payment,
+    /// so its score does not show it, and first copies avoid it.
+    pub fn record_leader(&mut self, height: u64, index: NodeIndex) {
+        self.leader = self.leader.max(Some((height, index)));
     }
 
     /// Records an answer that no correct validator gives.

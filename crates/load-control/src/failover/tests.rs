@@ -232,3 +232,21 @@ fn slow_minority_does_not_raise_the_timeout_to_its_own_latency() {
     }
     assert!(policy.get_timeout(Stage::Settlement) < 3 * LATENCY);
 }
+
+#[test]
+fn first_copies_avoid_the_latest_leader_while_another_validator_is_usable() {
+    let (mut policy, now) = create_trained_policy(32);
+    for (height, leader) in [(5, 1), (9, 2), (7, 3)] {
+        policy.record_leader(height, leader);
+    }
+    let count_kept_routes = |policy: &mut FailoverPolicy, index| {
+        let is_kept = |_: &_| policy.choose_route(&mut Route::new(index), now) == Some(index);
+        (0..1_000).filter(is_kept).count()
+    };
+    let counts = [1, 2, 3].map(|index| count_kept_routes(&mut policy, index));
+    assert!(matches!(counts, [1_000, ..100, 1_000]), "{counts:?}");
+    for index in (0..32).filter(|&index| index != 2) {
+        policy.record_busy(index, LATENCY, now);
+    }
+    assert_eq!(count_kept_routes(&mut policy, 2), 1_000);
+}
