@@ -67,15 +67,24 @@ impl<T> CheckQueue<T> {
         (self.deferred).insert((due_at, self.arrival_count), Entry { sender, cost, item });
     }
 
-    /// Removes a due item in fair order or, if there is none, the one that is due next.
-    pub fn pop_item(&mut self, now: Instant) -> Option<T> {
+    /// Removes a due item in fair order or, if there is none and `has_spare_time`, the one that is due next.
+    pub fn pop_item(&mut self, now: Instant, has_spare_time: bool) -> Option<T> {
         while let Some(first) = self.deferred.first_entry()
             && first.key().0 <= now
         {
             let Entry { sender, cost, item } = first.remove();
             self.due.push_item(sender, cost as u64, item);
         }
-        (self.due.pop_item()).or_else(|| Some(self.deferred.pop_first()?.1.item))
+        let pop_deferred = || {
+            Some(
+                self.deferred
+                    .first_entry()
+                    .filter(|_| has_spare_time)?
+                    .remove()
+                    .item,
+            )
+        };
+        self.due.pop_item().or_else(pop_deferred)
     }
 
     pub fn remove_deferred_items(&mut self, is_selected: impl Fn(&T) -> bool) -> Vec<T> {
@@ -142,7 +151,7 @@ mod tests {
             queue.push_item(now, PeerIndex(3), 1, "backlog");
         }
         let mut pop_items = |now, count| -> Vec<_> {
-            std::iter::from_fn(|| queue.pop_item(now))
+            std::iter::from_fn(|| queue.pop_item(now, true))
                 .take(count)
                 .collect()
         };
@@ -153,7 +162,16 @@ mod tests {
             queue.remove_deferred_items(|&item| item == "waived"),
             ["waived"]
         );
-        assert_eq!(queue.pop_item(now + DELTA), Some("last"));
+        assert_eq!(queue.pop_item(now + DELTA, true), Some("last"));
         assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn only_due_items_are_removed_without_spare_time() {
+        let (now, mut queue) = (Instant::now(), CheckQueue::default());
+        queue.push_item(now + DELTA, PeerIndex(1), 1, "deferred");
+        queue.push_item(now, PeerIndex(1), 1, "due");
+        let items = [now, now, now + DELTA].map(|now| queue.pop_item(now, false));
+        assert_eq!(items, [Some("due"), None, Some("deferred")]);
     }
 }

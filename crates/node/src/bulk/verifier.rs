@@ -26,8 +26,8 @@ use super::{
     writer::WriteJob,
 };
 
-/// The most that a round authenticates, and that it checks: about 800 payments, or 4 ms of work.
-const POOL_BYTES: usize = 400 << 10;
+/// The most that a round authenticates, and that it checks, is about twice `verification_pool_us` of work.
+const POOL_BYTES_PER_US: usize = 200;
 /// The cost of a header's signature, in bytes of payments.
 const HEADER_COST_BYTES: usize = 2 << 10;
 
@@ -56,8 +56,8 @@ struct Arrivals {
 impl Arrivals {
     /// Waits until a batch has arrived and `pool_time` has passed since the last round. Batches that arrive
     /// during that time wake no thread.
-    fn wait_for_round(&mut self, pool_time: Duration) {
-        if self.jobs.get_queued_bytes() < POOL_BYTES {
+    fn wait_for_round(&mut self, pool_time: Duration, pool_bytes: usize) {
+        if self.jobs.get_queued_bytes() < pool_bytes {
             std::thread::sleep(pool_time.saturating_sub(self.last_round_at.elapsed()));
         }
         if let Some(received) = self.jobs.pop_with_timeout(STOP_CHECK_INTERVAL) {
@@ -71,7 +71,7 @@ impl Arrivals {
     }
 
     /// Returns a pool's worth of batches in fair order.
-    fn take_jobs(&mut self) -> Vec<ReceivedBatch> {
+    fn take_jobs(&mut self, pool_bytes: usize) -> Vec<ReceivedBatch> {
         while let Some(received) = self.jobs.try_pop() {
             self.add_job(received);
         }
@@ -79,6 +79,7 @@ impl Arrivals {
             self.last_round_at = Instant::now();
         }
         fill_pool(
+            pool_bytes,
             || self.backlog.pop_item(),
             |(job, _)| compute_authentication_cost(job),
         )
@@ -89,10 +90,14 @@ fn compute_authentication_cost(job: &VerificationJob) -> usize {
     job.bytes.len() + HEADER_COST_BYTES
 }
 
-/// Pops items until their cost reaches [`POOL_BYTES`].
-fn fill_pool<T>(mut pop_item: impl FnMut() -> Option<T>, get_cost: impl Fn(&T) -> usize) -> Vec<T> {
+/// Pops items until their cost exceeds `pool_bytes`.
+fn fill_pool<T>(
+    pool_bytes: usize,
+    mut pop_item: impl FnMut() -> Option<T>,
+    get_cost: impl Fn(&T) -> usize,
+) -> Vec<T> {
     let (mut pool, mut cost) = (Vec::new(), 0);
-    while cost < POOL_BYTES
+    while cost <= pool_bytes
         && let Some(item) = pop_item()
     {
         cost += get_cost(&item);
@@ -108,6 +113,7 @@ pub(super) struct Verifier {
     checks: Mutex<CheckQueue<AuthenticBatch>>,
     /// For each lane.
     check_delays: Vec<Duration>,
+    pool_bytes: usize,
     writes: QueueSender<WriteJob>,
     completions: QueueSender<Completion>,
 }
@@ -131,6 +137,8 @@ impl Verifier {
             }),
             checks: Mutex::default(),
             check_delays,
+            pool_bytes: POOL_BYTES_PER_US
+                .saturating_mul(context.config.verification_pool_us as usize),
             writes,
             completions,
         }
@@ -152,9 +160,9 @@ impl Verifier {
             let (mut jobs, mut has_more_jobs) = (Vec::new(), false);
             if let Some(arrivals) = &mut guard {
                 if arrivals.backlog.is_empty() && self.checks.lock().is_empty() {
-                    arrivals.wait_for_round(pool_time);
+                    arrivals.wait_for_round(pool_time, self.pool_bytes);
                 }
-                jobs = arrivals.take_jobs();
+                jobs = arrivals.take_jobs(self.pool_bytes);
                 has_more_jobs = !arrivals.backlog.is_empty();
             }
             if has_more_jobs {
@@ -169,14 +177,14 @@ impl Verifier {
                 checks.push_item(due_at, job.sender, authentic.get_check_cost(), authentic);
             }
             let mut pool = checks.remove_deferred_items(|batch| !batch.job.check.is_required());
-            // Every batch needs its authentication, but finality may yet waive its check.
-            if !has_more_jobs {
-                let now = Instant::now();
-                pool.extend(fill_pool(
-                    || checks.pop_item(now),
-                    AuthenticBatch::get_check_cost,
-                ));
-            }
+            // Finality may yet waive a deferred check. It needs the due ones, so no backlog of
+            // arrivals may stop those.
+            let now = Instant::now();
+            pool.extend(fill_pool(
+                self.pool_bytes,
+                || checks.pop_item(now, !has_more_jobs),
+                AuthenticBatch::get_check_cost,
+            ));
             if !checks.is_empty() {
                 guard = None;
             }
