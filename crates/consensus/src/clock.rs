@@ -26,9 +26,18 @@ pub struct Now {
     pub wall_ms: u64,
 }
 
+/// What the other clocks have gained on the monotonic one between two readings.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ClockGains {
+    pub suspension: Duration,
+    /// Includes the suspension.
+    pub wall_step: Duration,
+}
+
 #[derive(Debug)]
 pub(crate) struct Clock {
     pub now: Duration,
+    suspended: Duration,
     /// Monotonic time that includes suspensions.
     pub uptime: Duration,
     pub wall_ms: u64,
@@ -47,6 +56,7 @@ impl Clock {
     pub fn new(now: Now) -> Self {
         Self {
             now: now.monotonic,
+            suspended: now.suspended,
             uptime: now.monotonic + now.suspended,
             wall_ms: now.wall_ms,
             next_deadline: now.monotonic,
@@ -58,21 +68,24 @@ impl Clock {
         }
     }
 
-    /// Sets the time, and returns by how much more the wall clock has advanced than the monotonic one.
-    /// The latter stops while the host is suspended, so that may be a stall.
-    pub fn advance_time(&mut self, now: Now) -> Duration {
+    pub fn advance_time(&mut self, now: Now) -> ClockGains {
         let previous = self.now;
         self.now = previous.max(now.monotonic);
-        self.uptime = self.uptime.max(now.monotonic + now.suspended);
+        let suspension = now.suspended.saturating_sub(self.suspended);
+        self.suspended += suspension;
+        self.uptime = self.now + self.suspended;
         let previous_wall_ms = std::mem::replace(&mut self.wall_ms, now.wall_ms);
-        let suspension = Duration::from_millis(now.wall_ms.saturating_sub(previous_wall_ms))
+        let wall_step = Duration::from_millis(now.wall_ms.saturating_sub(previous_wall_ms))
             .saturating_sub(self.now - previous);
         let lateness = self.now.saturating_sub(self.next_deadline.max(previous));
         if lateness >= MIN_STALL {
             self.stalls.truncate(MAX_REMEMBERED_STALLS - 1);
             self.stalls.push_front((self.now, lateness));
         }
-        suspension
+        ClockGains {
+            suspension,
+            wall_step,
+        }
     }
 
     /// Returns the total length of the stalls that ended after `start`.

@@ -178,12 +178,16 @@ impl Consensus {
             return;
         }
         let previous_time = self.clock.now;
-        let suspension = self.clock.advance_time(now);
+        let gains = self.clock.advance_time(now);
         if self.clock.now >= previous_time + self.settings.long_stall
-            || suspension >= self.settings.delta / 2
+            || gains.suspension >= self.settings.delta / 2
             || input == Input::InputInterrupted
         {
-            self.restart_recovery(previous_time, suspension);
+            self.handle_interruption(previous_time, gains.suspension);
+        } else if gains.wall_step >= self.settings.delta / 2 {
+            // The clock may have been set after a pause that the kernel did not notice. That is too late
+            // for any guarantee, and it may be a mere correction, so no single peer is awaited.
+            self.restart_recovery(ValidatorSet::default(), Duration::ZERO);
         }
         self.verification_allowance = self.get_verification_allowance(&input);
         let had_live_quorum = self.peers.has_live_quorum();

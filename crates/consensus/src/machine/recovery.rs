@@ -83,13 +83,18 @@ impl Consensus {
     }
 
     /// S4: asks again for the peers' states. The input was complete until `interrupted_at`.
-    pub(super) fn restart_recovery(&mut self, interrupted_at: Duration, suspension: Duration) {
+    pub(super) fn handle_interruption(&mut self, interrupted_at: Duration, suspension: Duration) {
         let (settings, now) = (self.settings, self.clock.now);
         let recent_start = now.saturating_sub(settings.long_stall);
         let stall = self.clock.get_stalled_time(recent_start) + suspension;
         let drain_time = (4 * settings.delta + 4 * stall).min(settings.startup_timeout);
-        self.nonce = self.nonce.wrapping_add(1);
         let expected_peers = self.peers.renew_presence(interrupted_at, now);
+        self.restart_recovery(expected_peers, drain_time);
+    }
+
+    pub(super) fn restart_recovery(&mut self, expected_peers: ValidatorSet, drain_time: Duration) {
+        let now = self.clock.now;
+        self.nonce = self.nonce.wrapping_add(1);
         let mut recovery = Recovery {
             drained_at: now + drain_time,
             intact_peers: self.peers.get_connected(),

@@ -199,7 +199,9 @@ fn a_needed_validator_that_started_behind_votes_as_soon_as_its_clock_is_correcte
             }
             cluster.start_validators(&all);
             cluster.run_for(milliseconds(600));
-            withhold_votes(&mut cluster, others);
+            cluster.filter = Box::new(move |sender, _, _| {
+                (!others.contains(&sender)).then_some(milliseconds(0))
+            });
             cluster.validators[voter].clock_offset_ms = 0;
             // The step starts a recovery, and a view change may be under way.
             cluster.wait_for_new_block(milliseconds(1_500));

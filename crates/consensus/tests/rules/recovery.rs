@@ -83,6 +83,29 @@ fn a_suspension_that_only_the_wall_clock_shows_starts_a_recovery() {
 }
 
 #[test]
+fn silent_and_disconnected_peers_prolong_the_recovery_from_a_suspension_but_not_from_a_clock_step()
+{
+    for (is_suspension, is_disconnected, expected_s) in [
+        (true, false, 5),
+        (true, true, 66),
+        (false, false, 0),
+        (false, true, 0),
+    ] {
+        let (mut subject, _) = propose_first_block();
+        match is_suspension {
+            true => subject.suspended_ms += 3_000,
+            false => subject.wall_step_ms += 3_000,
+        }
+        subject.apply_input(Input::Tick);
+        if is_disconnected {
+            disconnect_peers(&mut subject, true);
+        }
+        receive_answers(&mut subject, 3, StateSource::Current);
+        assert_eq!(measure_recovery_s(&mut subject), Some(expected_s));
+    }
+}
+
+#[test]
 fn a_validator_without_its_log_needs_more_than_f_peers_that_have_theirs() {
     for (stored_count, expected_s) in [(3, None), (4, Some(0))] {
         let mut subject = Subject::new();

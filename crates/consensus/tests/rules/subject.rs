@@ -31,6 +31,7 @@ pub struct Subject {
     elapsed_ms: u64,
     pub pending_sync: Option<SyncToken>,
     pub wall_step_ms: u64,
+    pub suspended_ms: u64,
     pending_barrier: Option<(BarrierToken, Duration)>,
 }
 
@@ -77,6 +78,7 @@ impl Subject {
             config,
             elapsed_ms: 0,
             wall_step_ms: 0,
+            suspended_ms: 0,
             pending_sync: None,
             pending_barrier: None,
         }
@@ -151,8 +153,8 @@ impl Subject {
     pub fn get_time(&self) -> Now {
         Now {
             monotonic: Duration::from_millis(self.elapsed_ms),
-            suspended: Duration::ZERO,
-            wall_ms: WALL_ORIGIN_MS + self.elapsed_ms + self.wall_step_ms,
+            suspended: Duration::from_millis(self.suspended_ms),
+            wall_ms: WALL_ORIGIN_MS + self.elapsed_ms + self.suspended_ms + self.wall_step_ms,
         }
     }
 
