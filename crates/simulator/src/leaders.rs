@@ -7,6 +7,8 @@ use vatrena_simulator::simulation::{
     BatchCommit, DelayProfile, Scenario, measure_outage, run_scenario,
 };
 
+use crate::seeds::RuleName;
+
 /// The first term has started, and its hop allowance has settled.
 const SETTLED_AT: Duration = Duration::from_secs(4);
 
@@ -26,6 +28,9 @@ pub struct LeaderArguments {
     /// Runs only the scenarios whose name contains this text.
     #[arg(long, default_value = "")]
     filter: String,
+    /// Rule to remove from those scenarios, to measure what it costs.
+    #[arg(long = "remove-rule", value_enum)]
+    removed_rule: Option<RuleName>,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -101,6 +106,7 @@ impl LeaderArguments {
         let run_seed = |offset| {
             run_scenario(&Scenario {
                 seed: self.seed.wrapping_add(offset),
+                removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
                 ..scenario.clone()
             })
         };

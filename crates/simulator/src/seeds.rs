@@ -19,7 +19,7 @@ thread_local! {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum RuleName {
+pub enum RuleName {
     CommitWait,
     ViewChangeWait,
     Lock,
@@ -29,6 +29,22 @@ enum RuleName {
     ComplaintLimit,
     ComplaintRenewal,
     StallTimeout,
+}
+
+impl RuleName {
+    pub fn get_rules(self) -> &'static [RemovedRule] {
+        match self {
+            Self::CommitWait => &[RemovedRule::CommitWait],
+            Self::ViewChangeWait => &[RemovedRule::ViewChangeWait],
+            Self::Lock => &[RemovedRule::Lock],
+            Self::LockFirst => &[RemovedRule::LockFirst],
+            Self::VerificationLimit => &[RemovedRule::VerificationLimit],
+            Self::FinalityBound => &[RemovedRule::FinalityBound],
+            Self::ComplaintLimit => &[RemovedRule::ComplaintLimit],
+            Self::ComplaintRenewal => &[RemovedRule::ComplaintRenewal],
+            Self::StallTimeout => &[RemovedRule::StallTimeout],
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -120,18 +136,7 @@ impl Summary {
 impl SeedArguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
         Scenario {
-            removed_rules: match self.removed_rule {
-                None => &[],
-                Some(RuleName::CommitWait) => &[RemovedRule::CommitWait],
-                Some(RuleName::ViewChangeWait) => &[RemovedRule::ViewChangeWait],
-                Some(RuleName::Lock) => &[RemovedRule::Lock],
-                Some(RuleName::LockFirst) => &[RemovedRule::LockFirst],
-                Some(RuleName::VerificationLimit) => &[RemovedRule::VerificationLimit],
-                Some(RuleName::FinalityBound) => &[RemovedRule::FinalityBound],
-                Some(RuleName::ComplaintLimit) => &[RemovedRule::ComplaintLimit],
-                Some(RuleName::ComplaintRenewal) => &[RemovedRule::ComplaintRenewal],
-                Some(RuleName::StallTimeout) => &[RemovedRule::StallTimeout],
-            },
+            removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
             ..Scenario::generate(seed)
         }
     }
