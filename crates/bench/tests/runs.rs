@@ -267,3 +267,23 @@ fn hosts_run_their_shares_and_their_results_merge() {
     assert_fully_checked(&report);
     assert!(report.validators[2].catch_up_s.is_some());
 }
+
+/// The wiped validator has no index of ids, so it executes the repeated payments from its peers' results.
+#[test]
+fn wiped_validator_gets_the_state_and_the_log_beside_lying_peers() {
+    let fixture = Fixture::new();
+    let workload = SMALL_WORKLOAD.replace("[traffic]", "[traffic]\npayment_ids = 2");
+    let faults = "[[fault]]\nat_s = 0\nkind = 'byzantine'\nvalidators = [1]\nbehavior = 'bad_sync'\n\
+                  [[fault]]\nat_s = 3\nduration_s = 0.1\nkind = 'wipe_disk'\nvalidators = [0]";
+    fixture.write_file("wipe.toml", &format!("{workload}\n{faults}"));
+    fixture.run_command(
+        "run wipe.toml --dir run --report report.json --validators 5 --duration-s 6 --with audit=[0] \
+         --with accounts=50000 --set snapshot_interval_blocks=16",
+        0,
+    );
+    let report = fixture.read_report();
+    assert_eq!(report.unresolved, 0, "{report}");
+    assert!(report.checked.snapshot_count > 0, "{report}");
+    let log = std::fs::read_to_string(fixture.get_path("run/validator-0.log")).unwrap();
+    assert!(log.contains("stored the transferred snapshot"), "{log}");
+}

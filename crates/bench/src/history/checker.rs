@@ -16,6 +16,9 @@ pub struct CheckCoverage {
     pub balance_count: usize,
     /// Copies of a payment in the log after its first, none of which may move money.
     pub repeated_count: u64,
+    /// Snapshots of validators that lost their disks, whose every balance was compared with the replay.
+    #[serde(default)]
+    pub snapshot_count: usize,
     pub audited_validators: Vec<usize>,
     /// Set if scattered unresolved payments made the checker compare only part of the receipts,
     /// or if it no longer had the first occurrence of a copy.
@@ -75,7 +78,13 @@ impl Checker<'_> {
                 );
                 self.violations.add_violation("P2", message);
             }
-            if !log.is_left_down && log.complete_height < receipt_height {
+            if !log.is_left_down && log.has_gap {
+                let message = format!(
+                    "validator {} still lacks the log below its transferred snapshot",
+                    log.validator
+                );
+                self.violations.add_violation("P5", message);
+            } else if !log.is_left_down && log.complete_height < receipt_height {
                 let message = format!(
                     "validator {} holds the log up to height {}; receipts reach {receipt_height}",
                     log.validator, log.complete_height

@@ -10,6 +10,7 @@ mod client;
 mod payments;
 mod replay;
 mod serials;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ pub use checker::{CheckCoverage, check_history};
 pub use client::{BalanceRead, ClientHistory, ClientRecorder, ReadMonitor};
 pub use payments::{PaymentClass, PaymentRecord, PaymentTag, Verdict};
 pub use replay::{INITIAL_BALANCE, Replay, Replayer, list_tracked_accounts};
+pub use state::StoredState;
 
 /// Bounds the violations that one source reports; further ones add no information.
 const MAX_VIOLATIONS: usize = 50;
@@ -39,6 +41,9 @@ pub struct LogSummary {
     pub block_hashes: Vec<HashPrefix>,
     /// The height up to which every body is present and matches its header.
     pub complete_height: u64,
+    /// Set if the validator started from a transferred snapshot, and has not fetched all blocks below it.
+    #[serde(default)]
+    pub has_gap: bool,
     /// Set if the run ended without restarting the validator, so that it cannot have caught up.
     pub is_left_down: bool,
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::payments::{BUCKET_SIZE, PaymentRecorder, StreamHistory};
 use super::serials::Approximation;
-use super::{PaymentClass, PaymentRecord, PaymentTag, Verdict};
+use super::{PaymentClass, PaymentRecord, PaymentTag, StoredState, Verdict, Violations};
 
 /// Every account's genesis balance in minor units. It covers all funded payments of a run.
 pub const INITIAL_BALANCE: u64 = 100_000_000_000;
@@ -43,6 +43,11 @@ pub struct Replay {
     pub(super) has_uncompared_copy: bool,
     pub(super) streams: Vec<StreamHistory>,
     pub(super) accounts: BTreeMap<u32, AccountState>,
+    /// The snapshots that were compared with the replay, and their differences from it.
+    #[serde(default)]
+    pub snapshot_count: usize,
+    #[serde(default)]
+    pub snapshot_violations: Violations,
 }
 
 pub struct Replayer {
@@ -54,6 +59,10 @@ pub struct Replayer {
     height: u64,
     repeated_count: u64,
     foreign_count: u64,
+    /// Those above `height`.
+    states: Vec<StoredState>,
+    snapshot_count: usize,
+    snapshot_violations: Violations,
 }
 
 impl Replayer {
@@ -70,6 +79,9 @@ impl Replayer {
             height: 0,
             repeated_count: 0,
             foreign_count: 0,
+            states: Vec::new(),
+            snapshot_count: 0,
+            snapshot_violations: Violations::default(),
         }
     }
 
@@ -82,6 +94,34 @@ impl Replayer {
                 Some(payment) => self.apply_payment(&payment),
                 None => self.foreign_count += 1,
             }
+        }
+        let height = self.height;
+        for state in Vec::from_iter(self.states.extract_if(.., |state| state.height == height)) {
+            self.compare_state(&state);
+        }
+    }
+
+    /// Has each of `states` compared with the replay when that reaches its height.
+    pub fn add_states(&mut self, states: Vec<StoredState>) {
+        self.states.extend(states);
+    }
+
+    fn compare_state(&mut self, state: &StoredState) {
+        self.snapshot_count += 1;
+        let expected =
+            |index: usize| Some((index as u32, self.accounts.get(index)?.balance as i64));
+        let mut indexes = 0..self.accounts.len().max(state.balances.len());
+        if let Some(index) =
+            indexes.find(|&index| state.balances.get(index).copied() != expected(index))
+        {
+            let message = format!(
+                "the snapshot of validator {} at height {} has (account, balance) {:?}; a replay gives {:?}",
+                state.validator,
+                state.height,
+                state.balances.get(index),
+                expected(index)
+            );
+            self.snapshot_violations.add_violation("P5", message);
         }
     }
 
@@ -130,6 +170,8 @@ impl Replayer {
             height: self.height,
             repeated_count: self.repeated_count,
             foreign_count: self.foreign_count,
+            snapshot_count: self.snapshot_count,
+            snapshot_violations: self.snapshot_violations.clone(),
             has_uncompared_copy: self.has_uncompared_copy,
             streams: self.payments.build_history(Approximation::Superset),
             accounts: list_tracked_accounts(self.accounts.len() as u32)

@@ -52,6 +52,7 @@ impl Scenario {
             validator,
             block_hashes: (1..=BLOCK_COUNT).map(get_block_hash).collect(),
             complete_height: BLOCK_COUNT,
+            has_gap: false,
             is_left_down: false,
         });
         Self {
@@ -232,4 +233,53 @@ fn payment_tag_round_trips() {
     };
     assert_eq!(PaymentTag::decode_bytes(&tag.encode_bytes()), Some(tag));
     assert_eq!(PaymentTag::decode_bytes(&[3; 7]), None);
+}
+
+#[test]
+fn unfinished_backfill_is_reported() {
+    let mut scenario = Scenario::new();
+    scenario.logs[1].has_gap = true;
+    scenario.assert_violation("P5: validator 1 still lacks the log");
+}
+
+/// The snapshot is assembled as in a state transfer, from one chunk per account.
+#[test]
+fn false_chunk_in_a_transferred_snapshot_is_reported() {
+    use vatrena_ledger::{AccountState, StateChunk, StateTree, create_state_header};
+    use vatrena_types::testing::{TestNetwork, extend_block};
+    use vatrena_types::{BlockHeader, PublicKey, Role, ValidatorIndex, encode};
+
+    let network = TestNetwork::new(1);
+    let create_account = |index| {
+        let (member, currency) = (ValidatorIndex(0), crate::identity::get_currency());
+        let id = crate::identity::format_account_id(index);
+        let mut account =
+            AccountState::new(id, Role::Customer { member, currency }, PublicKey([1; 32]));
+        account.balance =
+            INITIAL_BALANCE as i64 + [-1, 1].get(index as usize).unwrap_or(&0) * AMOUNT as i64;
+        account
+    };
+    let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+    let tree = StateTree::new(&accounts);
+    let block = extend_block(&BlockHeader::create_genesis(&network.committee), &[]);
+    let certificate = network.certify_statement(create_state_header(&block, tree.get_root()));
+    let check_snapshot = |false_index| {
+        let mut encoder = vatrena_storage::SnapshotEncoder::new(&certificate, ACCOUNT_COUNT, 0);
+        for (mut account, index) in accounts.iter().cloned().zip(0..) {
+            account.balance += i64::from(Some(index) == false_index);
+            let (path, accounts) = (tree.get_path(index), encode(&account).into());
+            encoder.append_chunk(StateChunk { path, accounts });
+        }
+        let state = StoredState::parse_snapshot(2, &encoder.finish_contents()).unwrap();
+        let mut replayer = Replayer::new(ACCOUNT_COUNT);
+        replayer.add_states(vec![state]);
+        (Scenario::new().blocks.into_iter()).for_each(|block| replayer.apply_block(block));
+        let replay = replayer.build_replay(0);
+        assert_eq!(replay.snapshot_count, 1);
+        replay.snapshot_violations.0
+    };
+    assert_eq!(check_snapshot(None), Vec::<String>::new());
+    let violations = check_snapshot(Some(7));
+    let expected = "P5: the snapshot of validator 2 at height 1 has (account, balance) Some((7, 100000000001))";
+    assert!(violations[0].starts_with(expected), "{violations:?}");
 }

@@ -85,6 +85,14 @@ pub fn wait_for_drain(
                     last_progress_s = time_s;
                 }
             }
+            if status.transfer.is_some() || status.missing_heights.is_some() {
+                is_caught_up = false;
+                if (status.transfer, &status.missing_heights)
+                    != (previous.transfer, &previous.missing_heights)
+                {
+                    last_progress_s = time_s;
+                }
+            }
             *previous = status;
         }
         if time_s >= last_order_s + idle_window_s / 2.0 {

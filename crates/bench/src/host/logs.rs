@@ -8,16 +8,18 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vatrena_execution::audit::audit_log;
-use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location, NodeDirectory};
+use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location, LogGap, NodeDirectory};
 use vatrena_types::{
     Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, ValidatorIndex,
 };
 
 use super::HostState;
 use crate::history::{
-    HashPrefix, LogSummary, PaymentRecord, Replay, Replayer, Violations, get_hash_prefix,
+    HashPrefix, LogSummary, PaymentRecord, Replay, Replayer, StoredState, Violations,
+    get_hash_prefix,
 };
 use crate::load::describe_payment;
+use crate::workload::FaultKind;
 
 /// Blocks whose bodies are verified in parallel before they are replayed in order.
 const WINDOW_BLOCK_COUNT: usize = 128;
@@ -58,6 +60,14 @@ pub(super) fn inspect_logs(
     let honest: Vec<_> = validators
         .filter(|&v| !host.schedule.read().is_byzantine(v))
         .collect();
+    let mut states = read_transferred_states(host, &honest, &mut inspection.violations);
+    let has_gap = |validator| {
+        let directory = host
+            .directory
+            .get_node_directory(validator)
+            .get_batches_directory();
+        LogGap::read_file(&directory).ok() != Some(LogGap::Absent)
+    };
     let opened: Vec<_> = (honest.par_iter())
         .map(|&validator| {
             StoredLog::open_stopped(
@@ -80,19 +90,26 @@ pub(super) fn inspect_logs(
         }
     }
     // Only the longest log is replayed; equal block hashes extend the result to the others.
-    logs.sort_by_key(|(_, log)| {
-        Reverse((log.assembled_height, log.blocks.get_contiguous_height()))
+    logs.sort_by_key(|(validator, log)| {
+        Reverse((
+            !has_gap(*validator),
+            log.assembled_height,
+            log.blocks.get_contiguous_height(),
+        ))
     });
     let has_replay = !scanners.is_empty();
     let scans: Vec<_> = (logs.into_iter().enumerate())
         .map(|(index, (validator, log))| {
-            let scanner = match scanners
+            let mut scanner = match scanners
                 .iter()
                 .position(|scanner| scanner.validator == validator)
             {
                 Some(position) => scanners.swap_remove(position),
                 None => LogScanner::new(host, validator, &committee, index == 0 && !has_replay),
             };
+            if let Some(replayer) = &mut scanner.replayer {
+                replayer.add_states(std::mem::take(&mut states));
+            }
             (scanner, log)
         })
         .collect();
@@ -114,12 +131,16 @@ pub(super) fn inspect_logs(
             validator,
             block_hashes: scanner.block_hashes,
             complete_height: scanner.block_sizes.len() as u64,
+            has_gap: has_gap(validator),
             is_left_down: host.is_left_down(validator),
         });
         if let Some(replayer) = scanner.replayer {
             let sizes = summarize_sizes(scanner.block_sizes);
             inspection.replay = Some((replayer.build_replay(validator), sizes));
         }
+    }
+    if let Some((replay, _)) = &inspection.replay {
+        (inspection.violations).merge_from(&replay.snapshot_violations);
     }
     for validator in honest {
         if host.plan.workload.audit.contains(&validator) {
@@ -131,6 +152,38 @@ pub(super) fn inspect_logs(
         }
     }
     inspection
+}
+
+/// Reads the snapshots of those `validators` that lost their disks.
+fn read_transferred_states(
+    host: &HostState,
+    validators: &[usize],
+    violations: &mut Violations,
+) -> Vec<StoredState> {
+    let is_wiped = |&&validator: &&usize| {
+        (host.schedule.read().faults.iter())
+            .any(|fault| fault.kind == FaultKind::WipeDisk && fault.affects_validator(validator))
+    };
+    let mut states = Vec::new();
+    for &validator in validators.iter().filter(is_wiped) {
+        let directory = host
+            .directory
+            .get_node_directory(validator)
+            .get_snapshot_directory();
+        for contents in ["current", "previous"]
+            .into_iter()
+            .flat_map(|name| std::fs::read(directory.join(name)))
+        {
+            match StoredState::parse_snapshot(validator, &contents) {
+                Ok(state) => states.push(state),
+                Err(error) => violations.add_violation(
+                    "P5",
+                    format!("cannot read a snapshot of validator {validator}: {error:#}"),
+                ),
+            }
+        }
+    }
+    states
 }
 
 /// Runs the product's own audit, which also verifies every signature and state root.

@@ -67,8 +67,11 @@ pub struct Observations {
     pub initial_view: Option<u64>,
     /// When each later view was first seen.
     pub view_times_s: BTreeMap<u64, f64>,
-    /// The longest time from a fault's end until the validator held the log's head.
+    /// The longest time from a fault's end until the validator held the whole log.
     pub catch_up_s: Option<f64>,
+    /// The same for the executed state. After a state transfer it precedes `catch_up_s`.
+    #[serde(default)]
+    pub execute_s: Option<f64>,
     /// The same for the finalized header, which is all that voting needs.
     pub rejoin_s: Option<f64>,
 }
@@ -83,6 +86,7 @@ pub struct Monitor {
     /// By second and peer. A later report of the same second replaces an entry.
     link_delays: BTreeMap<(usize, usize), ControlDelays>,
     catch_up: RecoveryTimer,
+    execute: RecoveryTimer,
     rejoin: RecoveryTimer,
     observations: Observations,
 }
@@ -169,8 +173,13 @@ impl Monitor {
         let Some(fault_end_s) = fault_end_s else {
             return;
         };
+        let complete_position = match status.missing_heights {
+            Some(_) => Default::default(),
+            None => status.assembled,
+        };
         for (timer, position) in [
-            (&mut self.catch_up, status.assembled),
+            (&mut self.catch_up, complete_position),
+            (&mut self.execute, status.executed),
             (&mut self.rejoin, status.finalized),
         ] {
             timer.handle_lag(
@@ -209,6 +218,7 @@ impl Monitor {
         Observations {
             blame_reasons: log.lines().filter_map(parse_blame).collect(),
             catch_up_s: self.catch_up.get_worst_s(),
+            execute_s: self.execute.get_worst_s(),
             rejoin_s: self.rejoin.get_worst_s(),
             ..self.observations
         }

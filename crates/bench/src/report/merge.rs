@@ -50,6 +50,8 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         checked
             .audited_validators
             .extend(&host.logs.audited_validators);
+        checked.snapshot_count +=
+            (host.logs.replay.as_ref()).map_or(0, |(replay, _)| replay.snapshot_count);
     }
     for message in honest
         .iter()
@@ -337,6 +339,7 @@ fn build_validator_report(
             .filter(|untimely| untimely.contains(&result.index))
             .count(),
         catch_up_s: observations.catch_up_s,
+        execute_s: observations.execute_s,
         rejoin_s: observations.rejoin_s,
         unexpected_exit: result.unexpected_exit.clone(),
     }

@@ -114,6 +114,8 @@ pub struct ValidatorReport {
     /// The number of seconds in which breaches of Δ are attributed to it.
     pub untimely_seconds: usize,
     pub catch_up_s: Option<f64>,
+    #[serde(default)]
+    pub execute_s: Option<f64>,
     pub rejoin_s: Option<f64>,
     /// Also a violation, unless the validator was Byzantine.
     pub unexpected_exit: Option<String>,

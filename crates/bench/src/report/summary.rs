@@ -351,13 +351,20 @@ impl Report {
     fn format_catch_up(&self) -> Option<String> {
         let mut times: Vec<_> = (self.validators.iter())
             .filter_map(|validator| {
-                Some((validator.catch_up_s?, validator.rejoin_s?, validator.index))
+                Some((
+                    validator.catch_up_s?,
+                    validator.rejoin_s?,
+                    validator.execute_s?,
+                    validator.index,
+                ))
             })
             .collect();
         times.sort_by(|left, right| right.0.total_cmp(&left.0));
         let entries: Vec<_> = (times.iter().take(WORST_ENTRY_COUNT))
-            .map(|(catch_up_s, rejoin_s, index)| {
-                format!("{index}: {catch_up_s:.1} s (header {rejoin_s:.1} s)")
+            .map(|(catch_up_s, rejoin_s, execute_s, index)| {
+                format!(
+                    "{index}: {catch_up_s:.1} s (header {rejoin_s:.1} s, state {execute_s:.1} s)"
+                )
             })
             .collect();
         (!times.is_empty()).then(|| format!("slowest of {}: {}", times.len(), entries.join(", ")))

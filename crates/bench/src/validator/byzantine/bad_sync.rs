@@ -1,14 +1,16 @@
 //! `bad_sync`: misleads every validator that starts up or catches up.
 //!
 //! It claims a far higher finalized height, reports an empty state, and answers requests for history
-//! with forgeries, denials, delays and silence in turn.
+//! and for state with forgeries, denials, delays and silence in turn.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use vatrena_consensus::{Message, StateSource};
+use vatrena_ledger::{AccountState, ResultRecord};
 use vatrena_replica::header_sync::message::Message as ChainMessage;
-use vatrena_types::{BlockFields, BlockHeader, FinalizedBlock, decode, encode};
+use vatrena_replica::state_transfer::message::Message as TransferMessage;
+use vatrena_types::{BlockFields, BlockHeader, FinalizedBlock, Outcome, decode, encode};
 
 use super::filter::{Disposition, Outbox, Strategy};
 use super::wire::{BulkMessage, ControlMessage, LanesMessage, corrupt_last_byte};
@@ -74,6 +76,40 @@ impl Strategy<ControlMessage> for FalseState {
 pub struct FalseHistory {
     header_answer_count: usize,
     batch_answer_count: usize,
+    transfer_answer_count: usize,
+}
+
+/// Adds one unit to the first balance of a chunk, or swaps settled and repeated payments in records.
+fn forge_transfer(message: &mut TransferMessage) -> &'static str {
+    match message {
+        TransferMessage::Chunk { chunk, .. } => {
+            if let Some(chunk) = chunk {
+                let mut rest = &chunk.accounts[..];
+                let mut account: AccountState = borsh::BorshDeserialize::deserialize(&mut rest)
+                    .expect("the own node encoded the accounts");
+                account.balance += 1;
+                chunk.accounts = [&encode(&account), rest].concat().into();
+            }
+            "false_chunks"
+        }
+        TransferMessage::Records { records: bytes, .. } => {
+            let mut records: Vec<ResultRecord> =
+                decode(bytes).expect("the own node encoded the records");
+            let batches = records.iter_mut().flat_map(|record| &mut record.batches);
+            for outcome in batches.flat_map(|batch| &mut batch.outcomes) {
+                *outcome = if *outcome == Outcome::IdUsed {
+                    Outcome::Settled
+                } else {
+                    Outcome::IdUsed
+                };
+            }
+            *bytes = encode(&records).into();
+            "false_records"
+        }
+        TransferMessage::Request(_) | TransferMessage::Offers(_) => {
+            unreachable!("offers stay true, so that the node is asked")
+        }
+    }
 }
 
 /// Changes every header, keeps the hash chain intact, and points the certificates at the new blocks.
@@ -141,6 +177,22 @@ impl Strategy<BulkMessage> for FalseHistory {
                     ),
                     3 => Disposition::Delay("delayed_answers", TRICKLE_DELAY),
                     _ => Disposition::Discard("unanswered_fetches"),
+                }
+            }
+            BulkMessage::Transfer(
+                answer @ (TransferMessage::Chunk { .. } | TransferMessage::Records { .. }),
+            ) => {
+                self.transfer_answer_count += 1;
+                match self.transfer_answer_count % 3 {
+                    1 => {
+                        let mut answer = answer.clone();
+                        Disposition::Replace(
+                            forge_transfer(&mut answer),
+                            BulkMessage::Transfer(answer),
+                        )
+                    }
+                    2 => Disposition::Delay("delayed_answers", TRICKLE_DELAY),
+                    _ => Disposition::Discard("unanswered_transfers"),
                 }
             }
             BulkMessage::Lanes(LanesMessage::Tip(Some(_))) => {

@@ -8,6 +8,7 @@ use vatrena_network::{Frame, Priority};
 use vatrena_replica::control_plane::{ControlChannel, ControlFrame};
 use vatrena_replica::header_sync::message::Message as ChainMessage;
 use vatrena_replica::routing::Channel;
+use vatrena_replica::state_transfer::message::Message as TransferMessage;
 
 use super::Coalition;
 
@@ -99,6 +100,7 @@ pub fn wrap_payload(payload: Bytes) -> Frame {
 pub enum BulkMessage {
     Lanes(LanesMessage),
     Chain(ChainMessage),
+    Transfer(TransferMessage),
     /// A message of the execution channel, or bytes that do not decode, with their channel byte.
     Opaque(Bytes),
 }
@@ -124,6 +126,9 @@ impl WireMessage for BulkMessage {
             Some(&tag) if tag == Channel::Chain as u8 => {
                 ChainMessage::decode(&frame[1..]).ok().map(Self::Chain)
             }
+            Some(&tag) if tag == Channel::Transfer as u8 => {
+                TransferMessage::decode(&frame[1..]).map(Self::Transfer)
+            }
             _ => None,
         };
         message.unwrap_or(Self::Opaque(frame))
@@ -139,6 +144,10 @@ impl WireMessage for BulkMessage {
             }
             Self::Chain(message) => {
                 head.push(Channel::Chain as u8);
+                message.encode()
+            }
+            Self::Transfer(message) => {
+                head.push(Channel::Transfer as u8);
                 message.encode()
             }
             Self::Opaque(frame) => frame,
