@@ -20,12 +20,12 @@ use vatrena_client::{CredentialCertificate, Grant, Scope, proto::Refusal};
 use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
-    AccountId, AccountStatus, Claim, Digest, Genesis, Operation, PublicKey, Role, Transaction,
-    ValidatorIndex,
+    AccountId, AccountStatus, Claim, Digest, Genesis, PublicKey, Role, Transaction, ValidatorIndex,
 };
 
 use crate::{
     ApiState, CredentialExpiry,
+    absence::AssertionPermits,
     quota::{Charge, Exhaustion, SubmitterQuota},
 };
 
@@ -37,6 +37,8 @@ pub(crate) struct Member {
     /// The credentials that have a transaction in flight.
     pub active_count: AtomicUsize,
     pub unread_bytes: AtomicUsize,
+    pub absence_permits: AssertionPermits,
+    pub feed_permits: AssertionPermits,
     quota: SubmitterQuota,
 }
 
@@ -140,19 +142,7 @@ impl Principal {
         is_settled: bool,
     ) -> bool {
         let body = transaction.get_body();
-        let target = match &body.operation {
-            Operation::Pay { payee, .. } => Some(payee),
-            Operation::OpenAccount { account, .. }
-            | Operation::SetFrozen { account, .. }
-            | Operation::RotateKey { account, .. }
-            | Operation::SetCreditLimit { account, .. }
-            | Operation::Issue { account, .. }
-            | Operation::Redeem { account, .. } => Some(account),
-            Operation::ApproveDirectory
-            | Operation::ReserveId
-            | Operation::RevokeCredential { .. }
-            | Operation::SetSecondKey { .. } => None,
-        };
+        let target = body.operation.get_target();
         let mut names = std::iter::once(&body.payer).chain(target.filter(|_| is_settled));
         names.any(|name| self.can_read_own(ledger, name))
     }
@@ -282,6 +272,8 @@ impl Principals {
             in_flight_bytes: 0.into(),
             active_count: 0.into(),
             unread_bytes: 0.into(),
+            absence_permits: AssertionPermits::default(),
+            feed_permits: AssertionPermits::default(),
             quota: SubmitterQuota::create_for_member(member_count),
         };
         let authorities = genesis.validators.iter().map(|validator| Authority {

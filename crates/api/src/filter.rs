@@ -2,7 +2,7 @@
 
 use tonic::Status;
 use vatrena_client::proto::{
-    GetAccountRequest, GetAccountResponse, GetHeadResponse, GetSettlementRequest,
+    GetAccountRequest, GetAccountResponse, GetFeedResponse, GetHeadResponse, GetSettlementRequest,
     GetSettlementResponse, ReadLogRequest, ReadLogResponse, SubmitResponse,
 };
 use vatrena_types::Transaction;
@@ -30,6 +30,8 @@ pub trait ApiFilter: Send + Sync {
         _result: &mut Result<GetAccountResponse, Status>,
     ) {
     }
+
+    fn filter_feed(&self, _result: &mut Result<GetFeedResponse, Status>) {}
 
     fn filter_head(&self, _result: &mut Result<GetHeadResponse, Status>) {}
 

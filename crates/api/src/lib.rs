@@ -10,6 +10,7 @@
 //!
 //! Each `api-N` thread is a *shard*: a single-threaded runtime that owns a share of the connections.
 
+mod absence;
 mod access;
 mod admission;
 mod buffers;
@@ -17,6 +18,7 @@ mod commits;
 mod connection;
 mod context;
 mod fair_pool;
+mod feed;
 mod filter;
 mod finality;
 mod ingress;

@@ -24,8 +24,8 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// One call, from its arrival.
 pub(crate) struct Read<'a> {
-    api: &'a ApiState,
-    principal: &'a Arc<Principal>,
+    pub api: &'a ApiState,
+    pub principal: &'a Arc<Principal>,
     deadline: Instant,
     /// The finalized height on arrival.
     head_height: Height,
@@ -200,7 +200,7 @@ impl<'a> Read<'a> {
     }
 
     /// Returns the height once it is at least `minimum_height`.
-    async fn wait_for_height(
+    pub async fn wait_for_height(
         &self,
         mut heights: watch::Receiver<Height>,
         minimum_height: Height,
@@ -261,6 +261,7 @@ fn build_absence(api: &ApiState, height: Height) -> Result<proto::Absence, Statu
     Ok(proto::Absence {
         height: u64::from(height),
         timestamp_ms,
+        signatures: Default::default(),
     })
 }
 

@@ -9,9 +9,9 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{self, ledger_server::Ledger};
 
 use crate::{
-    ApiFilter, ApiState,
+    ApiFilter, ApiState, absence,
     connection::Connection,
-    log_stream,
+    feed, log_stream,
     reads::{Read, read_certificate},
     session::{CertificateGroup, Session},
     submit_batches::{join_responses, split_requests},
@@ -129,7 +129,7 @@ impl Ledger for LedgerService {
         request: Request<proto::GetSettlementRequest>,
     ) -> Result<Response<proto::GetSettlementResponse>, Status> {
         let request = request.into_inner();
-        let result = self.admit_read()?.read_settlement(&request).await;
+        let result = absence::read_settlement(&self.admit_read()?, &request).await;
         let result = result.map(|result| proto::GetSettlementResponse {
             result: Some(result),
         });
@@ -143,13 +143,22 @@ impl Ledger for LedgerService {
         request: Request<proto::GetAccountRequest>,
     ) -> Result<Response<proto::GetAccountResponse>, Status> {
         let request = request.into_inner();
-        let result = self.admit_read()?.read_account(&request).await;
+        let result = absence::read_account(&self.admit_read()?, &request).await;
         let result = result.map(|result| proto::GetAccountResponse {
             result: Some(result),
         });
         self.filter_result(result, |filter, result| {
             filter.filter_account(&request, result)
         })
+    }
+
+    async fn get_feed(
+        &self,
+        request: Request<proto::GetFeedRequest>,
+    ) -> Result<Response<proto::GetFeedResponse>, Status> {
+        let request = request.into_inner();
+        let result = feed::read_page(&self.api, &self.connection.principal, &request).await;
+        self.filter_result(result, |filter, result| filter.filter_feed(result))
     }
 
     async fn get_head(

@@ -39,11 +39,6 @@ pub enum NodeError {
         queued_count: usize,
         delay: Duration,
     },
-    /// It holds the last error of the validators that were asked to confirm the absence.
-    #[error(
-        "{0}; a follower found nothing, but that has no proof, so f + 1 validators must confirm it"
-    )]
-    UnconfirmedAbsence(Box<NodeError>),
     /// More nodes than may be faulty have denied access. It holds the reason that the last one gave.
     #[error("access denied: {0}")]
     AccessDenied(String),

@@ -71,9 +71,8 @@ impl ClientGroup {
 
     /// Creates a group that reads from `nodes`, given by key and API address, such as
     /// followers, which serve reads but accept no transactions. Its validator indexes are positions
-    /// in `nodes`. Proofs are verified against `genesis` all the same. An absence, and the
-    /// completeness of a member's settlements, have no proof: for those the group asks f + 1
-    /// validators, and fails if it cannot reach them.
+    /// in `nodes`. Proofs are verified against `genesis` all the same. Only
+    /// [`Client::read_scoped_log`] with `read-own` has no proof, and asks f + 1 validators instead.
     ///
     /// # Panics
     ///

@@ -27,6 +27,7 @@ mod connection;
 mod context;
 mod credential;
 mod error;
+mod feed;
 mod group;
 mod log_reader;
 mod probe;
@@ -44,6 +45,7 @@ pub use credential::{
     get_revocation_delay,
 };
 pub use error::{NodeError, ReadError, SubmitError};
+pub use feed::{FeedPage, FeedReader};
 pub use group::{ClientGroup, GroupStatistics};
 pub use log_reader::{LogReader, VerifiedBlock};
 pub use proto::LogContent;

@@ -5,7 +5,9 @@ use std::{marker::PhantomData, sync::Arc};
 use prost::Message;
 use tonic::codec::{BufferSettings, Codec};
 use tonic_prost::{ProstDecoder, ProstEncoder};
-use vatrena_types::{Certificate, Claim, Height, PaymentId, ValidatorIndex};
+use vatrena_types::{
+    Certificate, Claim, FeedCursor, FeedSubject, Height, PaymentId, ValidatorIndex,
+};
 
 tonic::include_proto!("vatrena.v1");
 
@@ -118,5 +120,59 @@ impl GetSettlementRequest {
             _ => return Err("expected only one of payer, uetr and reference".to_owned()),
         }
         .map_err(|error| error.to_string())
+    }
+}
+
+impl GetFeedRequest {
+    pub fn from_subject(subject: FeedSubject) -> Self {
+        let subject = match subject {
+            FeedSubject::Member(member) => get_feed_request::Subject::Member(member.into()),
+            FeedSubject::Account(name) => get_feed_request::Subject::Account(name.to_string()),
+        };
+        Self {
+            subject: Some(subject),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the requested feed, or the reason why the fields name none.
+    pub fn parse_subject(&self) -> Result<FeedSubject, String> {
+        match &self.subject {
+            Some(get_feed_request::Subject::Member(member)) => (u16::try_from(*member))
+                .map(|index| FeedSubject::Member(ValidatorIndex(index)))
+                .map_err(|_| format!("member {member} is out of range")),
+            Some(get_feed_request::Subject::Account(name)) => (name.parse())
+                .map(FeedSubject::Account)
+                .map_err(|error| error.to_string()),
+            None => Err("expected one of member and account".to_owned()),
+        }
+    }
+
+    /// Returns the lowest height at which a node may answer.
+    pub fn get_minimum_height(&self) -> Height {
+        let start = FeedCursor::from(self.start.unwrap_or_default());
+        let needs_start_block = self.waits || start > FeedCursor::from_height(start.height);
+        let start_height = start.height.saturating_sub(u64::from(!needs_start_block));
+        start_height.max(Height(self.minimum_height.max(1)))
+    }
+}
+
+impl From<FeedCursor> for Cursor {
+    fn from(cursor: FeedCursor) -> Self {
+        Self {
+            height: cursor.height.0,
+            batch_index: cursor.batch_index,
+            transaction_index: cursor.transaction_index,
+        }
+    }
+}
+
+impl From<Cursor> for FeedCursor {
+    fn from(cursor: Cursor) -> Self {
+        Self {
+            height: Height(cursor.height),
+            batch_index: cursor.batch_index,
+            transaction_index: cursor.transaction_index,
+        }
     }
 }

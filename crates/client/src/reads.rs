@@ -1,7 +1,7 @@
 //! Verified reads, hedged over the validators.
 //!
 //! A read asks for a state at or above the client's high-water mark, and of a bounded age. One
-//! proof settles it. The absence of an account or a settlement has no proof, so it takes the word of f + 1 validators.
+//! proof settles it. That of an absence is the signatures of f + 1 validators on a nonce of the client.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,8 +9,9 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    AccountId, AccountProof, BlockSummary, Claim, CommitCertificate, Day, Directory, Height,
-    ProofError, SettlementReceipt, Transaction, ValidatorIndex, ValidatorSet, decode,
+    AbsenceNonce, AccountId, AccountProof, Assertion, BlockSummary, Certificate, Claim,
+    CommitCertificate, Committee, Day, Directory, Height, Predicate, ProofError, SettlementReceipt,
+    Transaction, ValidatorIndex, ValidatorSet, decode,
 };
 
 use crate::{
@@ -45,6 +46,11 @@ pub(crate) enum Purpose<'a> {
     Query,
     /// Only establishes the client's own connection.
     Connect,
+    /// A query that continues a feed: at the node of the previous page, or else at any other.
+    NextPage {
+        previous_node: NodeIndex,
+        keeps_node: bool,
+    },
     /// The lookup of a submitted transaction, which does not wait behind queries.
     Submission {
         transaction: &'a Transaction,
@@ -61,7 +67,7 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    fn check_block(self, height: Height, timestamp_ms: u64) -> Result<(), NodeError> {
+    pub fn check_block(self, height: Height, timestamp_ms: u64) -> Result<(), NodeError> {
         let Self {
             minimum_height,
             minimum_timestamp_ms,
@@ -83,14 +89,27 @@ impl Freshness {
 }
 
 impl<T> Answer<T> {
-    fn check_absence(absence: Absence, freshness: Freshness) -> Result<Self, NodeError> {
-        freshness.check_block(Height(absence.height), absence.timestamp_ms)?;
-        Ok(Self::Absent {
-            timestamp_ms: absence.timestamp_ms,
-        })
+    fn verify_absence(
+        absence: Absence,
+        predicate: Predicate,
+        freshness: Freshness,
+        committee: &Committee,
+    ) -> Result<Self, NodeError> {
+        let (height, timestamp_ms) = (Height(absence.height), absence.timestamp_ms);
+        freshness.check_block(height, timestamp_ms)?;
+        let certificate = Certificate {
+            statement: Assertion {
+                height,
+                timestamp_ms,
+                predicate,
+            },
+            signatures: decode(&absence.signatures)?,
+        };
+        certificate.verify_witnesses(committee)?;
+        Ok(Self::Absent { timestamp_ms })
     }
 
-    fn into_option(self) -> Option<T> {
+    pub fn into_option(self) -> Option<T> {
         match self {
             Self::Proven(value) => Some(value),
             Self::Absent { .. } => None,
@@ -108,7 +127,7 @@ impl Client {
         // The first connection may reveal that the validator is down or slow; the second avoids it.
         for _ in 0..2 {
             self.migrate_immediately(Instant::now());
-            self.read_hedged(STATE_HEDGE_DELAY, Purpose::Connect, |_, _| async {
+            self.ask_nodes(STATE_HEDGE_DELAY, Purpose::Connect, |_, _| async {
                 Ok(Answer::Proven(()))
             })
             .await?;
@@ -198,7 +217,7 @@ impl Client {
             Ok(Answer::Proven(height))
         };
         Ok(self
-            .read_hedged(hedge_delay, Purpose::Query, ask_validator)
+            .ask_nodes(hedge_delay, Purpose::Query, ask_validator)
             .await?
             .into_option()
             .map_or(minimum_height, u64::from))
@@ -234,7 +253,7 @@ impl Client {
         purpose: Purpose<'_>,
     ) -> Result<Answer<Settled>, ReadError> {
         let submitted = match purpose {
-            Purpose::Query | Purpose::Connect => None,
+            Purpose::Query | Purpose::Connect | Purpose::NextPage { .. } => None,
             Purpose::Submission { transaction, .. } => Some(transaction),
         };
         // Only the payer's signature lets such a credential learn an absence.
@@ -244,7 +263,9 @@ impl Client {
         let context = &self.get_group().context;
         let hedge_delay = context.policy.lock().get_timeout(Stage::Settlement);
         let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
+            let nonce: AbsenceNonce = rand::random();
             let request = GetSettlementRequest {
+                nonce: nonce.to_vec().into(),
                 transaction_id: submitted
                     .map_or_else(Default::default, |own| own.get_id().0.to_vec().into()),
                 transaction: (submitted.filter(|_| cannot_read))
@@ -262,7 +283,17 @@ impl Client {
             )? {
                 get_settlement_response::Result::Settlement(settlement) => settlement,
                 get_settlement_response::Result::Absence(absence) => {
-                    return Answer::check_absence(absence, freshness);
+                    let predicate = Predicate::ClaimUnused {
+                        nonce,
+                        claim: claim.clone(),
+                        business_date: business_date.unwrap_or(Day(0)),
+                    };
+                    return Answer::verify_absence(
+                        absence,
+                        predicate,
+                        freshness,
+                        &context.committee,
+                    );
                 }
             };
             let transaction = context.decode_settled_transaction(&settlement.transaction)?;
@@ -291,7 +322,7 @@ impl Client {
                 validator_index,
             }))
         };
-        self.read_hedged(hedge_delay, purpose, ask_validator).await
+        self.ask_nodes(hedge_delay, purpose, ask_validator).await
     }
 
     async fn find_account(
@@ -302,7 +333,9 @@ impl Client {
         let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
         let freshness = self.get_freshness(minimum_height);
         let ask_validator = |_, mut rpc_client: RpcClient| async move {
+            let nonce: AbsenceNonce = rand::random();
             let request = GetAccountRequest {
+                nonce: nonce.to_vec().into(),
                 name: name.to_string(),
                 minimum_height,
                 with_sequences,
@@ -312,7 +345,13 @@ impl Client {
                 match require_result(rpc_client.get_account(request).await?.into_inner().result)? {
                     get_account_response::Result::Proof(encoded) => decode(&encoded)?,
                     get_account_response::Result::Absence(absence) => {
-                        return Answer::check_absence(absence, freshness);
+                        let predicate = Predicate::AccountAbsent { nonce, name };
+                        return Answer::verify_absence(
+                            absence,
+                            predicate,
+                            freshness,
+                            &context.committee,
+                        );
                     }
                 };
             if proof.account.id != name {
@@ -336,61 +375,34 @@ impl Client {
             Ok(Answer::Proven(proof))
         };
         Ok(self
-            .read_hedged(STATE_HEDGE_DELAY, Purpose::Query, ask_validator)
+            .ask_nodes(STATE_HEDGE_DELAY, Purpose::Query, ask_validator)
             .await?
             .into_option())
     }
 
-    /// Returns a proven answer from any node, or an absence that f + 1 validators report.
-    async fn read_hedged<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
+    /// Asks the group's nodes until one proves an answer. A failed call is replaced at once, and each
+    /// `hedge_delay` without a result adds more calls.
+    pub(crate) async fn ask_nodes<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
         &self,
-        hedge_delay: Duration,
-        purpose: Purpose<'_>,
-        ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
-    ) -> Result<Answer<T>, ReadError> {
-        let deadline = Instant::now() + self.get_timeout();
-        let answer = self
-            .ask_nodes(deadline, hedge_delay, purpose, &ask_validator)
-            .await?;
-        let (Answer::Absent { .. }, Some(client)) = (&answer, self.get_committee_client()) else {
-            return Ok(answer);
-        };
-        let confirmation = client.ask_nodes(deadline, hedge_delay, Purpose::Query, &ask_validator);
-        confirmation.await.map_err(|mut error| {
-            if !error.is_access_denied() {
-                error.last_error = NodeError::UnconfirmedAbsence(error.last_error.into());
-            }
-            error
-        })
-    }
-
-    /// Asks the group's nodes until one proves an answer, or f + 1 validators or one other node
-    /// report absence. A failed call is replaced at once, and each `hedge_delay` without a result
-    /// adds more calls.
-    async fn ask_nodes<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
-        &self,
-        deadline: Instant,
         hedge_delay: Duration,
         purpose: Purpose<'_>,
         ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
-        let limiter = &group.context.read_limiter;
+        let (limiter, deadline) = (&group.context.read_limiter, started_at + self.get_timeout());
         let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
         let create_error = |(validator_index, last_error)| ReadError {
             timeout: self.get_timeout(),
             validator_index,
             last_error,
         };
-        let (_permit, avoided_validator) = match purpose {
-            Purpose::Query | Purpose::Connect => {
-                match timeout_at(deadline, limiter.admit_read()).await {
-                    Ok(Ok(permit)) => (Some(permit), None),
-                    Ok(Err(error)) => return Err(create_error((last_error.0, error))),
-                    Err(_) => return Err(create_error(last_error)),
-                }
-            }
-            Purpose::Submission { late_validator, .. } => (None, late_validator),
+        let _permit = match purpose {
+            Purpose::Submission { .. } => None,
+            _ => match timeout_at(deadline, limiter.admit_read()).await {
+                Ok(Ok(permit)) => Some(permit),
+                Ok(Err(error)) => return Err(create_error((last_error.0, error))),
+                Err(_) => return Err(create_error(last_error)),
+            },
         };
         let ask_validator = &ask_validator;
         let start_call = |connection: Arc<Connection>| async move {
@@ -401,48 +413,49 @@ impl Client {
         };
 
         let mut calls = FuturesUnordered::new();
-        // Validators whose call is in flight or reported absence, and those whose call has failed.
+        // Validators whose call is in flight, and those whose call has failed.
         let (mut asked, mut failed) = (ValidatorSet::default(), ValidatorSet::default());
-        // A late settlement is looked up at a validator whose execution is known to be current.
-        match avoided_validator
-            .is_none()
-            .then(|| match purpose {
-                Purpose::Query => self.select_read_connection(started_at),
-                _ => self.select_connection(started_at),
-            })
-            .flatten()
-        {
-            Some(connection) => {
-                asked.insert(ValidatorIndex(connection.validator_index));
-                calls.push(start_call(connection));
+        let first_connection = match purpose {
+            Purpose::NextPage {
+                previous_node,
+                keeps_node,
+            } if keeps_node || group.iter_nodes().len() == 1 => {
+                Some(group.get_read_connection(previous_node, started_at))
             }
-            None => avoided_validator
-                .into_iter()
-                .for_each(|index| _ = failed.insert(ValidatorIndex(index))),
+            // A late settlement is looked up at a validator whose execution is known to be current.
+            Purpose::NextPage {
+                previous_node: avoided,
+                ..
+            }
+            | Purpose::Submission {
+                late_validator: Some(avoided),
+                ..
+            } => {
+                failed.insert(ValidatorIndex(avoided));
+                None
+            }
+            Purpose::Query => self.select_read_connection(started_at),
+            _ => self.select_connection(started_at),
+        };
+        if let Some(connection) = first_connection {
+            asked.insert(ValidatorIndex(connection.validator_index));
+            calls.push(start_call(connection));
         }
-        let absence_quorum = group.get_witness_count();
         let mut denials = Denials::default();
-        let (mut absence_count, mut absence_timestamp_ms) = (0, u64::MAX);
         let (mut hedge_count, mut hedge_at) = (0, Instant::now() + hedge_delay);
         let mut call_count = calls.len();
         loop {
             let now = Instant::now();
-            // One Byzantine validator alone cannot make a read cost f further calls.
-            let needed_count = if absence_count < 2 {
-                1
-            } else {
-                absence_quorum - absence_count
-            };
-            while calls.len() < needed_count + hedge_count {
+            while calls.len() <= hedge_count {
                 let is_excluded = |index| {
                     let validator = ValidatorIndex(index);
                     asked.contains(validator) || failed.contains(validator)
                 };
-                let is_extra = call_count >= absence_count + needed_count;
+                let is_extra = call_count > 0;
                 let choice = group.context.policy.lock().choose_reader(is_excluded);
                 let Some(index) = choice.filter(|_| !is_extra || limiter.admit_extra_call(now))
                 else {
-                    if calls.len() < needed_count {
+                    if calls.is_empty() {
                         hedge_at = hedge_at.min(now + RETRY_PAUSE);
                     }
                     break;
@@ -450,22 +463,17 @@ impl Client {
                 call_count += 1;
                 asked.insert(ValidatorIndex(index));
                 calls.push(start_call(match purpose {
-                    Purpose::Query => group.get_read_connection(index, now),
+                    Purpose::Query | Purpose::NextPage { .. } => {
+                        group.get_read_connection(index, now)
+                    }
                     _ => group.get_shared_connection(index, now),
                 }));
             }
             tokio::select! {
                 Some((validator_index, result)) = calls.next() => match result {
-                    Ok(Answer::Proven(value)) => return Ok(Answer::Proven(value)),
-                    Ok(Answer::Absent { timestamp_ms }) => {
-                        absence_count += 1;
-                        absence_timestamp_ms = absence_timestamp_ms.min(timestamp_ms);
-                        if absence_count >= absence_quorum || group.committee_group.is_some() {
-                            return Ok(Answer::Absent { timestamp_ms: absence_timestamp_ms });
-                        }
-                    }
+                    Ok(answer) => return Ok(answer),
                     Err(error) => {
-                        if let Some(last_error) = denials.record_error(validator_index, &error, absence_quorum) {
+                        if let Some(last_error) = denials.record_error(validator_index, &error, group.get_witness_count()) {
                             return Err(create_error((validator_index, last_error)));
                         }
                         group.context.record_error(validator_index, &error);

@@ -8,7 +8,10 @@ use parking_lot::Mutex;
 use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule, UsedIds};
 use vatrena_replica::certification::{Input, MAX_BACKLOG_BLOCKS};
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
-use vatrena_storage::sequence_index::{Entry, Key, Position};
+use vatrena_storage::{
+    feed_index::BlockPostings,
+    sequence_index::{Entry, Key, Position},
+};
 use vatrena_types::{Batch, BlockHeader, Outcome};
 
 use super::{
@@ -52,6 +55,7 @@ struct Executor {
     // The block in progress.
     batches: Vec<BatchResults>,
     index_entries: Vec<Entry>,
+    postings: BlockPostings,
     /// The ids that the block has consumed, and those of its transactions that the index has.
     used_ids: UsedIds,
     transaction_count: u32,
@@ -75,6 +79,7 @@ pub fn start_thread(
         total_transaction_count: 0,
         batches: Vec::new(),
         index_entries: Vec::new(),
+        postings: BlockPostings::default(),
         used_ids: UsedIds::default(),
         transaction_count: 0,
     };
@@ -159,10 +164,12 @@ impl Executor {
             }
             self.transaction_count += 1;
         }
-        let outcomes = executions
+        let outcomes: Vec<_> = executions
             .iter()
             .map(|execution| execution.outcome)
             .collect();
+        // The accounts are still in this core's cache.
+        (self.postings).add_batch(&self.shared.ledger.read(), transactions, &outcomes);
         // Clients of this validator expect a proof for every transaction of its own lane.
         let is_own_lane = self.context.role.get_validator_index() == Some(batch.get_id().lane);
         self.batches
@@ -174,6 +181,7 @@ impl Executor {
             .index
             .insert_block(block.height, &self.index_entries);
         self.index_entries.clear();
+        (self.shared.feed_index).insert_block(block.height, std::mem::take(&mut self.postings));
         self.used_ids.clear_ids();
         let transaction_count = u64::from(std::mem::take(&mut self.transaction_count));
         self.total_transaction_count += transaction_count;
@@ -225,7 +233,9 @@ impl Executor {
 
     /// Waiting cannot deadlock: this validator has signed, or is about to sign, every block in the backlog.
     fn wait_for_capacity(&self) {
-        while (self.shared.backlog.is_full() || self.shared.index.is_full())
+        while (self.shared.backlog.is_full()
+            || self.shared.index.is_full()
+            || self.shared.feed_index.is_full())
             && !self.context.is_stopping()
         {
             std::thread::sleep(BACKPRESSURE_INTERVAL);

@@ -15,10 +15,12 @@
 //! synced, and execution resumes above it. So for every height that a validator has executed, it
 //! either stores the certificates or signs again, even if all validators crash at once.
 
+mod assertions;
 pub mod audit;
 mod certification;
 mod context;
 mod executor;
+mod feeds;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod indexer;
@@ -38,15 +40,18 @@ use anyhow::{Context as _, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use vatrena_ledger::{Ledger, StateTree};
-use vatrena_runtime::{STOP_CHECK_INTERVAL, watch::ExecutedHeight};
+use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL, watch::ExecutedHeight};
 use vatrena_storage::{
-    NodeDirectory, ResultStore, sequence_index::SequenceIndex, snapshot_store::load_snapshot,
+    NodeDirectory, ResultStore, feed_index::FeedIndex, sequence_index::SequenceIndex,
+    snapshot_store::load_snapshot,
 };
 use vatrena_types::{Day, Genesis, Height};
 
 pub use self::{
+    assertions::{AssertionInput, AssertionQueue},
     certification::{StoredLog, StoredRecords, is_divergence},
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
+    feeds::BatchEntries,
     settlements::{LookupError, Settlements},
 };
 use self::{executor::Backlog, state::CertifiedState};
@@ -60,6 +65,8 @@ struct Shared {
     /// The newest executed state. The executor locks it for one batch at a time.
     ledger: RwLock<Ledger>,
     index: SequenceIndex,
+    feed_index: FeedIndex,
+    assertions: QueueSender<AssertionInput>,
     results: ResultStore,
     backlog: Backlog,
     is_snapshot_requested: AtomicBool,
@@ -72,7 +79,11 @@ struct Shared {
 }
 
 /// Loads the newest valid snapshot, or else the opening accounts, and starts the execution threads.
-pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Result<Settlements> {
+pub fn start_threads(
+    context: ExecutionContext,
+    queues: ExecutionQueues,
+    assertions: AssertionQueue,
+) -> Result<Settlements> {
     let context = &Arc::new(context);
     let results = ResultStore::open_with_segment_bytes(
         &context.directory.get_results_directory(),
@@ -118,6 +129,8 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
             (height + 1, Day::from_timestamp_ms(timestamp_ms)),
             context.id_filter_bytes,
         )?,
+        feed_index: FeedIndex::open(context.directory.get_feed_index_directory(), height + 1)?,
+        assertions: assertions.sender,
         results,
         backlog: Backlog::default(),
         is_snapshot_requested: AtomicBool::new(false),
@@ -138,6 +151,14 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         .supervisor
         .create_queue("checkpoints", BACKLOG_QUEUE_BYTES);
 
+    let settlements = Settlements::new(context.log.clone(), shared.clone());
+    feeds::start_threads(context, &settlements)?;
+    assertions::start_threads(
+        context,
+        &settlements,
+        assertions.receiver,
+        queues.bulk.clone(),
+    )?;
     let chunks = reader::start_thread(context, &shared, height + 1)?;
     let snapshots = snapshot::start_thread(context, &shared)?;
     indexer::start_threads(context, &shared)?;
@@ -164,7 +185,7 @@ pub fn start_threads(context: ExecutionContext, queues: ExecutionQueues) -> Resu
         certifier_sender,
         state_sender,
     )?;
-    Ok(Settlements::new(context.log.clone(), shared))
+    Ok(settlements)
 }
 
 /// Returns the state at height 0, with the opening accounts of `directory` if the genesis file pins any.

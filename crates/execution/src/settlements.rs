@@ -207,16 +207,7 @@ impl Settlements {
         {
             return Ok(Some(cached.clone()));
         }
-        let batch = self
-            .log
-            .read_batch(position.0, position.1)
-            .map_err(|error| match error {
-                LogError::Unavailable { .. } => LookupError::Unavailable("batch"),
-                LogError::Storage(error) if error.is_archive_unavailable() => {
-                    LookupError::Unavailable("archive")
-                }
-                error => LookupError::Internal(error.into()),
-            })?;
+        let batch = self.read_batch(position)?;
         Ok(block.create_prover(&batch).map(|prover| {
             let cached = Arc::new((batch, prover));
             let mut provers = self.provers.lock();
@@ -224,6 +215,21 @@ impl Settlements {
             provers.push_front((position, cached.clone()));
             cached
         }))
+    }
+
+    pub(super) fn read_batch(
+        &self,
+        (lane, height): LanePosition,
+    ) -> Result<Arc<Batch>, LookupError> {
+        self.log
+            .read_batch(lane, height)
+            .map_err(|error| match error {
+                LogError::Unavailable { .. } => LookupError::Unavailable("batch"),
+                LogError::Storage(error) if error.is_archive_unavailable() => {
+                    LookupError::Unavailable("archive")
+                }
+                error => LookupError::Internal(error.into()),
+            })
     }
 
     fn find_position(&self, claim: &Claim) -> Result<Option<Position>, LookupError> {

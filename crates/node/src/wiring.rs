@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use vatrena_api::{ApiConfig, ApiContext, OwnLane, SocketBudget};
-use vatrena_execution::{ExecutionContext, ExecutionMetrics, ExecutionQueues};
+use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
 use vatrena_network::UsageMeter;
 use vatrena_replica::Role;
 use vatrena_runtime::{Supervisor, watch::create_watch};
@@ -56,6 +56,7 @@ pub(crate) fn start_subsystems(
     let (to_chain, chain_inputs) = supervisor.create_queue("chain", 64 * MIB);
     let (to_execution, execution_inputs) = supervisor.create_queue("execution", 64 * MIB);
     let (to_transfer, transfer_inputs) = supervisor.create_queue("transfer", 512 * MIB);
+    let (to_assertions, assertion_inputs) = supervisor.create_queue("assertions", 32 * MIB);
     let (to_receipts, finalized_blocks) = supervisor.create_queue("receipts", 16 * MIB);
     let (own_batch_sender, own_batches) = supervisor.create_queue("own_batches", 256 * MIB);
     let (share_sender, bulk_shares) = supervisor.create_queue("bulk_shares", MIB);
@@ -144,6 +145,7 @@ pub(crate) fn start_subsystems(
             chain: to_chain.clone(),
             execution: to_execution,
             transfer: to_transfer,
+            assertions: to_assertions.clone(),
         },
         BulkWatches {
             connected_count: connected_count_writer,
@@ -185,6 +187,10 @@ pub(crate) fn start_subsystems(
         bulk: to_bulk.clone(),
         chain: to_chain,
     };
+    let assertion_queue = AssertionQueue {
+        sender: to_assertions,
+        receiver: assertion_inputs,
+    };
     let (scan_config, scan_status) = (config.clone(), status.clone());
     let api_context = ApiContext {
         supervisor: supervisor.clone(),
@@ -216,7 +222,8 @@ pub(crate) fn start_subsystems(
     };
     let scan_directory = directory.clone();
     let start_execution = move || {
-        let settlements = vatrena_execution::start_threads(execution_context, execution_queues)?;
+        let settlements =
+            vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
         scan::start_threads(ScanContext {
             supervisor: api_context.supervisor.clone(),
             directory: scan_directory,

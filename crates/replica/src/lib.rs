@@ -9,6 +9,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod assertions;
 pub mod bulk_plane;
 pub mod certification;
 pub mod control_plane;

@@ -74,6 +74,7 @@ pub enum Channel {
     Chain = 1,
     Execution = 2,
     Transfer = 3,
+    Assertions = 4,
 }
 
 #[derive(Debug)]
@@ -101,9 +102,15 @@ pub enum BulkInput {
 
 impl Channel {
     pub fn from_tag(tag: u8) -> Option<Self> {
-        [Self::Lanes, Self::Chain, Self::Execution, Self::Transfer]
-            .into_iter()
-            .find(|&channel| channel as u8 == tag)
+        [
+            Self::Lanes,
+            Self::Chain,
+            Self::Execution,
+            Self::Transfer,
+            Self::Assertions,
+        ]
+        .into_iter()
+        .find(|&channel| channel as u8 == tag)
     }
 }
 

@@ -10,6 +10,7 @@
 //! | [`FinalizedLog`] | Read access to the blocks and their batches, with a cache |
 //! | [`ResultStore`] | The outcomes and certificates of executed blocks |
 //! | [`sequence_index`] | The transaction that consumed each sequence |
+//! | [`feed_index`] | The positions of each account's and each member's transactions |
 //! | [`snapshot_store`] | Certified snapshots of the accounts |
 //!
 //! The segment stores follow the same rules:
@@ -28,6 +29,7 @@ mod block_store;
 mod bounded_read;
 mod direct_reader;
 mod error;
+pub mod feed_index;
 mod file_cache;
 mod files;
 mod finalized_log;

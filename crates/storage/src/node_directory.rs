@@ -69,6 +69,10 @@ impl NodeDirectory {
         self.get_data_directory().join("sequence-index")
     }
 
+    pub fn get_feed_index_directory(&self) -> PathBuf {
+        self.get_data_directory().join("feed-index")
+    }
+
     /// The directory that holds the positions of the background scan.
     pub fn get_scan_directory(&self) -> PathBuf {
         self.get_data_directory().join("scan")

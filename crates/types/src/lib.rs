@@ -8,6 +8,7 @@
 mod account;
 mod amount;
 mod approval;
+mod assertion;
 mod batch;
 mod block;
 mod certificate;
@@ -17,6 +18,7 @@ mod day;
 mod directory;
 mod encoding;
 mod execution;
+mod feed;
 mod genesis;
 mod height;
 mod height_set;
@@ -42,6 +44,7 @@ mod validator_set;
 pub use account::{Account, AccountId, AccountStatus, CurrencyCode, NameError, Role};
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use approval::Approval;
+pub use assertion::{AbsenceNonce, Assertion, AssertionCertificate, Predicate};
 pub use batch::{Batch, BatchError, BatchHeader, BatchId, MAX_BATCH_BYTES, SignedBatchHeader};
 pub use block::{
     BlockFields, BlockHeader, BlockRef, BlockSummary, CommitCertificate, CommitVote,
@@ -59,6 +62,9 @@ pub use encoding::{DecodeError, decode, encode};
 pub use execution::{
     Outcome, ResultCertificate, ResultHeader, StateCertificate, StateHeader, hash_batch_results,
     hash_result, hash_results,
+};
+pub use feed::{
+    FeedCursor, FeedCursorError, FeedSubject, MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_ENTRIES,
 };
 pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,

@@ -46,7 +46,7 @@ impl Reference {
 }
 
 /// Identifies a payment among all payments of its payer's member.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum PaymentId {
     Uetr(Uetr),
     Reference(Reference),
@@ -74,7 +74,7 @@ impl fmt::Display for PaymentId {
 pub struct IdDigest(pub u128);
 
 /// What a transaction consumes. One transaction at most consumes each claim, and its outcome is final.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Claim {
     Sequence {
         payer: AccountId,

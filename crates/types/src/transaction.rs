@@ -125,6 +125,26 @@ pub enum Operation {
     SetSecondKey { key: Option<PublicKey> },
 }
 
+impl Operation {
+    /// Returns the account that the operation names.
+    #[inline]
+    pub fn get_target(&self) -> Option<&AccountId> {
+        match self {
+            Self::Pay { payee: account, .. }
+            | Self::OpenAccount { account, .. }
+            | Self::SetFrozen { account, .. }
+            | Self::RotateKey { account, .. }
+            | Self::SetCreditLimit { account, .. }
+            | Self::Issue { account, .. }
+            | Self::Redeem { account, .. } => Some(account),
+            Self::ApproveDirectory
+            | Self::ReserveId
+            | Self::RevokeCredential { .. }
+            | Self::SetSecondKey { .. } => None,
+        }
+    }
+}
+
 /// The structured fields of a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransactionBody {

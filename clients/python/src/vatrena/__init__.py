@@ -1,6 +1,7 @@
 """Verifying client of the Vatrena payment ledger."""
 
 from .account import Account, AccountProof, Customer, Issuer, Member
+from .assertion import FeedCursor
 from .client import Client, Settlement
 from .crypto import SecretKey, SigningKey
 from .directory import Directory, MemberProfile, MemberRecord
@@ -17,6 +18,7 @@ from .errors import (
     VatrenaError,
     VerificationError,
 )
+from .feed import FeedEntry, FeedPage
 from .genesis import Currency, Genesis
 from .log import Block
 from .payment import Attribute, PaymentDetails
@@ -58,6 +60,9 @@ __all__ = [
     "Customer",
     "Directory",
     "ExpiredError",
+    "FeedCursor",
+    "FeedEntry",
+    "FeedPage",
     "FormatError",
     "Genesis",
     "IdUsedError",

@@ -23,6 +23,7 @@ _ENDORSEMENT_DOMAIN = "vatrena/1/api-certificate"
 _ENDORSEMENT_PREFIX = "vatrena:endorsement:"
 _SERVICE_PATH = "/vatrena.v1.Ledger/"
 _MAX_CREDENTIAL_BYTES = 65_536
+_MAX_FEED_PAGE_BYTES = 9 << 20
 
 _Response = TypeVar("_Response", bound=Message)
 
@@ -80,6 +81,7 @@ class Connection:
                 # The certificate was fetched without a proxy.
                 ("grpc.enable_http_proxy", 0),
                 ("grpc.use_local_subchannel_pool", 1),
+                ("grpc.max_receive_message_length", _MAX_FEED_PAGE_BYTES),
             ],
         )
 

@@ -5,10 +5,12 @@ import itertools
 from dataclasses import dataclass
 from typing import ClassVar
 
-from ._borsh import U16, U64, Bytes32, Bytes64, encode_value
+from ._borsh import U16, U64, Bytes32, Bytes64, decode_value, encode_value
+from .assertion import Assertion, Predicate
 from .crypto import is_signed_by
 from .errors import VerificationError
 from .genesis import Genesis
+from .v1 import ledger_pb2
 
 _COMMITTEE_EPOCH = bytes(8)
 # All receipts of one block share a certificate, so recent verdicts are kept.
@@ -72,7 +74,25 @@ class StateCertificate:
     signatures: tuple[ValidatorSignature, ...]
 
 
-Certificate = CommitCertificate | ResultCertificate | StateCertificate
+@dataclass(frozen=True)
+class AssertionCertificate:
+    """It has f + 1 signatures, of which one is an honest validator's."""
+
+    DOMAIN: ClassVar[str] = "vatrena/4/assertion"
+    statement: Assertion
+    signatures: tuple[ValidatorSignature, ...]
+
+
+Certificate = CommitCertificate | ResultCertificate | StateCertificate | AssertionCertificate
+
+
+def verify_assertion(
+    answer: ledger_pb2.Absence | ledger_pb2.GetFeedResponse, predicate: Predicate, genesis: Genesis
+) -> None:
+    """Check that the signatures of `answer` are on `predicate`, at the block that it names."""
+    statement = Assertion(answer.height, answer.timestamp_ms, predicate)
+    certificate = decode_value(AssertionCertificate, encode_value(statement) + answer.signatures)
+    verify_certificate(certificate, statement, genesis)
 
 
 def verify_certificate(certificate: Certificate, expected: object, genesis: Genesis) -> None:
@@ -85,6 +105,8 @@ def verify_certificate(certificate: Certificate, expected: object, genesis: Gene
 @functools.lru_cache(maxsize=_VERIFIED_CERTIFICATE_COUNT)
 def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
     signatures, quorum = certificate.signatures, genesis.get_quorum()
+    if isinstance(certificate, AssertionCertificate):
+        quorum = (len(genesis.validators) + 1) // 2
     if len(signatures) != quorum:
         raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
     if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):

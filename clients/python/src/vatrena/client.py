@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import random
+import secrets
 import time
 import unicodedata
 import uuid
@@ -27,7 +28,14 @@ from ._input import (
 )
 from ._retention import find_date_error, is_receipt_final
 from .account import Account, AccountProof, Member
-from .certificate import ResultCertificate, ResultHeader, StateHeader, verify_certificate
+from .assertion import AccountAbsent, AccountSubject, ClaimUnused, FeedCursor, MemberSubject
+from .certificate import (
+    ResultCertificate,
+    ResultHeader,
+    StateHeader,
+    verify_assertion,
+    verify_certificate,
+)
 from .crypto import SigningKey
 from .directory import Directory, MemberRecord
 from .errors import (
@@ -43,6 +51,7 @@ from .errors import (
     VatrenaError,
     VerificationError,
 )
+from .feed import FeedPage, create_request, verify_page
 from .genesis import Genesis
 from .log import Block, verify_blocks, verify_settlements
 from .payment import Claim, PaymentClaim, PaymentDetails, SequenceClaim
@@ -72,6 +81,9 @@ _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
 # within the node's limits. Each request counts `_REQUEST_OVERHEAD_BYTES` extra.
 _REQUEST_BATCH_BYTES = 60_000
 _REQUEST_OVERHEAD_BYTES = 64
+_NONCE_BYTES = 16
+# A feed stays at its validator only while the pages reach a block of at most this age.
+_MAX_PAGE_AGE_MS = 2_000
 _FORGOTTEN_ID_MESSAGE = "another payment has the id, and the network may have forgotten this one"
 _LAST_ANSWER_KINDS = ("settlement", "non_final_outcome", "unreadable_settlement", "refusal")
 # What a validator that is down, slow or lying can cause.
@@ -427,12 +439,15 @@ class Client:
             request.transaction = submitted.encode_bytes()
             request.business_date = ((submitted.business_date or EPOCH) - EPOCH).days
         request.minimum_height = self.high_water_mark
+        request.nonce = secrets.token_bytes(_NONCE_BYTES)
 
         def ask_validator(connection: Connection, timeout_s: float) -> SettlementReceipt | None:
             response_type = ledger_pb2.GetSettlementResponse
             response = connection.call_method("GetSettlement", request, response_type, timeout_s)
             if response.HasField("absence"):
                 self._check_freshness(response.absence, minimum_timestamp_ms)
+                predicate = ClaimUnused.from_claim(request.nonce, claim, request.business_date)
+                verify_assertion(response.absence, predicate, self.genesis)
                 return None
             return self._verify_settlement(response.settlement, [claim], {})
 
@@ -444,12 +459,14 @@ class Client:
         encode_value(name, AccountName)
         minimum_timestamp_ms = self._get_minimum_timestamp_ms()
         request = ledger_pb2.GetAccountRequest(name=name, minimum_height=self.high_water_mark)
+        request.nonce = secrets.token_bytes(_NONCE_BYTES)
 
         def ask_validator(connection: Connection, timeout_s: float) -> Account | None:
             response_type = ledger_pb2.GetAccountResponse
             response = connection.call_method("GetAccount", request, response_type, timeout_s)
             if response.HasField("absence"):
                 self._check_freshness(response.absence, minimum_timestamp_ms)
+                verify_assertion(response.absence, AccountAbsent(request.nonce, name), self.genesis)
                 return None
             proof = decode_value(AccountProof, response.proof)
             if proof.account.name != name:
@@ -470,6 +487,55 @@ class Client:
         if isinstance(account.role, Member):
             raise UnknownAccountError(f"{name} is an administrative account and holds no funds")
         return self.genesis.get_currency(account.role.currency).convert_to_decimal(account.balance)
+
+    def read_feed(
+        self,
+        *,
+        member: str | None = None,
+        account: str | None = None,
+        cursor: FeedCursor | None = None,
+        follow: bool = False,
+    ) -> Iterator[FeedPage]:
+        """Yield the feed of `member` or of `account` from `cursor`, verified to be complete.
+
+        It ends at the head of the log. With `follow` it waits for entries without end, and yields
+        about one empty page per second while there are none. After an `UnavailableError`, call it
+        again with the `next_cursor` of the last page.
+        """
+        subject: MemberSubject | AccountSubject
+        if member is not None and account is None:
+            subject = MemberSubject(self.genesis.get_validator_index(member))
+        elif account is not None and member is None:
+            subject = AccountSubject(normalize_account(account))
+        else:
+            raise FormatError("expected either member or account")
+        while True:
+            page = self._read_page(subject, cursor or FeedCursor(), waits=follow)
+            # A validator could hold the reader back with short or old pages.
+            if not page.is_at_head or time.time() * 1000 > page.timestamp_ms + _MAX_PAGE_AGE_MS:
+                self._queue.rotate(-1)
+            yield page
+            if page.is_at_head and not follow:
+                return
+            cursor = page.next_cursor
+
+    def _read_page(
+        self, subject: MemberSubject | AccountSubject, start: FeedCursor, *, waits: bool
+    ) -> FeedPage:
+        request = create_request(subject, start, self.high_water_mark, waits=waits)
+        minimum_timestamp_ms = self._get_minimum_timestamp_ms()
+
+        def ask_validator(connection: Connection, timeout_s: float) -> FeedPage:
+            response_type = ledger_pb2.GetFeedResponse
+            response = connection.call_method("GetFeed", request, response_type, timeout_s)
+            self._check_freshness(response, minimum_timestamp_ms)
+            page = verify_page(subject, start, response, self.genesis)
+            if waits and page.next_cursor == start:
+                raise VerificationError(f"the page does not advance beyond cursor {start}")
+            self._raise_high_water_mark(response.height)
+            return page
+
+        return self._read_value(ask_validator)
 
     def follow_log(self, from_height: int = 1) -> Iterator[Block]:
         """Yield consecutive verified blocks without end; an idle network makes one per second.
@@ -631,12 +697,12 @@ class Client:
         self._raise_high_water_mark(proof.header.height)
         return receipt
 
-    def _read_value(self, ask_validator: Callable[[Connection, float], _T | None]) -> _T | None:
-        """Return the first proven value. Absence has no proof, so it takes f + 1 validators.
+    def _read_value(self, ask_validator: Callable[[Connection, float], _T]) -> _T:
+        """Return the first proven answer.
 
         Up to f validators that do not answer are asked once each, and their time is not counted.
         """
-        absence_reporters, unresponsive = set[int](), set[int]()
+        unresponsive = set[int]()
         deadline = time.monotonic() + self.timeout_s
         timeout_s = min(self._attempt_timeout_s, self.timeout_s)
         # The connection and the call each have that timeout.
@@ -644,15 +710,10 @@ class Client:
         for index, _ in self._iterate_attempts(timeout_s, allowance_s):
             if (started_at_s := time.monotonic()) >= deadline:
                 break
-            if index in absence_reporters or index in unresponsive:
+            if index in unresponsive:
                 continue
             with self._absorb_failure(index):
-                value = ask_validator(self._connect_validator(index), timeout_s)
-                if value is not None:
-                    return value
-                absence_reporters.add(index)
-                if len(absence_reporters) > self._fault_limit:
-                    return None
+                return ask_validator(self._connect_validator(index), timeout_s)
             elapsed_s = time.monotonic() - started_at_s
             if elapsed_s >= timeout_s and len(unresponsive) < self._fault_limit:
                 unresponsive.add(index)
@@ -708,7 +769,9 @@ class Client:
         return int(max(time.time() - self.max_answer_age_s, 0) * 1000)
 
     def _check_freshness(
-        self, block: ledger_pb2.Absence | StateHeader, minimum_timestamp_ms: int
+        self,
+        block: ledger_pb2.Absence | ledger_pb2.GetFeedResponse | StateHeader,
+        minimum_timestamp_ms: int,
     ) -> None:
         if block.height < self.high_water_mark:
             raise VerificationError(

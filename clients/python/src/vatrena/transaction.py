@@ -260,6 +260,11 @@ EmbeddedTransaction = Annotated[
 ]
 
 
+def compute_transaction_id(encoding: bytes) -> bytes:
+    """Return the id of an encoded transaction, without parsing it."""
+    return hash_message(_DOMAIN, encoding[:-_SIGNATURE_BYTES])
+
+
 def _encode_signed_bytes(
     body: TransactionBody,
     details: PaymentDetails | None,

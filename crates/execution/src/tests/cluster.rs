@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use vatrena_ledger::accounts_file::{AccountRow, AccountsWriter};
 use vatrena_replica::{
     Peer, Role,
-    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput, PeerEvent},
+    routing::{BulkInput, ChainInput, Channel, ControlInput, ExecutionInput, PeerEvent},
 };
 use vatrena_runtime::{Gauge, QueueReceiver, QueueSender, Supervisor, watch::create_watch};
 use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, NodeDirectory};
@@ -22,7 +22,10 @@ use vatrena_types::{
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
 
-use crate::{ExecutionContext, ExecutionMetrics, ExecutionQueues, Settlements};
+use crate::{
+    AssertionInput, AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues,
+    Settlements,
+};
 
 pub const CUSTOMERS: [&str; 3] = ["alice", "bob", "carol"];
 pub const OPENING_BALANCE: u64 = 1_000;
@@ -240,8 +243,14 @@ impl Cluster {
                 control,
                 bulk,
             };
+            let (sender, receiver) = supervisor.create_queue("assertions", QUEUE_BYTES);
             self.nodes[index] = Some(TestNode {
-                settlements: crate::start_threads(context, queues).unwrap(),
+                settlements: crate::start_threads(
+                    context,
+                    queues,
+                    AssertionQueue { sender, receiver },
+                )
+                .unwrap(),
                 supervisor,
                 executed_height,
                 executed_transaction_count,
@@ -333,13 +342,24 @@ impl Cluster {
             }
         }
         for input in node.bulk.drain_items() {
-            if let BulkInput::Send { peer, payload, .. } = input
-                && let Some(payload) = (self.bulk_filter)(sender, payload)
-            {
-                self.deliver_input(
+            let BulkInput::Send {
+                peer,
+                channel,
+                payload,
+            } = input
+            else {
+                continue;
+            };
+            match ((self.bulk_filter)(sender, payload), &self.nodes[peer]) {
+                (Some(payload), Some(receiver)) if channel == Channel::Assertions => {
+                    let queue = &receiver.settlements.shared.assertions;
+                    queue.push_or_drop(AssertionInput::Peer(sender, payload), 0);
+                }
+                (Some(payload), _) => self.deliver_input(
                     peer,
                     ExecutionInput::Peer(PeerEvent::Message(sender, payload)),
-                );
+                ),
+                (None, _) => {}
             }
         }
     }

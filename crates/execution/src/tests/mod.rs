@@ -1,5 +1,6 @@
 //! Scenarios for the execution threads of several nodes.
 
+mod assertions;
 pub mod cluster;
 mod payment_ids;
 mod retention;

@@ -280,6 +280,11 @@ impl Driver {
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),
             Action::Chain(event) => forward_event(&self.queues.chain, event, ChainInput::Peer),
             Action::Transfer(event) => forward_event(&self.queues.transfer, event, |event| event),
+            Action::Assertions(peer, payload) => {
+                let heap_bytes = payload.len();
+                let input = vatrena_execution::AssertionInput::Peer(peer, payload);
+                self.queues.assertions.push_within_half(input, heap_bytes);
+            }
             Action::Execution(event) => {
                 forward_event(&self.queues.execution, event, ExecutionInput::Peer)
             }

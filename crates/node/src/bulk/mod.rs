@@ -57,6 +57,7 @@ pub(crate) struct BulkQueues {
     pub chain: QueueSender<ChainInput>,
     pub execution: QueueSender<ExecutionInput>,
     pub transfer: QueueSender<PeerEvent>,
+    pub assertions: QueueSender<vatrena_execution::AssertionInput>,
 }
 
 pub(crate) struct BulkWatches {

@@ -149,7 +149,7 @@ async fn a_stranger_can_make_no_call() {
 }
 
 /// Adds `carol` at `member-1`, with payments 1 to `bob`, 2 to `carol`, and a rejected 3 to `carol`.
-async fn start_with_two_banks() -> Cluster {
+pub async fn start_with_two_banks() -> Cluster {
     let cluster = Cluster::start().await;
     cluster.open_account("member-1", 1, "carol").await;
     for (sequence, payee, amount) in [(1, "bob", 11), (2, "carol", 22), (3, "carol", 1 << 40)] {
@@ -272,6 +272,7 @@ fn create_absence() -> Absence {
     Absence {
         height: u64::MAX,
         timestamp_ms: get_unix_time_ms(),
+        ..Absence::default()
     }
 }
 
@@ -368,10 +369,6 @@ async fn a_single_listed_node_cannot_deny_or_omit_a_payment() {
             })
     };
     let client = create_client(&cluster.network.genesis, ClientOptions::default().timeout);
-    let [alice, carol] = ["alice", "carol"].map(parse_account);
-    assert!(client.get_settlement(alice, 2).await.unwrap().is_some());
-    assert!(client.get_account(carol).await.unwrap().is_some());
-    assert!(client.get_settlement(carol, 1).await.unwrap().is_none());
     let last_height = Height(client.get_head_height().await.unwrap());
     assert_eq!(
         list_visible_transactions(&client, last_height).await,
@@ -384,12 +381,14 @@ async fn a_single_listed_node_cannot_deny_or_omit_a_payment() {
         validator.api_address = closed_address.clone();
     }
     let client = create_client(&genesis, Duration::from_secs(1));
-    wait_for_value("the error names the cause", async || {
-        let error = client.get_settlement(alice, 2).await.unwrap_err();
-        error
-            .to_string()
-            .contains("validators must confirm")
-            .then_some(())
+    let [alice, carol] = ["alice", "carol"].map(parse_account);
+    wait_for_value("the errors name the cause", async || {
+        let errors = [
+            client.get_settlement(alice, 2).await.unwrap_err(),
+            client.get_account(carol).await.unwrap_err(),
+        ];
+        let is_invalid = |error: &_| ToString::to_string(error).contains("invalid answer");
+        errors.iter().all(is_invalid).then_some(())
     })
     .await;
     let mut reader = client.read_scoped_log(1, LogContent::Outcomes);

@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod feeds;
 mod freshness;
 #[path = "../harness/mod.rs"]
 mod harness;

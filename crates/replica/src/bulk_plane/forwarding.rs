@@ -7,7 +7,7 @@ use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter, ServingBudget};
 use vatrena_types::PeerIndex;
 
-use crate::{certification, header_sync, routing::Channel, state_transfer};
+use crate::{assertions, certification, header_sync, routing::Channel, state_transfer};
 
 /// Without this limit per peer, half a million tiny frames would queue in front of finalized blocks
 /// and result signatures.
@@ -43,6 +43,11 @@ impl Forwarder {
     ) -> Option<Bytes> {
         if !self.frame_limiters[peer].try_consume_tokens(now, 1) {
             return None;
+        }
+        if channel == Channel::Assertions {
+            // The copy releases the buffer of the connection.
+            let is_within_limit = payload.len() <= assertions::MAX_MESSAGE_BYTES;
+            return is_within_limit.then(|| Bytes::copy_from_slice(&payload));
         }
         if !is_request(channel, &payload) {
             return Some(payload);
@@ -84,7 +89,7 @@ impl Forwarder {
 
 pub(super) fn is_request(channel: Channel, payload: &[u8]) -> bool {
     match channel {
-        Channel::Lanes => false,
+        Channel::Lanes | Channel::Assertions => false,
         Channel::Chain => header_sync::message::Message::is_request(payload),
         Channel::Execution => certification::messages::BulkMessage::is_request(payload),
         Channel::Transfer => state_transfer::message::Message::is_request(payload),

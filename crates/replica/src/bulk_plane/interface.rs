@@ -121,4 +121,6 @@ pub enum Action<L> {
     Execution(PeerEvent),
     /// For the machines of [`state_transfer`](crate::state_transfer).
     Transfer(PeerEvent),
+    /// An encoded [`Message`](crate::assertions::Message) about assertions.
+    Assertions(PeerIndex, Bytes),
 }

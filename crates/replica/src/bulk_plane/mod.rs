@@ -248,11 +248,13 @@ impl<L: Copy> BulkPlane<L> {
     }
 
     fn forward_message(&mut self, peer: PeerIndex, channel: Channel, payload: Bytes) {
-        let event = PeerEvent::Message(peer, payload);
         self.actions.push_back(match channel {
-            Channel::Chain => Action::Chain(event),
-            Channel::Transfer => Action::Transfer(event),
-            Channel::Lanes | Channel::Execution => Action::Execution(event),
+            Channel::Transfer => Action::Transfer(PeerEvent::Message(peer, payload)),
+            Channel::Assertions => Action::Assertions(peer, payload),
+            Channel::Chain => Action::Chain(PeerEvent::Message(peer, payload)),
+            Channel::Lanes | Channel::Execution => {
+                Action::Execution(PeerEvent::Message(peer, payload))
+            }
         });
     }
 
@@ -294,7 +296,7 @@ impl<L: Copy> BulkPlane<L> {
                 payload,
             } => {
                 let mut priority = Priority::Repair;
-                if !is_request(channel, &payload) {
+                if channel != Channel::Assertions && !is_request(channel, &payload) {
                     if channel == Channel::Transfer {
                         priority = Priority::CatchUp;
                     }

@@ -24,19 +24,19 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17vatrena/v1/ledger.proto\x12\nvatrena.v1\"1\n\rSubmitRequest\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x13\n\x0btransaction\x18\x02 \x01(\x0c\"\xfd\x01\n\x0eSubmitResponse\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12&\n\x07refusal\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.RefusalH\x00\x12$\n\x06\x63ommit\x18\x03 \x01(\x0b\x32\x12.vatrena.v1.CommitH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12\x1b\n\x11\x65xpected_delay_ms\x18\x05 \x01(\rH\x00\x12\x1b\n\x11non_final_outcome\x18\x06 \x01(\rH\x00\x12\x1f\n\x15unreadable_settlement\x18\x07 \x01(\tH\x00\x42\x07\n\x05\x65vent\"C\n\x14SubmitBatchesRequest\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.vatrena.v1.SubmitRequest\"F\n\x15SubmitBatchesResponse\x12-\n\tresponses\x18\x01 \x03(\x0b\x32\x1a.vatrena.v1.SubmitResponse\"[\n\x07Refusal\x12\'\n\x05\x63\x61use\x18\x01 \x01(\x0e\x32\x18.vatrena.v1.RefusalCause\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\",\n\x06\x43ommit\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\"E\n\nSettlement\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\x12\x13\n\x0btransaction\x18\x03 \x01(\x0c\"R\n\x15GetCertificateRequest\x12)\n\x04kind\x18\x01 \x01(\x0e\x32\x1b.vatrena.v1.CertificateKind\x12\x0e\n\x06height\x18\x02 \x01(\x04\"-\n\x16GetCertificateResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\"@\n\x11KnownCertificates\x12\x16\n\x0ehighest_height\x18\x01 \x01(\x04\x12\x13\n\x0bheight_mask\x18\x02 \x01(\x06\"\xff\x01\n\x14GetSettlementRequest\x12\r\n\x05payer\x18\x01 \x01(\t\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x16\n\x0eminimum_height\x18\x03 \x01(\x04\x12\x0e\n\x06member\x18\x04 \x01(\r\x12\x0c\n\x04uetr\x18\x05 \x01(\t\x12\x11\n\treference\x18\x06 \x01(\t\x12\x15\n\rbusiness_date\x18\x07 \x01(\r\x12\x39\n\x12known_certificates\x18\x08 \x01(\x0b\x32\x1d.vatrena.v1.KnownCertificates\x12\x13\n\x0btransaction\x18\x0e \x01(\x0c\x12\x16\n\x0etransaction_id\x18\x0f \x01(\x0c\"w\n\x15GetSettlementResponse\x12,\n\nsettlement\x18\x01 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"/\n\x07\x41\x62sence\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x02 \x01(\x04\"\x8c\x01\n\x11GetAccountRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x16\n\x0eminimum_height\x18\x02 \x01(\x04\x12\x39\n\x12known_certificates\x18\x08 \x01(\x0b\x32\x1d.vatrena.v1.KnownCertificates\x12\x16\n\x0ewith_sequences\x18\x03 \x01(\x08\"W\n\x12GetAccountResponse\x12\x0f\n\x05proof\x18\x01 \x01(\x0cH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"(\n\x0eGetHeadRequest\x12\x16\n\x0eminimum_height\x18\x01 \x01(\x04\"5\n\x0fGetHeadResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\r\n\x05\x62lock\x18\x02 \x01(\x0c\"\x90\x01\n\x0eReadLogRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\'\n\x07\x63ontent\x18\x02 \x01(\x0e\x32\x16.vatrena.v1.LogContent\x12\x14\n\x0cstripe_count\x18\x03 \x01(\r\x12\x14\n\x0cstripe_index\x18\x04 \x01(\r\x12\x14\n\x0cwith_headers\x18\x05 \x01(\x08\"\xd4\x01\n\x0fReadLogResponse\x12\x0f\n\x05\x62lock\x18\x01 \x01(\x0cH\x00\x12\x0f\n\x05\x62\x61tch\x18\x02 \x01(\x0cH\x00\x12-\n\x08outcomes\x18\x03 \x01(\x0b\x32\x19.vatrena.v1.BlockOutcomesH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12:\n\x12\x65nd_of_settlements\x18\x05 \x01(\x0b\x32\x1c.vatrena.v1.EndOfSettlementsH\x00\x42\x06\n\x04item\"\x12\n\x10\x45ndOfSettlements\"6\n\rBlockOutcomes\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\x10\n\x08outcomes\x18\x02 \x01(\x0c\"\x12\n\x10GetStatusRequest\"\xc3\x01\n\x11GetStatusResponse\x12\x10\n\x08\x63hain_id\x18\x01 \x01(\x0c\x12\x18\n\x10\x66inalized_height\x18\x02 \x01(\x04\x12\x15\n\rstored_height\x18\x03 \x01(\x04\x12\x16\n\x0esettled_height\x18\x04 \x01(\x04\x12\x19\n\x11\x65xpected_delay_ms\x18\x05 \x01(\r\x12$\n\x07refusal\x18\x06 \x01(\x0b\x32\x13.vatrena.v1.Refusal\x12\x12\n\nis_current\x18\x07 \x01(\x08*\x94\x02\n\x0cRefusalCause\x12\x1d\n\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n\x17REFUSAL_CAUSE_MALFORMED\x10\x01\x12\x1f\n\x1bREFUSAL_CAUSE_WRONG_NETWORK\x10\x02\x12#\n\x1fREFUSAL_CAUSE_INVALID_SIGNATURE\x10\x03\x12\x1c\n\x18REFUSAL_CAUSE_OVERLOADED\x10\x04\x12\x1d\n\x19REFUSAL_CAUSE_UNAVAILABLE\x10\x05\x12\x1f\n\x1bREFUSAL_CAUSE_NOT_PERMITTED\x10\x06\x12$\n REFUSAL_CAUSE_EXPECTED_REJECTION\x10\x07*m\n\x0f\x43\x65rtificateKind\x12 \n\x1c\x43\x45RTIFICATE_KIND_UNSPECIFIED\x10\x00\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_COMMIT\x10\x01\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_RESULT\x10\x02*z\n\nLogContent\x12\x17\n\x13LOG_CONTENT_HEADERS\x10\x00\x12\x1c\n\x18LOG_CONTENT_TRANSACTIONS\x10\x01\x12\x18\n\x14LOG_CONTENT_OUTCOMES\x10\x02\x12\x1b\n\x17LOG_CONTENT_SETTLEMENTS\x10\x03\x32\xf7\x04\n\x06Ledger\x12\x43\n\x06Submit\x12\x19.vatrena.v1.SubmitRequest\x1a\x1a.vatrena.v1.SubmitResponse(\x01\x30\x01\x12X\n\rSubmitBatches\x12 .vatrena.v1.SubmitBatchesRequest\x1a!.vatrena.v1.SubmitBatchesResponse(\x01\x30\x01\x12W\n\x0eGetCertificate\x12!.vatrena.v1.GetCertificateRequest\x1a\".vatrena.v1.GetCertificateResponse\x12T\n\rGetSettlement\x12 .vatrena.v1.GetSettlementRequest\x1a!.vatrena.v1.GetSettlementResponse\x12K\n\nGetAccount\x12\x1d.vatrena.v1.GetAccountRequest\x1a\x1e.vatrena.v1.GetAccountResponse\x12\x42\n\x07GetHead\x12\x1a.vatrena.v1.GetHeadRequest\x1a\x1b.vatrena.v1.GetHeadResponse\x12\x44\n\x07ReadLog\x12\x1a.vatrena.v1.ReadLogRequest\x1a\x1b.vatrena.v1.ReadLogResponse0\x01\x12H\n\tGetStatus\x12\x1c.vatrena.v1.GetStatusRequest\x1a\x1d.vatrena.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17vatrena/v1/ledger.proto\x12\nvatrena.v1\"1\n\rSubmitRequest\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12\x13\n\x0btransaction\x18\x02 \x01(\x0c\"\xfd\x01\n\x0eSubmitResponse\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12&\n\x07refusal\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.RefusalH\x00\x12$\n\x06\x63ommit\x18\x03 \x01(\x0b\x32\x12.vatrena.v1.CommitH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12\x1b\n\x11\x65xpected_delay_ms\x18\x05 \x01(\rH\x00\x12\x1b\n\x11non_final_outcome\x18\x06 \x01(\rH\x00\x12\x1f\n\x15unreadable_settlement\x18\x07 \x01(\tH\x00\x42\x07\n\x05\x65vent\"C\n\x14SubmitBatchesRequest\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.vatrena.v1.SubmitRequest\"F\n\x15SubmitBatchesResponse\x12-\n\tresponses\x18\x01 \x03(\x0b\x32\x1a.vatrena.v1.SubmitResponse\"[\n\x07Refusal\x12\'\n\x05\x63\x61use\x18\x01 \x01(\x0e\x32\x18.vatrena.v1.RefusalCause\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\",\n\x06\x43ommit\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\"E\n\nSettlement\x12\r\n\x05proof\x18\x01 \x01(\x0c\x12\x13\n\x0b\x63\x65rtificate\x18\x02 \x01(\x0c\x12\x13\n\x0btransaction\x18\x03 \x01(\x0c\"R\n\x15GetCertificateRequest\x12)\n\x04kind\x18\x01 \x01(\x0e\x32\x1b.vatrena.v1.CertificateKind\x12\x0e\n\x06height\x18\x02 \x01(\x04\"-\n\x16GetCertificateResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\"@\n\x11KnownCertificates\x12\x16\n\x0ehighest_height\x18\x01 \x01(\x04\x12\x13\n\x0bheight_mask\x18\x02 \x01(\x06\"\x8e\x02\n\x14GetSettlementRequest\x12\r\n\x05payer\x18\x01 \x01(\t\x12\x10\n\x08sequence\x18\x02 \x01(\x04\x12\x16\n\x0eminimum_height\x18\x03 \x01(\x04\x12\x0e\n\x06member\x18\x04 \x01(\r\x12\x0c\n\x04uetr\x18\x05 \x01(\t\x12\x11\n\treference\x18\x06 \x01(\t\x12\x15\n\rbusiness_date\x18\x07 \x01(\r\x12\x39\n\x12known_certificates\x18\x08 \x01(\x0b\x32\x1d.vatrena.v1.KnownCertificates\x12\x13\n\x0btransaction\x18\x0e \x01(\x0c\x12\x16\n\x0etransaction_id\x18\x0f \x01(\x0c\x12\r\n\x05nonce\x18\r \x01(\x0c\"w\n\x15GetSettlementResponse\x12,\n\nsettlement\x18\x01 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"C\n\x07\x41\x62sence\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x02 \x01(\x04\x12\x12\n\nsignatures\x18\x03 \x01(\x0c\"\x9b\x01\n\x11GetAccountRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x16\n\x0eminimum_height\x18\x02 \x01(\x04\x12\x39\n\x12known_certificates\x18\x08 \x01(\x0b\x32\x1d.vatrena.v1.KnownCertificates\x12\x16\n\x0ewith_sequences\x18\x03 \x01(\x08\x12\r\n\x05nonce\x18\r \x01(\x0c\"W\n\x12GetAccountResponse\x12\x0f\n\x05proof\x18\x01 \x01(\x0cH\x00\x12&\n\x07\x61\x62sence\x18\x02 \x01(\x0b\x32\x13.vatrena.v1.AbsenceH\x00\x42\x08\n\x06result\"H\n\x06\x43ursor\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x62\x61tch_index\x18\x02 \x01(\r\x12\x19\n\x11transaction_index\x18\x03 \x01(\r\"\x8a\x01\n\x0eGetFeedRequest\x12\x10\n\x06member\x18\x01 \x01(\rH\x00\x12\x11\n\x07\x61\x63\x63ount\x18\x02 \x01(\tH\x00\x12!\n\x05start\x18\x03 \x01(\x0b\x32\x12.vatrena.v1.Cursor\x12\x16\n\x0eminimum_height\x18\x04 \x01(\x04\x12\r\n\x05waits\x18\x05 \x01(\x08\x42\t\n\x07subject\"\x95\x01\n\x0fGetFeedResponse\x12\'\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x16.vatrena.v1.Settlement\x12\x1f\n\x03\x65nd\x18\x02 \x01(\x0b\x32\x12.vatrena.v1.Cursor\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x14\n\x0ctimestamp_ms\x18\x04 \x01(\x04\x12\x12\n\nsignatures\x18\x05 \x01(\x0c\"(\n\x0eGetHeadRequest\x12\x16\n\x0eminimum_height\x18\x01 \x01(\x04\"5\n\x0fGetHeadResponse\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\r\n\x05\x62lock\x18\x02 \x01(\x0c\"\x90\x01\n\x0eReadLogRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\'\n\x07\x63ontent\x18\x02 \x01(\x0e\x32\x16.vatrena.v1.LogContent\x12\x14\n\x0cstripe_count\x18\x03 \x01(\r\x12\x14\n\x0cstripe_index\x18\x04 \x01(\r\x12\x14\n\x0cwith_headers\x18\x05 \x01(\x08\"\xd4\x01\n\x0fReadLogResponse\x12\x0f\n\x05\x62lock\x18\x01 \x01(\x0cH\x00\x12\x0f\n\x05\x62\x61tch\x18\x02 \x01(\x0cH\x00\x12-\n\x08outcomes\x18\x03 \x01(\x0b\x32\x19.vatrena.v1.BlockOutcomesH\x00\x12,\n\nsettlement\x18\x04 \x01(\x0b\x32\x16.vatrena.v1.SettlementH\x00\x12:\n\x12\x65nd_of_settlements\x18\x05 \x01(\x0b\x32\x1c.vatrena.v1.EndOfSettlementsH\x00\x42\x06\n\x04item\"\x12\n\x10\x45ndOfSettlements\"6\n\rBlockOutcomes\x12\x13\n\x0b\x63\x65rtificate\x18\x01 \x01(\x0c\x12\x10\n\x08outcomes\x18\x02 \x01(\x0c\"\x12\n\x10GetStatusRequest\"\xc3\x01\n\x11GetStatusResponse\x12\x10\n\x08\x63hain_id\x18\x01 \x01(\x0c\x12\x18\n\x10\x66inalized_height\x18\x02 \x01(\x04\x12\x15\n\rstored_height\x18\x03 \x01(\x04\x12\x16\n\x0esettled_height\x18\x04 \x01(\x04\x12\x19\n\x11\x65xpected_delay_ms\x18\x05 \x01(\r\x12$\n\x07refusal\x18\x06 \x01(\x0b\x32\x13.vatrena.v1.Refusal\x12\x12\n\nis_current\x18\x07 \x01(\x08*\x94\x02\n\x0cRefusalCause\x12\x1d\n\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n\x17REFUSAL_CAUSE_MALFORMED\x10\x01\x12\x1f\n\x1bREFUSAL_CAUSE_WRONG_NETWORK\x10\x02\x12#\n\x1fREFUSAL_CAUSE_INVALID_SIGNATURE\x10\x03\x12\x1c\n\x18REFUSAL_CAUSE_OVERLOADED\x10\x04\x12\x1d\n\x19REFUSAL_CAUSE_UNAVAILABLE\x10\x05\x12\x1f\n\x1bREFUSAL_CAUSE_NOT_PERMITTED\x10\x06\x12$\n REFUSAL_CAUSE_EXPECTED_REJECTION\x10\x07*m\n\x0f\x43\x65rtificateKind\x12 \n\x1c\x43\x45RTIFICATE_KIND_UNSPECIFIED\x10\x00\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_COMMIT\x10\x01\x12\x1b\n\x17\x43\x45RTIFICATE_KIND_RESULT\x10\x02*z\n\nLogContent\x12\x17\n\x13LOG_CONTENT_HEADERS\x10\x00\x12\x1c\n\x18LOG_CONTENT_TRANSACTIONS\x10\x01\x12\x18\n\x14LOG_CONTENT_OUTCOMES\x10\x02\x12\x1b\n\x17LOG_CONTENT_SETTLEMENTS\x10\x03\x32\xbb\x05\n\x06Ledger\x12\x43\n\x06Submit\x12\x19.vatrena.v1.SubmitRequest\x1a\x1a.vatrena.v1.SubmitResponse(\x01\x30\x01\x12X\n\rSubmitBatches\x12 .vatrena.v1.SubmitBatchesRequest\x1a!.vatrena.v1.SubmitBatchesResponse(\x01\x30\x01\x12W\n\x0eGetCertificate\x12!.vatrena.v1.GetCertificateRequest\x1a\".vatrena.v1.GetCertificateResponse\x12T\n\rGetSettlement\x12 .vatrena.v1.GetSettlementRequest\x1a!.vatrena.v1.GetSettlementResponse\x12K\n\nGetAccount\x12\x1d.vatrena.v1.GetAccountRequest\x1a\x1e.vatrena.v1.GetAccountResponse\x12\x42\n\x07GetFeed\x12\x1a.vatrena.v1.GetFeedRequest\x1a\x1b.vatrena.v1.GetFeedResponse\x12\x42\n\x07GetHead\x12\x1a.vatrena.v1.GetHeadRequest\x1a\x1b.vatrena.v1.GetHeadResponse\x12\x44\n\x07ReadLog\x12\x1a.vatrena.v1.ReadLogRequest\x1a\x1b.vatrena.v1.ReadLogResponse0\x01\x12H\n\tGetStatus\x12\x1c.vatrena.v1.GetStatusRequest\x1a\x1d.vatrena.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'vatrena.v1.ledger_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_REFUSALCAUSE']._serialized_start=2308
-  _globals['_REFUSALCAUSE']._serialized_end=2584
-  _globals['_CERTIFICATEKIND']._serialized_start=2586
-  _globals['_CERTIFICATEKIND']._serialized_end=2695
-  _globals['_LOGCONTENT']._serialized_start=2697
-  _globals['_LOGCONTENT']._serialized_end=2819
+  _globals['_REFUSALCAUSE']._serialized_start=2725
+  _globals['_REFUSALCAUSE']._serialized_end=3001
+  _globals['_CERTIFICATEKIND']._serialized_start=3003
+  _globals['_CERTIFICATEKIND']._serialized_end=3112
+  _globals['_LOGCONTENT']._serialized_start=3114
+  _globals['_LOGCONTENT']._serialized_end=3236
   _globals['_SUBMITREQUEST']._serialized_start=39
   _globals['_SUBMITREQUEST']._serialized_end=88
   _globals['_SUBMITRESPONSE']._serialized_start=91
@@ -58,31 +58,37 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_KNOWNCERTIFICATES']._serialized_start=828
   _globals['_KNOWNCERTIFICATES']._serialized_end=892
   _globals['_GETSETTLEMENTREQUEST']._serialized_start=895
-  _globals['_GETSETTLEMENTREQUEST']._serialized_end=1150
-  _globals['_GETSETTLEMENTRESPONSE']._serialized_start=1152
-  _globals['_GETSETTLEMENTRESPONSE']._serialized_end=1271
-  _globals['_ABSENCE']._serialized_start=1273
-  _globals['_ABSENCE']._serialized_end=1320
-  _globals['_GETACCOUNTREQUEST']._serialized_start=1323
-  _globals['_GETACCOUNTREQUEST']._serialized_end=1463
-  _globals['_GETACCOUNTRESPONSE']._serialized_start=1465
-  _globals['_GETACCOUNTRESPONSE']._serialized_end=1552
-  _globals['_GETHEADREQUEST']._serialized_start=1554
-  _globals['_GETHEADREQUEST']._serialized_end=1594
-  _globals['_GETHEADRESPONSE']._serialized_start=1596
-  _globals['_GETHEADRESPONSE']._serialized_end=1649
-  _globals['_READLOGREQUEST']._serialized_start=1652
-  _globals['_READLOGREQUEST']._serialized_end=1796
-  _globals['_READLOGRESPONSE']._serialized_start=1799
-  _globals['_READLOGRESPONSE']._serialized_end=2011
-  _globals['_ENDOFSETTLEMENTS']._serialized_start=2013
-  _globals['_ENDOFSETTLEMENTS']._serialized_end=2031
-  _globals['_BLOCKOUTCOMES']._serialized_start=2033
-  _globals['_BLOCKOUTCOMES']._serialized_end=2087
-  _globals['_GETSTATUSREQUEST']._serialized_start=2089
-  _globals['_GETSTATUSREQUEST']._serialized_end=2107
-  _globals['_GETSTATUSRESPONSE']._serialized_start=2110
-  _globals['_GETSTATUSRESPONSE']._serialized_end=2305
-  _globals['_LEDGER']._serialized_start=2822
-  _globals['_LEDGER']._serialized_end=3453
+  _globals['_GETSETTLEMENTREQUEST']._serialized_end=1165
+  _globals['_GETSETTLEMENTRESPONSE']._serialized_start=1167
+  _globals['_GETSETTLEMENTRESPONSE']._serialized_end=1286
+  _globals['_ABSENCE']._serialized_start=1288
+  _globals['_ABSENCE']._serialized_end=1355
+  _globals['_GETACCOUNTREQUEST']._serialized_start=1358
+  _globals['_GETACCOUNTREQUEST']._serialized_end=1513
+  _globals['_GETACCOUNTRESPONSE']._serialized_start=1515
+  _globals['_GETACCOUNTRESPONSE']._serialized_end=1602
+  _globals['_CURSOR']._serialized_start=1604
+  _globals['_CURSOR']._serialized_end=1676
+  _globals['_GETFEEDREQUEST']._serialized_start=1679
+  _globals['_GETFEEDREQUEST']._serialized_end=1817
+  _globals['_GETFEEDRESPONSE']._serialized_start=1820
+  _globals['_GETFEEDRESPONSE']._serialized_end=1969
+  _globals['_GETHEADREQUEST']._serialized_start=1971
+  _globals['_GETHEADREQUEST']._serialized_end=2011
+  _globals['_GETHEADRESPONSE']._serialized_start=2013
+  _globals['_GETHEADRESPONSE']._serialized_end=2066
+  _globals['_READLOGREQUEST']._serialized_start=2069
+  _globals['_READLOGREQUEST']._serialized_end=2213
+  _globals['_READLOGRESPONSE']._serialized_start=2216
+  _globals['_READLOGRESPONSE']._serialized_end=2428
+  _globals['_ENDOFSETTLEMENTS']._serialized_start=2430
+  _globals['_ENDOFSETTLEMENTS']._serialized_end=2448
+  _globals['_BLOCKOUTCOMES']._serialized_start=2450
+  _globals['_BLOCKOUTCOMES']._serialized_end=2504
+  _globals['_GETSTATUSREQUEST']._serialized_start=2506
+  _globals['_GETSTATUSREQUEST']._serialized_end=2524
+  _globals['_GETSTATUSRESPONSE']._serialized_start=2527
+  _globals['_GETSTATUSRESPONSE']._serialized_end=2722
+  _globals['_LEDGER']._serialized_start=3239
+  _globals['_LEDGER']._serialized_end=3938
 # @@protoc_insertion_point(module_scope)

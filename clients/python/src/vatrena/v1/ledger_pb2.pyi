@@ -135,7 +135,7 @@ class KnownCertificates(_message.Message):
     def __init__(self, highest_height: _Optional[int] = ..., height_mask: _Optional[int] = ...) -> None: ...
 
 class GetSettlementRequest(_message.Message):
-    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id")
+    __slots__ = ("payer", "sequence", "minimum_height", "member", "uetr", "reference", "business_date", "known_certificates", "transaction", "transaction_id", "nonce")
     PAYER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -146,6 +146,7 @@ class GetSettlementRequest(_message.Message):
     KNOWN_CERTIFICATES_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
     payer: str
     sequence: int
     minimum_height: int
@@ -156,7 +157,8 @@ class GetSettlementRequest(_message.Message):
     known_certificates: KnownCertificates
     transaction: bytes
     transaction_id: bytes
-    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
+    nonce: bytes
+    def __init__(self, payer: _Optional[str] = ..., sequence: _Optional[int] = ..., minimum_height: _Optional[int] = ..., member: _Optional[int] = ..., uetr: _Optional[str] = ..., reference: _Optional[str] = ..., business_date: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., transaction: _Optional[bytes] = ..., transaction_id: _Optional[bytes] = ..., nonce: _Optional[bytes] = ...) -> None: ...
 
 class GetSettlementResponse(_message.Message):
     __slots__ = ("settlement", "absence")
@@ -167,24 +169,28 @@ class GetSettlementResponse(_message.Message):
     def __init__(self, settlement: _Optional[_Union[Settlement, _Mapping]] = ..., absence: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
 
 class Absence(_message.Message):
-    __slots__ = ("height", "timestamp_ms")
+    __slots__ = ("height", "timestamp_ms", "signatures")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
+    SIGNATURES_FIELD_NUMBER: _ClassVar[int]
     height: int
     timestamp_ms: int
-    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ...) -> None: ...
+    signatures: bytes
+    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetAccountRequest(_message.Message):
-    __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences")
+    __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences", "nonce")
     NAME_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     KNOWN_CERTIFICATES_FIELD_NUMBER: _ClassVar[int]
     WITH_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
     name: str
     minimum_height: int
     known_certificates: KnownCertificates
     with_sequences: bool
-    def __init__(self, name: _Optional[str] = ..., minimum_height: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., with_sequences: _Optional[bool] = ...) -> None: ...
+    nonce: bytes
+    def __init__(self, name: _Optional[str] = ..., minimum_height: _Optional[int] = ..., known_certificates: _Optional[_Union[KnownCertificates, _Mapping]] = ..., with_sequences: _Optional[bool] = ..., nonce: _Optional[bytes] = ...) -> None: ...
 
 class GetAccountResponse(_message.Message):
     __slots__ = ("proof", "absence")
@@ -193,6 +199,44 @@ class GetAccountResponse(_message.Message):
     proof: bytes
     absence: Absence
     def __init__(self, proof: _Optional[bytes] = ..., absence: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
+
+class Cursor(_message.Message):
+    __slots__ = ("height", "batch_index", "transaction_index")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    BATCH_INDEX_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    batch_index: int
+    transaction_index: int
+    def __init__(self, height: _Optional[int] = ..., batch_index: _Optional[int] = ..., transaction_index: _Optional[int] = ...) -> None: ...
+
+class GetFeedRequest(_message.Message):
+    __slots__ = ("member", "account", "start", "minimum_height", "waits")
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    WAITS_FIELD_NUMBER: _ClassVar[int]
+    member: int
+    account: str
+    start: Cursor
+    minimum_height: int
+    waits: bool
+    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ...) -> None: ...
+
+class GetFeedResponse(_message.Message):
+    __slots__ = ("entries", "end", "height", "timestamp_ms", "signatures")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
+    SIGNATURES_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[Settlement]
+    end: Cursor
+    height: int
+    timestamp_ms: int
+    signatures: bytes
+    def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadRequest(_message.Message):
     __slots__ = ("minimum_height",)

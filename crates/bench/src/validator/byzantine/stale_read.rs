@@ -28,6 +28,7 @@ fn claim_absence(minimum_height: u64) -> Absence {
     Absence {
         height: minimum_height,
         timestamp_ms: get_unix_time_ms(),
+        ..Absence::default()
     }
 }
 

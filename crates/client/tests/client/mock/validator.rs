@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
 };
-use vatrena_types::{Batch, Transaction, encode};
+use vatrena_types::{Assertion, Batch, Day, Height, Predicate, Transaction, encode};
 
 use super::{
     Behavior,
@@ -137,15 +137,25 @@ impl MockValidator {
     }
 
     /// An honest validator reports the present, since a real network makes blocks while it is idle.
-    fn report_absence(&self, ledger: &MockLedger, height: u64) -> Absence {
+    fn report_absence(&self, ledger: &MockLedger, height: u64, predicate: Predicate) -> Absence {
         let timestamp_ms = match self.get_behavior() {
             Behavior::ClaimAbsence => u64::MAX,
             Behavior::CutOff => ledger.get_timestamp_ms(height),
             _ => get_unix_time_ms(),
         };
+        let mut signatures = ledger.sign_assertion(&Assertion {
+            height: Height(height),
+            timestamp_ms,
+            predicate,
+        });
+        if self.get_behavior() == Behavior::ClaimAbsence {
+            // It has the signatures of f Byzantine validators.
+            signatures.pop();
+        }
         Absence {
             height,
             timestamp_ms,
+            signatures: encode(&signatures).into(),
         }
     }
 
@@ -243,7 +253,16 @@ impl Ledger for MockValidator {
                 self.corrupt_bytes(&mut settlement.proof);
                 get_settlement_response::Result::Settlement(settlement)
             }
-            None => get_settlement_response::Result::Absence(self.report_absence(&ledger, height)),
+            None => {
+                let predicate = Predicate::ClaimUnused {
+                    nonce: request.nonce[..].try_into().unwrap(),
+                    claim: request.parse_claim().unwrap(),
+                    business_date: Day(request.business_date as u16),
+                };
+                get_settlement_response::Result::Absence(
+                    self.report_absence(&ledger, height, predicate),
+                )
+            }
         };
         Ok(Response::new(GetSettlementResponse {
             result: Some(result),
@@ -258,7 +277,15 @@ impl Ledger for MockValidator {
         let result = if request.get_ref().name != ACCOUNT_NAME
             || self.get_behavior() == Behavior::ClaimAbsence
         {
-            get_account_response::Result::Absence(self.report_absence(&self.ledger.lock(), height))
+            let predicate = Predicate::AccountAbsent {
+                nonce: request.get_ref().nonce[..].try_into().unwrap(),
+                name: request.get_ref().name.parse().unwrap(),
+            };
+            get_account_response::Result::Absence(self.report_absence(
+                &self.ledger.lock(),
+                height,
+                predicate,
+            ))
         } else {
             let mut proof = encode(&self.ledger.lock().prove_account(height)).into();
             self.corrupt_bytes(&mut proof);
@@ -267,6 +294,13 @@ impl Ledger for MockValidator {
         Ok(Response::new(GetAccountResponse {
             result: Some(result),
         }))
+    }
+
+    async fn get_feed(
+        &self,
+        _: Request<GetFeedRequest>,
+    ) -> Result<Response<GetFeedResponse>, Status> {
+        Err(Status::unimplemented("feeds are tested against real nodes"))
     }
 
     async fn get_head(

@@ -1,0 +1,100 @@
+"""Statements without a Merkle proof, which f + 1 validators sign on demand."""
+
+import uuid
+from dataclasses import dataclass
+
+from ._borsh import U16, U32, U64, AccountName, Bytes16, Bytes32, Reference, Uetr
+from .errors import FormatError
+from .payment import Claim, SequenceClaim
+
+
+@dataclass(frozen=True, order=True)
+class FeedCursor:
+    """The position of a transaction in the log. The default is the start of the log."""
+
+    height: U64 = 0
+    batch_index: U32 = 0
+    transaction_index: U32 = 0
+
+    @classmethod
+    def parse_text(cls, text: str) -> "FeedCursor":
+        """Parse a height, or the result of `str`, which is also the command line's format."""
+        fields = text.split(".")
+        if len(fields) not in (1, 3) or not all(f.isascii() and f.isdigit() for f in fields):
+            raise FormatError(f"invalid cursor {text!r}: expected HEIGHT.BATCH.TRANSACTION")
+        return cls(*map(int, fields))
+
+    def __str__(self) -> str:
+        return f"{self.height}.{self.batch_index}.{self.transaction_index}"
+
+
+@dataclass(frozen=True)
+class MemberSubject:
+    member: U16
+
+
+@dataclass(frozen=True)
+class AccountSubject:
+    name: AccountName
+
+
+@dataclass(frozen=True)
+class _UetrId:
+    uetr: Uetr
+
+
+@dataclass(frozen=True)
+class _ReferenceId:
+    reference: Reference
+
+
+@dataclass(frozen=True)
+class _EncodedSequenceClaim:
+    payer: AccountName
+    sequence: U64
+
+
+@dataclass(frozen=True)
+class _EncodedPaymentClaim:
+    member: U16
+    id: _UetrId | _ReferenceId
+
+
+@dataclass(frozen=True)
+class AccountAbsent:
+    nonce: Bytes16
+    name: AccountName
+
+
+@dataclass(frozen=True)
+class ClaimUnused:
+    nonce: Bytes16
+    claim: _EncodedSequenceClaim | _EncodedPaymentClaim
+    business_date: U16
+
+    @classmethod
+    def from_claim(cls, nonce: bytes, claim: Claim, business_date: int) -> "ClaimUnused":
+        if isinstance(claim, SequenceClaim):
+            return cls(nonce, _EncodedSequenceClaim(claim.payer, claim.sequence), business_date)
+        id_ = _UetrId(claim.id) if isinstance(claim.id, uuid.UUID) else _ReferenceId(claim.id)
+        return cls(nonce, _EncodedPaymentClaim(claim.member, id_), business_date)
+
+
+@dataclass(frozen=True)
+class FeedRange:
+    subject: MemberSubject | AccountSubject
+    start: FeedCursor
+    end: FeedCursor
+    positions_digest: Bytes32
+
+
+Predicate = AccountAbsent | ClaimUnused | FeedRange
+
+
+@dataclass(frozen=True)
+class Assertion:
+    """`predicate` holds in the log up to the block with `height` and `timestamp_ms`."""
+
+    height: U64
+    timestamp_ms: U64
+    predicate: Predicate

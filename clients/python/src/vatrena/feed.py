@@ -1,0 +1,159 @@
+"""Feeds that are verified to be complete.
+
+Each entry has a settlement proof, which also fixes its position in the log, and f + 1 validators
+sign the digest of a page's positions. A member's feed has thousands of entries a second, so the
+proofs are checked in their encoded form, and a transaction is decoded when it is first used.
+"""
+
+import functools
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from ._borsh import U32, decode_value, encode_value
+from .assertion import AccountSubject, FeedCursor, FeedRange, MemberSubject
+from .certificate import ResultCertificate, verify_assertion, verify_certificate
+from .crypto import hash_message
+from .errors import FormatError, VerificationError
+from .genesis import Genesis
+from .merkle import MerklePath, hash_leaf
+from .receipt import Outcome, SettlementProof, SettlementReceipt
+from .transaction import Pay, Transaction, compute_transaction_id
+from .v1 import ledger_pb2
+
+_POSITIONS_DOMAIN = "vatrena/4/feed-positions"
+# The index, the leaf count and the sibling count of a Merkle path.
+_PATH_PREFIX = struct.Struct("<III")
+_POSITION = struct.Struct("<QII")
+_DIGEST_BYTES = 32
+_RESULT_HEADER_BYTES = 80
+
+
+@dataclass(frozen=True)
+class FeedEntry:
+    """A transaction with a final outcome. All of it is verified but the payer's signature."""
+
+    position: FeedCursor
+    certificate: ResultCertificate = field(repr=False)
+    _encoded_proof: bytes = field(repr=False)
+    _encoded_transaction: bytes = field(repr=False)
+
+    @functools.cached_property
+    def transaction(self) -> Transaction:
+        return Transaction.decode_bytes(self._encoded_transaction)
+
+    @property
+    def outcome(self) -> Outcome:
+        return Outcome(self._encoded_proof[0])
+
+    @property
+    def timestamp_ms(self) -> int:
+        return self.certificate.statement.timestamp_ms
+
+    @property
+    def next_cursor(self) -> FeedCursor:
+        """The cursor that resumes the feed after this entry."""
+        own = self.position
+        return FeedCursor(own.height, own.batch_index, own.transaction_index + 1)
+
+    def build_receipt(self, genesis: Genesis) -> SettlementReceipt:
+        """Return the entry's receipt, for which it also verifies the payer's signature."""
+        proof = decode_value(SettlementProof, self._encoded_proof)
+        receipt = SettlementReceipt(self.transaction, proof, self.certificate)
+        receipt.verify_receipt(genesis)
+        return receipt
+
+
+@dataclass(frozen=True)
+class FeedPage:
+    """All entries of a feed between two cursors."""
+
+    entries: tuple[FeedEntry, ...]
+    """In log order. They include the subject's own rejected transactions, and other operations."""
+    next_cursor: FeedCursor
+    """Where the feed continues. Store it together with the effects of `entries`."""
+    is_at_head: bool
+    """Whether the page reaches the end of a current block, the one with `timestamp_ms`."""
+    timestamp_ms: int
+
+    def iterate_settled_payments(self) -> Iterator[tuple[FeedEntry, Pay]]:
+        """Yield the entries that are payments and have moved money, each with its operation."""
+        for entry in self.entries:
+            operation = entry.transaction.body.operation
+            if entry.outcome is Outcome.SETTLED and isinstance(operation, Pay):
+                yield entry, operation
+
+
+def create_request(
+    subject: MemberSubject | AccountSubject, start: FeedCursor, minimum_height: int, *, waits: bool
+) -> ledger_pb2.GetFeedRequest:
+    # Raises `FormatError` for a value out of range.
+    encode_value(subject)
+    encode_value(start)
+    cursor = ledger_pb2.Cursor(**vars(start))
+    request = ledger_pb2.GetFeedRequest(start=cursor, minimum_height=minimum_height, waits=waits)
+    if isinstance(subject, MemberSubject):
+        request.member = subject.member
+    else:
+        request.account = subject.name
+    return request
+
+
+def verify_page(
+    subject: MemberSubject | AccountSubject,
+    start: FeedCursor,
+    response: ledger_pb2.GetFeedResponse,
+    genesis: Genesis,
+) -> FeedPage:
+    entries, positions = [], [encode_value(len(response.entries), U32)]
+    certificate, encoded_header, batch_indexes = None, b"", dict[tuple[bytes, bytes], int]()
+    for item in response.entries:
+        proof, transaction = item.proof, item.transaction
+        if certificate is None or proof[-_RESULT_HEADER_BYTES:] != encoded_header:
+            certificate = decode_value(ResultCertificate, item.certificate)
+            verify_certificate(certificate, decode_value(SettlementProof, proof).header, genesis)
+            encoded_header, batch_indexes = proof[-_RESULT_HEADER_BYTES:], {}
+        header = certificate.statement
+        result_path, remainder = _read_path(proof[1:-_RESULT_HEADER_BYTES])
+        leaf = hash_leaf(compute_transaction_id(transaction) + proof[:1])
+        batch_key = (result_path.compute_root(leaf), remainder)
+        if batch_key not in batch_indexes:
+            batch_path, remainder = _read_path(remainder)
+            if remainder:
+                raise FormatError(f"{len(remainder)} bytes follow the paths of a proof")
+            batch_path.verify_leaf(hash_leaf(batch_key[0]), header.results_root, "outcome")
+            batch_indexes[batch_key] = batch_path.index
+        position = (header.height, batch_indexes[batch_key], result_path.index)
+        positions.append(_POSITION.pack(*position))
+        entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction))
+    end = FeedCursor(response.end.height, response.end.batch_index, response.end.transaction_index)
+    predicate = FeedRange(subject, start, end, hash_message(_POSITIONS_DOMAIN, b"".join(positions)))
+    try:
+        verify_assertion(response, predicate, genesis)
+    except VerificationError as error:
+        raise VerificationError(
+            f"the {len(entries)} entries from {start} to {end} are not certified as complete: "
+            f"{error}"
+        ) from error
+    page = FeedPage(tuple(entries), end, end.height > response.height, response.timestamp_ms)
+    if not (page.entries or page.is_at_head):
+        raise VerificationError(f"an empty page ends at {end}, before block {response.height} does")
+    return page
+
+
+def _read_path(data: bytes) -> tuple[MerklePath, bytes]:
+    """Return the Merkle path at the start of `data`, and the bytes that follow it."""
+    try:
+        index, leaf_count, sibling_count = _PATH_PREFIX.unpack_from(data)
+        siblings = _get_sibling_layout(sibling_count).unpack_from(data, _PATH_PREFIX.size)
+    except struct.error as error:
+        raise FormatError(f"invalid Merkle path: {error}") from error
+    length = _PATH_PREFIX.size + sibling_count * _DIGEST_BYTES
+    return MerklePath(index, leaf_count, siblings), data[length:]
+
+
+@functools.cache
+def _get_sibling_layout(sibling_count: int) -> struct.Struct:
+    if sibling_count > 32:
+        raise FormatError(f"a Merkle path has {sibling_count} siblings, expected at most 32")
+    return struct.Struct(f"{_DIGEST_BYTES}s" * sibling_count)

@@ -1,0 +1,131 @@
+"""Feeds and absences against real validators, whose responses some tests alter."""
+
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from vatrena import (
+    Client,
+    FeedCursor,
+    FeedEntry,
+    FormatError,
+    Outcome,
+    Pay,
+    PaymentDetails,
+    SecretKey,
+    UnavailableError,
+    UnknownAccountError,
+)
+from vatrena._connection import Connection
+from vatrena.v1 import ledger_pb2
+
+
+def send_payments(client: Client, devnet: Path, amounts: list[int]) -> None:
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    client.submit_transactions(
+        [
+            client.sign_operation(key, "alice", sequence, Pay("bob", "EUR", amount), b"text")
+            for sequence, amount in enumerate(amounts, 1)
+        ]
+    )
+
+
+def read_entries(client: Client, **arguments: Any) -> list[FeedEntry]:
+    return [entry for page in client.read_feed(**arguments) for entry in page.entries]
+
+
+def alter_responses(monkeypatch: pytest.MonkeyPatch, alter: Callable[[Any], object]) -> None:
+    call_method = Connection.call_method
+
+    def call_and_alter(*arguments: Any) -> Any:
+        response = call_method(*arguments)
+        alter(response)
+        return response
+
+    monkeypatch.setattr(Connection, "call_method", call_and_alter)
+
+
+def test_feed_is_complete_resumable_and_live(devnet: Path) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        send_payments(client, devnet, [*range(1, 600), 2**60])
+        entries = read_entries(client, account="alice")
+        assert sorted(entry.transaction.body.sequence for entry in entries) == [*range(1, 601)]
+        assert [entry.outcome for entry in entries].count(Outcome.INSUFFICIENT_FUNDS) == 1
+        assert entries[0].build_receipt(client.genesis).transaction.remittance == b"text"
+        pages = list(client.read_feed(member="member-1"))
+        amounts = [pay.amount for page in pages for _, pay in page.iterate_settled_payments()]
+        assert sorted(amounts) == [*range(1, 600)]
+
+        cursor = FeedCursor.parse_text(str(entries[41].next_cursor))
+        remainder = read_entries(client, account="alice", cursor=cursor)
+        assert [entry.position for entry in remainder] == [entry.position for entry in entries[42:]]
+
+        live_pages = client.read_feed(account="bob", cursor=pages[-1].next_cursor, follow=True)
+        assert next(live_pages).entries == ()
+        key, details = SecretKey.load_file(devnet / "keys/alice.key"), PaymentDetails(0, None, "R")
+        client.send_payment(
+            key, payer="alice", payee="bob", amount="1", currency="EUR", details=details
+        )
+        assert [entry.transaction.details for entry in next(live_pages).entries] == [details]
+
+
+def test_altered_page_is_refused(devnet: Path) -> None:
+    def swap_transaction(page: ledger_pb2.GetFeedResponse) -> None:
+        page.entries[2].transaction = page.entries[1].transaction
+
+    def change_outcome(page: ledger_pb2.GetFeedResponse) -> None:
+        page.entries[2].proof = b"\x01" + page.entries[2].proof[1:]
+
+    def truncate_proof(page: ledger_pb2.GetFeedResponse) -> None:
+        page.entries[2].proof = page.entries[2].proof[-80:]
+
+    alterations: list[tuple[Callable[[Any], object], str]] = [
+        (lambda page: page.entries.pop(), "not certified as complete"),
+        (lambda page: page.entries.append(page.entries[2]), "not certified as complete"),
+        (swap_transaction, "does not prove the outcome"),
+        (change_outcome, "does not prove the outcome"),
+        (truncate_proof, "bytes"),
+    ]
+    with Client(devnet / "genesis.toml") as client:
+        send_payments(client, devnet, [1, 2, 3])
+        client.timeout_s = 1
+        for alter, cause in alterations:
+            with pytest.MonkeyPatch.context() as monkeypatch:
+                alter_responses(monkeypatch, alter)
+                errors: list[str] = []
+                # The last attempt of a call may end with its timeout instead.
+                while not any(cause in error for error in errors):
+                    assert len(errors) < 20, errors
+                    with pytest.raises(UnavailableError) as error_info:
+                        read_entries(client, account="bob")
+                    errors.append(str(error_info.value))
+
+
+def test_absence_takes_one_call_and_needs_its_signatures(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        send_payments(client, devnet, [1])
+        responses: list[Any] = []
+        alter_responses(monkeypatch, responses.append)
+        assert client.find_receipt("alice", 2) is None
+        with pytest.raises(UnknownAccountError):
+            client.get_account("nobody")
+        assert len(responses) == 2
+        assert client.find_payment("member-0", uuid.uuid4()) is None
+        assert client.find_payment("member-0", "R") is None
+
+        # A replayed answer has the signatures of another nonce.
+        alter_responses(monkeypatch, lambda response: response.CopyFrom(responses[0]))
+        client.timeout_s = 1
+        with pytest.raises(UnavailableError):
+            client.find_receipt("alice", 2)
+
+
+@pytest.mark.parametrize("text", ["", "1.2", "1.2.3.4", "-1", "1.2.x"])
+def test_invalid_cursor_is_refused(text: str) -> None:
+    with pytest.raises(FormatError, match="invalid cursor"):
+        FeedCursor.parse_text(text)

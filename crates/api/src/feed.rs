@@ -1,0 +1,189 @@
+//! `GetFeed`: one page of a feed, with the signatures that show it to be complete.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tonic::Status;
+use vatrena_client::{
+    Scope,
+    proto::{GetFeedRequest, GetFeedResponse, Settlement},
+};
+use vatrena_ledger::SettledBlock;
+use vatrena_types::{
+    Assertion, FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES, Predicate, encode,
+};
+
+use crate::{
+    ApiState,
+    absence::collect_signatures,
+    access::Principal,
+    reads::{Read, to_unavailable},
+};
+
+/// How long a call waits for an entry, and how long it reads entries.
+const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A page takes one of its member's permits per this many entries, and may have as many KiB. That keeps
+/// it within `MAX_FEED_PAGE_BYTES`.
+const PERMIT_ENTRY_COUNT: usize = 256;
+/// One turn in the read pool ends with the batch that reaches this size.
+const TURN_BATCH_BYTES: usize = 2 << 20;
+
+/// The entries of a page while they are read.
+struct PageBuilder {
+    positions: Vec<FeedCursor>,
+    /// Those of the first positions.
+    entries: Vec<Settlement>,
+    remaining_bytes: usize,
+    /// The block of the last entry.
+    block: Option<Arc<SettledBlock>>,
+}
+
+impl PageBuilder {
+    fn is_full(&self) -> bool {
+        self.entries.len() == self.positions.len() || self.remaining_bytes == 0
+    }
+
+    fn read_entries(&mut self, api: &ApiState) -> Result<(), Status> {
+        let (mut batch_bytes, initial_bytes) = (0, self.remaining_bytes);
+        while !self.is_full() && batch_bytes < TURN_BATCH_BYTES {
+            let positions = self.positions[self.entries.len()..]
+                .chunk_by(|left, right| {
+                    (left.height, left.batch_index) == (right.height, right.batch_index)
+                })
+                .next()
+                .expect("a position has no entry yet");
+            let proven = (api.settlements.prove_entries(positions, self.block.clone()))
+                .map_err(to_unavailable)?;
+            batch_bytes += proven.batch.get_bytes().len();
+            let previous_block = self.block.replace(proven.block.clone());
+            let mut certificate = previous_block
+                .is_none_or(|block| block.get_height() != proven.block.get_height())
+                .then(|| encode(proven.block.get_certificate()));
+            for proof in proven.proofs {
+                let transaction =
+                    &proven.batch.get_transactions()[proof.result_path.index as usize];
+                let entry = Settlement {
+                    proof: encode(&proof).into(),
+                    certificate: certificate.take().unwrap_or_default().into(),
+                    // A slice would keep the whole batch in memory.
+                    transaction: Bytes::copy_from_slice(transaction.get_bytes()),
+                };
+                let entry_bytes =
+                    entry.proof.len() + entry.certificate.len() + entry.transaction.len();
+                self.remaining_bytes = self.remaining_bytes.saturating_sub(entry_bytes);
+                self.entries.push(entry);
+                if self.remaining_bytes == 0 {
+                    break;
+                }
+            }
+        }
+        (api.read_pool).charge_response(initial_bytes - self.remaining_bytes);
+        Ok(())
+    }
+}
+
+/// Returns the first entries of a page and one more, from `start` up to the block at `height`, and
+/// that block's timestamp.
+fn list_positions(
+    api: &ApiState,
+    principal: &Principal,
+    subject: FeedSubject,
+    (start, height): (FeedCursor, Height),
+) -> Result<(Vec<FeedCursor>, u64), Status> {
+    let is_permitted = match subject {
+        FeedSubject::Member(member) => {
+            principal.has_scope(Scope::ReadAll)
+                || (principal.has_scope(Scope::ReadOwn) && member == principal.member.index)
+        }
+        FeedSubject::Account(name) => {
+            (api.settlements).read_ledger(|ledger| principal.can_read_own(ledger, &name))
+        }
+    };
+    if !is_permitted {
+        return Err(principal.deny_read(subject));
+    }
+    let range = start..FeedCursor::from_height(height + 1);
+    let positions = (api.settlements)
+        .list_feed_positions(subject, range, MAX_FEED_PAGE_ENTRIES + 1)
+        .map_err(to_unavailable)?;
+    let block = api.settlements.get_block(height).map_err(to_unavailable)?;
+    let timestamp_ms = block.map_or(0, |block| block.get_certificate().statement.timestamp_ms);
+    api.freshness.check_timestamp(timestamp_ms)?;
+    Ok((positions, timestamp_ms))
+}
+
+pub(crate) async fn read_page(
+    api: &ApiState,
+    principal: &Arc<Principal>,
+    request: &GetFeedRequest,
+) -> Result<GetFeedResponse, Status> {
+    let read = Read::admit_call(api, principal)?;
+    let subject = request.parse_subject().map_err(Status::invalid_argument)?;
+    let start = FeedCursor::from(request.start.unwrap_or_default());
+    let wait_deadline = Instant::now() + PAGE_TIMEOUT;
+    let (mut minimum_height, mut scan_start) = (request.get_minimum_height(), start);
+    let (height, (positions, timestamp_ms)) = loop {
+        let heights = api.settlements.subscribe_height();
+        let height = (read.wait_for_height(heights, minimum_height, "settled")).await?;
+        let listing = api.read_pool.run_read(principal, move |api, principal| {
+            list_positions(api, principal, subject, (scan_start, height))
+        });
+        let listing = listing.await?;
+        if !request.waits || !listing.0.is_empty() || Instant::now() >= wait_deadline {
+            break (height, listing);
+        }
+        minimum_height = height + 1;
+        scan_start = FeedCursor::from_height(minimum_height);
+    };
+
+    let entry_count = positions.len().min(MAX_FEED_PAGE_ENTRIES);
+    let permit_count = entry_count.div_ceil(PERMIT_ENTRY_COUNT).max(1);
+    let permit = (principal
+        .member
+        .feed_permits
+        .acquire_permits(permit_count as u32))
+    .await;
+    let mut page = PageBuilder {
+        positions: positions[..entry_count].to_vec(),
+        entries: Vec::new(),
+        remaining_bytes: (permit_count * PERMIT_ENTRY_COUNT) << 10,
+        block: None,
+    };
+    let read_deadline = Instant::now() + PAGE_TIMEOUT;
+    while !page.is_full() && (page.entries.is_empty() || Instant::now() < read_deadline) {
+        let read_entries = move |api: &ApiState, _: &Principal| {
+            page.read_entries(api)?;
+            Ok(page)
+        };
+        page = api.read_pool.run_read(principal, read_entries).await?;
+    }
+
+    let (included, excluded) = positions.split_at(page.entries.len());
+    let end = match (included.last(), excluded) {
+        (Some(last), [_, ..]) => last.get_successor(),
+        _ => FeedCursor::from_height(height + 1),
+    };
+    let assertion = Assertion {
+        height,
+        timestamp_ms,
+        predicate: Predicate::FeedRange {
+            subject,
+            start,
+            end,
+            positions_digest: FeedCursor::hash_positions(included),
+        },
+    };
+    let signatures = collect_signatures(api, principal, permit, assertion).await?;
+    // The call may have outlasted its credential.
+    api.check_access(principal)?;
+    Ok(GetFeedResponse {
+        entries: page.entries,
+        end: Some(end.into()),
+        height: height.0,
+        timestamp_ms,
+        signatures,
+    })
+}

@@ -1,0 +1,209 @@
+//! Feeds that are verified to be complete.
+//!
+//! Each entry has its settlement proof, which also fixes its position in the log. f + 1 validators sign
+//! the digest of a page's positions, so a node can neither omit nor add an entry.
+
+use std::{sync::Arc, time::Duration};
+
+use vatrena_types::{
+    Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
+    MAX_FEED_PAGE_BYTES, Operation, Outcome, Predicate, ResultCertificate, SettlementProof,
+    SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
+};
+
+use crate::{
+    Client, NodeError, NodeIndex, ReadError,
+    clock::get_unix_time_ms,
+    context::GroupContext,
+    proto::{GetFeedRequest, GetFeedResponse, Settlement},
+    reads::{Answer, Purpose},
+    transport::RpcClient,
+};
+
+/// A correct node answers within this time, even on an idle network, and with a block that is no older.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// Other tasks run after this many entries have been verified.
+const VERIFICATION_GROUP_COUNT: usize = 128;
+
+/// All entries of a feed between two cursors.
+#[derive(Debug, Clone)]
+pub struct FeedPage {
+    /// In log order. They include the subject's own rejected transactions, and operations other than payments.
+    pub entries: Vec<SettlementReceipt>,
+    /// Where the feed continues. Store it together with the effects of `entries`.
+    pub next_cursor: FeedCursor,
+    /// Shows that `entries` is complete.
+    pub certificate: AssertionCertificate,
+    /// The node that delivered the page.
+    pub validator_index: NodeIndex,
+}
+
+impl FeedPage {
+    /// Iterates over the entries that are payments and have moved money.
+    pub fn iter_settled_payments(&self) -> impl Iterator<Item = &SettlementReceipt> {
+        self.entries.iter().filter(|entry| {
+            entry.proof.outcome == Outcome::Settled
+                && matches!(
+                    entry.transaction.get_body().operation,
+                    Operation::Pay { .. }
+                )
+        })
+    }
+
+    /// Returns whether the page reaches the end of a current block, so that the reader has caught up.
+    pub fn is_at_head(&self) -> bool {
+        self.next_cursor.height > self.certificate.statement.height
+    }
+}
+
+/// Returns consecutive pages of one feed. After an error or a cancellation, it resumes at the same cursor.
+pub struct FeedReader {
+    client: Client,
+    subject: FeedSubject,
+    cursor: FeedCursor,
+    purpose: Purpose<'static>,
+}
+
+impl Client {
+    /// Returns a reader of the feed of `subject`, from `cursor` on. The default cursor is the start of the
+    /// log. The credential needs `read-all`, or `read-own` for its member and that member's accounts.
+    pub fn read_feed(&self, subject: FeedSubject, cursor: FeedCursor) -> FeedReader {
+        FeedReader {
+            client: self.clone(),
+            subject,
+            cursor,
+            purpose: Purpose::Query,
+        }
+    }
+}
+
+impl FeedReader {
+    /// Returns the position at which the next page starts.
+    pub fn get_cursor(&self) -> FeedCursor {
+        self.cursor
+    }
+
+    /// Returns the next entries that have settled, possibly none.
+    pub async fn read_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.request_page(false).await
+    }
+
+    /// Like [`Self::read_page`], but waits for an entry. After about a second without one, it returns an
+    /// empty page with a later cursor.
+    pub async fn wait_for_page(&mut self) -> Result<FeedPage, ReadError> {
+        self.request_page(true).await
+    }
+
+    async fn request_page(&mut self, waits: bool) -> Result<FeedPage, ReadError> {
+        let (client, subject, start) = (&self.client, self.subject, self.cursor);
+        let context = &client.get_group().context;
+        let request = &GetFeedRequest {
+            start: Some(start.into()),
+            minimum_height: client.get_high_water_mark(),
+            waits,
+            ..GetFeedRequest::from_subject(subject)
+        };
+        let freshness = client.get_freshness(request.get_minimum_height().0);
+        let ask_node = |validator_index, rpc_client: RpcClient| async move {
+            let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
+            let response = rpc_client.get_feed(request.clone()).await?.into_inner();
+            freshness.check_block(Height(response.height), response.timestamp_ms)?;
+            let page = verify_page(context, subject, start, response, validator_index).await?;
+            Ok(Answer::Proven(page))
+        };
+        let page = client.ask_nodes(PAGE_HEDGE_DELAY, self.purpose, ask_node);
+        let page = (page.await?.into_option()).expect("the call reports no absence");
+        client.raise_high_water_mark(page.certificate.statement.height);
+        self.cursor = page.next_cursor;
+        // A node could hold a reader back with short or old pages, so only a current one keeps it.
+        let age_ms = get_unix_time_ms().saturating_sub(page.certificate.statement.timestamp_ms);
+        self.purpose = Purpose::NextPage {
+            previous_node: page.validator_index,
+            keeps_node: page.is_at_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY,
+        };
+        Ok(page)
+    }
+}
+
+async fn verify_page(
+    context: &GroupContext,
+    subject: FeedSubject,
+    start: FeedCursor,
+    response: GetFeedResponse,
+    validator_index: NodeIndex,
+) -> Result<FeedPage, NodeError> {
+    let proofs = (response.entries.iter())
+        .map(|entry| decode(&entry.proof))
+        .collect::<Result<Vec<SettlementProof>, _>>()?;
+    let positions: Vec<_> = proofs.iter().map(FeedCursor::from_proof).collect();
+    let end = FeedCursor::from(response.end.unwrap_or_default());
+    let certificate = Certificate {
+        statement: Assertion {
+            height: Height(response.height),
+            timestamp_ms: response.timestamp_ms,
+            predicate: Predicate::FeedRange {
+                subject,
+                start,
+                end,
+                positions_digest: FeedCursor::hash_positions(&positions),
+            },
+        },
+        signatures: decode(&response.signatures)?,
+    };
+    (certificate.verify_witnesses(&context.committee)).map_err(|error| {
+        NodeError::create_invalid_answer(format!(
+            "the {} entries of {subject} from {start} to {end} are not certified as complete: {error}",
+            positions.len()
+        ))
+    })?;
+    let mut page = FeedPage {
+        entries: Vec::with_capacity(proofs.len()),
+        next_cursor: end,
+        certificate,
+        validator_index,
+    };
+    if proofs.is_empty() && !page.is_at_head() {
+        return Err(NodeError::create_invalid_answer(format!(
+            "an empty page ends at {end}, expected the end of block {}",
+            response.height
+        )));
+    }
+    let mut proofs = proofs.into_iter();
+    for group in response.entries.chunks(VERIFICATION_GROUP_COUNT) {
+        let group_start = page.entries.len();
+        for (entry, proof) in group.iter().zip(&mut proofs) {
+            let previous_certificate = page.entries.last().map(|last| &last.certificate);
+            let receipt = check_entry(context, entry, proof, previous_certificate)?;
+            page.entries.push(receipt);
+        }
+        // A proof covers only the id, and a receipt with another signature would fail offline.
+        let checks: Vec<_> = (page.entries[group_start..].iter())
+            .map(|entry| entry.transaction.get_signature_check())
+            .collect();
+        if !verify_signatures(&checks) {
+            return Err(TransactionError::InvalidSignature.into());
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(page)
+}
+
+/// Checks everything but the signature of the transaction.
+fn check_entry(
+    context: &GroupContext,
+    entry: &Settlement,
+    proof: SettlementProof,
+    previous_certificate: Option<&Arc<ResultCertificate>>,
+) -> Result<SettlementReceipt, NodeError> {
+    let transaction = Transaction::decode(entry.transaction.clone())?;
+    proof.check_outcome(&transaction.get_id())?;
+    let certificate = match previous_certificate {
+        Some(certificate) if certificate.statement == proof.header => certificate.clone(),
+        _ => (context.result_certificates).verify_encoded(&proof.header, &entry.certificate)?,
+    };
+    Ok(SettlementReceipt {
+        transaction,
+        proof,
+        certificate,
+    })
+}

@@ -1,0 +1,231 @@
+//! The threads that certify assertions. One collects signatures for this node's clients and followers. On a
+//! validator, another checks the assertions of all nodes against this one's log, and signs the true ones.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use vatrena_replica::{
+    assertions::{
+        Action, Collector, MAX_MESSAGE_BYTES, MAX_MESSAGE_ITEMS, Message, Request, SEND_INTERVAL,
+        WitnessQueue, address_payload,
+    },
+    routing::BulkInput,
+};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
+use vatrena_types::{
+    Assertion, AssertionCertificate, Day, FeedCursor, MAX_FEED_PAGE_ENTRIES, PeerIndex, Predicate,
+    Signer, ValidatorIndex,
+};
+
+use crate::{ExecutionContext, LookupError, Settlements};
+
+/// Holds a thousand messages of the largest size.
+const WITNESS_QUEUE_BYTES: usize = 1_024 * MAX_MESSAGE_BYTES;
+
+type Reply = oneshot::Sender<Arc<AssertionCertificate>>;
+
+pub enum AssertionInput {
+    Peer(PeerIndex, Bytes),
+    Local(Request, Reply),
+}
+
+/// Both ends of the collector's queue.
+pub struct AssertionQueue {
+    pub sender: QueueSender<AssertionInput>,
+    pub receiver: QueueReceiver<AssertionInput>,
+}
+
+impl Settlements {
+    /// Has f + 1 validators sign `assertion` for a client of `requester`. Returns `None` after a timeout:
+    /// too few validators are reachable, have the blocks, or agree.
+    pub async fn certify_assertion(
+        &self,
+        requester: ValidatorIndex,
+        assertion: Assertion,
+    ) -> Option<Arc<AssertionCertificate>> {
+        let (reply, certificate) = oneshot::channel();
+        let request = Request {
+            requester,
+            assertion,
+        };
+        (self.shared.assertions).push_or_drop(AssertionInput::Local(request, reply), 0);
+        certificate.await.ok()
+    }
+
+    /// Returns whether `assertion` is true of the certified log. Blocks.
+    pub(crate) fn check_assertion(&self, assertion: &Assertion) -> Result<bool, LookupError> {
+        let block = self.get_block(assertion.height)?;
+        if block.map(|block| block.get_certificate().statement.timestamp_ms)
+            != Some(assertion.timestamp_ms)
+        {
+            return Ok(false);
+        }
+        Ok(match &assertion.predicate {
+            Predicate::AccountAbsent { name, .. } => {
+                self.read_ledger(|ledger| ledger.find_account(name).is_none())
+            }
+            // On a later day than the asserted block's, this node may have forgotten the id.
+            Predicate::ClaimUnused {
+                claim,
+                business_date,
+                ..
+            } => {
+                (self.find_dated_settlement(claim, Some(*business_date))?).is_none()
+                    && self.shared.certified_state.read().get_day()
+                        <= Day::from_timestamp_ms(assertion.timestamp_ms)
+            }
+            &Predicate::FeedRange {
+                subject,
+                start,
+                end,
+                positions_digest,
+            } => {
+                start <= end && end <= FeedCursor::from_height(assertion.height + 1) && {
+                    let positions =
+                        self.list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)?;
+                    positions.len() <= MAX_FEED_PAGE_ENTRIES
+                        && FeedCursor::hash_positions(&positions) == positions_digest
+                }
+            }
+        })
+    }
+}
+
+/// Delivers messages. Those for this validator itself go to `own_queue`.
+#[derive(Clone)]
+struct Outbox {
+    own_index: Option<PeerIndex>,
+    own_queue: QueueSender<AssertionInput>,
+    bulk: QueueSender<BulkInput>,
+}
+
+impl Outbox {
+    fn send_payload(&self, peer: PeerIndex, payload: Bytes) {
+        let heap_bytes = payload.len();
+        if Some(peer) == self.own_index {
+            (self.own_queue).push_or_drop(AssertionInput::Peer(peer, payload), heap_bytes);
+        } else {
+            (self.bulk).push_or_drop(address_payload(peer, payload), heap_bytes);
+        }
+    }
+}
+
+pub fn start_threads(
+    context: &Arc<ExecutionContext>,
+    settlements: &Settlements,
+    inputs: QueueReceiver<AssertionInput>,
+    bulk: QueueSender<BulkInput>,
+) -> Result<()> {
+    let outbox = Outbox {
+        own_index: context.role.get_validator_index().map(PeerIndex::from),
+        own_queue: settlements.shared.assertions.clone(),
+        bulk,
+    };
+    let (witness, requests) = (context.supervisor).create_queue("witness", WITNESS_QUEUE_BYTES);
+    if context.role.is_validator() {
+        let (settlements, outbox) = (settlements.clone(), outbox.clone());
+        context.spawn_thread("witness", move |context| {
+            let signer = context.role.get_signer().expect("a validator signs");
+            run_witness(context, signer, &settlements, &requests, &outbox);
+            Ok(())
+        })?;
+    }
+    context.spawn_thread("collector", move |context| {
+        run_collector(context, &inputs, &witness, &outbox);
+        Ok(())
+    })
+}
+
+fn run_collector(
+    context: &ExecutionContext,
+    inputs: &QueueReceiver<AssertionInput>,
+    witness: &QueueSender<(PeerIndex, Bytes)>,
+    outbox: &Outbox,
+) {
+    let mut collector = Collector::new(context.committee.clone(), &context.role, &context.peers);
+    let origin = Instant::now();
+    while !context.is_stopping() {
+        let timeout = (collector.get_next_deadline()).saturating_sub(origin.elapsed());
+        let input = inputs.pop_with_timeout(timeout.min(STOP_CHECK_INTERVAL));
+        let now = origin.elapsed();
+        match input {
+            Some(AssertionInput::Local(request, reply)) => {
+                collector.handle_request(now, request, reply)
+            }
+            Some(AssertionInput::Peer(peer, payload)) if Message::is_signing_request(&payload) => {
+                let heap_bytes = payload.len();
+                witness.push_or_drop((peer, payload), heap_bytes);
+            }
+            Some(AssertionInput::Peer(peer, payload)) => {
+                if let Some(message) = Message::decode_payload(&payload) {
+                    collector.handle_message(now, peer, message);
+                }
+            }
+            None => {}
+        }
+        collector.handle_timers(now);
+        while let Some(action) = collector.poll_action() {
+            match action {
+                Action::Send(peer, payload) => outbox.send_payload(peer, payload),
+                // The client may have gone.
+                Action::Reply(reply, certificate) => _ = reply.send(certificate),
+            }
+        }
+    }
+}
+
+/// Works in passes of at most [`SEND_INTERVAL`], after each of which it sends the signatures.
+fn run_witness(
+    context: &ExecutionContext,
+    signer: &Signer,
+    settlements: &Settlements,
+    requests: &QueueReceiver<(PeerIndex, Bytes)>,
+    outbox: &Outbox,
+) {
+    let mut queue = WitnessQueue::new(context.committee.get_size());
+    let (origin, mut timeout) = (Instant::now(), Duration::ZERO);
+    while !context.is_stopping() {
+        let first_request = requests.pop_with_timeout(timeout);
+        let now = origin.elapsed();
+        queue.release_requests(now, settlements.get_certified_height());
+        let is_in_pass = |pass_start| origin.elapsed() < pass_start + SEND_INTERVAL;
+        for (peer, payload) in first_request.into_iter().chain(requests.drain_items()) {
+            queue.push_requests(now, peer, &payload, context.finalized_height.get_value().0);
+            if !is_in_pass(now) {
+                break;
+            }
+        }
+        let (mut signatures, pass_start) = (BTreeMap::<_, Vec<_>>::new(), origin.elapsed());
+        timeout = Duration::ZERO;
+        while is_in_pass(pass_start) {
+            let Some((peer, assertion)) = queue.pop_assertion(now) else {
+                // A waiting request is released by polling.
+                timeout = if queue.is_empty() {
+                    STOP_CHECK_INTERVAL
+                } else {
+                    SEND_INTERVAL
+                };
+                break;
+            };
+            match settlements.check_assertion(&assertion) {
+                Ok(true) => (signatures.entry(peer).or_default()).push((
+                    assertion.compute_digest(),
+                    signer.sign_statement(&assertion),
+                )),
+                result => tracing::debug!(peer = peer.0, ?assertion, ?result, "not signing"),
+            }
+        }
+        for (peer, signatures) in signatures {
+            for signatures in signatures.chunks(MAX_MESSAGE_ITEMS) {
+                let payload = Message::Signatures(signatures.to_vec()).encode_payload();
+                outbox.send_payload(peer, payload);
+            }
+        }
+    }
+}

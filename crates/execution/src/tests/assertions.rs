@@ -1,0 +1,177 @@
+//! Validators sign exactly the true assertions, and the feed index is rebuilt from the log.
+
+use std::{
+    cell::RefCell,
+    fs,
+    pin::pin,
+    task::{Context, Poll, Waker},
+};
+
+use vatrena_types::{
+    Assertion, Claim, Day, FeedCursor, FeedSubject, Height, Outcome, Predicate, ValidatorIndex,
+    testing::parse_account,
+};
+
+use super::{append_payments, cluster::Cluster};
+use crate::Settlements;
+
+const BLOCK_COUNT: u64 = 40;
+const FOLLOWER: usize = 3;
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::new(FOLLOWER);
+    cluster.snapshot_interval_blocks = 20;
+    append_payments(&mut cluster, BLOCK_COUNT);
+    cluster.start_nodes(0..=FOLLOWER);
+    cluster.run_until_complete();
+    cluster
+}
+
+fn create_assertion(cluster: &Cluster, height: u64, predicate: Predicate) -> Assertion {
+    Assertion {
+        height: Height(height),
+        timestamp_ms: cluster.blocks[height as usize - 1].0.header.timestamp_ms,
+        predicate,
+    }
+}
+
+fn assert_unused(sequence: u64) -> Predicate {
+    Predicate::ClaimUnused {
+        nonce: [1; 16],
+        claim: Claim::Sequence {
+            payer: parse_account("bob"),
+            sequence,
+        },
+        business_date: Day(0),
+    }
+}
+
+fn list_feed(settlements: &Settlements, subject: FeedSubject) -> Option<Vec<FeedCursor>> {
+    let range = FeedCursor::default()..FeedCursor::from_height(Height(BLOCK_COUNT + 1));
+    (settlements.list_feed_positions(subject, range, usize::MAX)).ok()
+}
+
+/// Finds the feed of `name` by a scan of the log.
+fn scan_feed(settlements: &Settlements, name: &str) -> Vec<FeedCursor> {
+    let (name, mut positions) = (parse_account(name), Vec::new());
+    for height in (1..=BLOCK_COUNT).map(Height) {
+        let block = settlements.get_block(height).unwrap().unwrap();
+        for (batch_index, results) in (0..).zip(block.get_batches()) {
+            let batch = (settlements.read_batch((results.lane, results.lane_height))).unwrap();
+            let entries = batch.get_transactions().iter().zip(&results.outcomes);
+            for (transaction_index, (transaction, &outcome)) in (0..).zip(entries) {
+                let body = transaction.get_body();
+                if (body.payer == name && outcome.consumes_sequence())
+                    || (body.operation.get_target() == Some(&name) && outcome == Outcome::Settled)
+                {
+                    positions.push(FeedCursor {
+                        height,
+                        batch_index,
+                        transaction_index,
+                    });
+                }
+            }
+        }
+    }
+    positions
+}
+
+#[test]
+fn validator_agrees_only_with_true_assertions() {
+    let cluster = start_cluster();
+    let settlements = &cluster.get_node(0).settlements;
+    let positions = scan_feed(settlements, "bob");
+    let head = FeedCursor::from_height(Height(BLOCK_COUNT + 1));
+    let assert_range = |start, end, positions: &[FeedCursor]| Predicate::FeedRange {
+        subject: FeedSubject::Account(parse_account("bob")),
+        start,
+        end,
+        positions_digest: FeedCursor::hash_positions(positions),
+    };
+    let assert_absent = |name| Predicate::AccountAbsent {
+        nonce: [1; 16],
+        name: parse_account(name),
+    };
+    let (second, fifth) = (positions[1], positions[4]);
+    for (height, predicate, expected) in [
+        (40, assert_absent("nobody"), true),
+        (40, assert_absent("bob"), false),
+        (40, assert_unused(999), true),
+        (40, assert_unused(400), false),
+        // The sequence was unused at that height, but the answer would be outdated.
+        (1, assert_unused(400), false),
+        (
+            40,
+            assert_range(FeedCursor::default(), head, &positions),
+            true,
+        ),
+        (40, assert_range(second, fifth, &positions[1..4]), true),
+        (40, assert_range(second, fifth, &positions[2..4]), false),
+        (40, assert_range(second, fifth, &positions[1..5]), false),
+        (40, assert_range(fifth, second, &[]), false),
+        (
+            39,
+            assert_range(FeedCursor::default(), head, &positions),
+            false,
+        ),
+    ] {
+        let assertion = create_assertion(&cluster, height, predicate);
+        let verdict = settlements.check_assertion(&assertion).unwrap();
+        assert_eq!(verdict, expected, "{assertion:?}");
+        for (height, timestamp_ms) in [
+            (assertion.height, assertion.timestamp_ms + 1),
+            (Height(0), 0),
+            (Height::MAX, assertion.timestamp_ms),
+        ] {
+            let altered = Assertion {
+                height,
+                timestamp_ms,
+                ..assertion.clone()
+            };
+            assert!(!settlements.check_assertion(&altered).unwrap());
+        }
+    }
+}
+
+#[test]
+fn follower_gets_a_certificate_through_its_upstream_while_f_validators_are_silent() {
+    let mut cluster = start_cluster();
+    cluster.bulk_filter = Box::new(|sender, bytes| (sender.0 != 2).then_some(bytes));
+    let assertion = create_assertion(&cluster, BLOCK_COUNT, assert_unused(999));
+    let settlements = cluster.get_node(FOLLOWER).settlements.clone();
+    let call = pin!(settlements.certify_assertion(ValidatorIndex(0), assertion.clone()));
+    let (call, result) = (RefCell::new(call), RefCell::new(Poll::Pending));
+    cluster.run_until(|_| {
+        _ = result
+            .replace((call.borrow_mut().as_mut()).poll(&mut Context::from_waker(Waker::noop())));
+        result.borrow().is_ready()
+    });
+    let Poll::Ready(Some(certificate)) = result.into_inner() else {
+        panic!("the collection has timed out");
+    };
+    assert_eq!(certificate.statement, assertion);
+    (certificate.verify_witnesses(&cluster.network.committee)).unwrap();
+}
+
+#[test]
+fn lost_or_damaged_feed_index_is_rebuilt_from_the_log() {
+    let mut cluster = start_cluster();
+    let subject = FeedSubject::Account(parse_account("bob"));
+    let expected = scan_feed(&cluster.get_node(0).settlements, "bob");
+    cluster.run_until(|cluster| cluster.get_node(0).snapshot_height.get() >= 20);
+    let directory = cluster.get_directory(0).get_feed_index_directory();
+    for is_deleted in [true, false] {
+        cluster.stop_nodes().unwrap();
+        if is_deleted {
+            fs::remove_dir_all(&directory).unwrap();
+        } else {
+            fs::write(&super::list_files(&directory)[0], [0; 4_096]).unwrap();
+        }
+        cluster.start_nodes(0..=FOLLOWER);
+        cluster.run_until_complete();
+        cluster.run_until(|cluster| {
+            let positions = list_feed(&cluster.get_node(0).settlements, subject);
+            (positions.inspect(|positions| assert_eq!(*positions, expected))).is_some()
+        });
+    }
+}

@@ -1,0 +1,282 @@
+//! Feeds and absences, which validators certify on demand.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tonic::{Code, Status};
+use vatrena_api::ApiFilter;
+use vatrena_client::{
+    Client, ClientGroup, ClientOptions, Scope,
+    proto::{
+        GetFeedRequest, GetFeedResponse, GetSettlementRequest, GetSettlementResponse, Settlement,
+    },
+};
+use vatrena_node::Hooks;
+use vatrena_types::{
+    FeedCursor, FeedSubject, Height, SettlementReceipt, Transaction, ValidatorIndex,
+    testing::{derive_key, parse_account},
+};
+
+use crate::{
+    access::start_with_two_banks,
+    cluster::{Cluster, VALIDATOR_COUNT, wait_for_value},
+};
+
+fn select_account(name: &str) -> FeedSubject {
+    FeedSubject::Account(parse_account(name))
+}
+
+/// Reads a feed up to its head, and returns its entries and the page count.
+async fn read_entries(
+    client: &Client,
+    subject: FeedSubject,
+    cursor: FeedCursor,
+) -> (Vec<SettlementReceipt>, usize) {
+    let (mut reader, mut entries) = (client.read_feed(subject, cursor), Vec::new());
+    for page_count in 1.. {
+        let page = reader.read_page().await.unwrap();
+        entries.extend_from_slice(&page.entries);
+        if page.is_at_head() {
+            return (entries, page_count);
+        }
+    }
+    unreachable!("the range has no end")
+}
+
+fn describe_entries(entries: &[SettlementReceipt]) -> Vec<String> {
+    let bodies = entries.iter().map(|entry| entry.transaction.get_body());
+    (bodies.map(|body| format!("{} {}", body.payer, body.sequence))).collect()
+}
+
+/// Returns a client that reads only from the last validator, as it would from a follower.
+fn create_single_node_client(cluster: &Cluster, timeout: Duration) -> Client {
+    let node = cluster.network.genesis.validators.last().unwrap();
+    ClientGroup::with_nodes(&cluster.network.genesis, &[(node.key, &node.api_address)])
+        .with_credential(cluster.issue_credential("member-0", &Scope::ALL))
+        .create_client(ClientOptions {
+            timeout,
+            high_water_mark: cluster.client.get_high_water_mark(),
+            ..ClientOptions::default()
+        })
+}
+
+async fn restart_last_node_with(cluster: &mut Cluster, filter: Arc<dyn ApiFilter>) {
+    cluster.nodes.pop().unwrap().stop_threads().unwrap();
+    cluster.start_next_node_with(Hooks {
+        api_filter: Some(filter),
+        ..Hooks::default()
+    });
+    cluster.wait_for_validator(VALIDATOR_COUNT as u16 - 1).await;
+}
+
+#[tokio::test]
+async fn a_feed_has_what_its_subject_signed_or_received_and_resumes_after_any_entry() {
+    let cluster = start_with_two_banks().await;
+    let member_0 = [
+        "member-0 1",
+        "member-0 2",
+        "issuer-eur 1",
+        "alice 1",
+        "alice 2",
+        "alice 3",
+    ];
+    for (subject, expected) in [
+        (FeedSubject::Member(ValidatorIndex(0)), &member_0[..]),
+        // The third payment was rejected, so only its payer sees it.
+        (
+            FeedSubject::Member(ValidatorIndex(1)),
+            &["member-1 1", "alice 2"],
+        ),
+        (FeedSubject::Member(ValidatorIndex(2)), &[]),
+        (select_account("bob"), &["member-0 2", "alice 1"]),
+        (select_account("issuer-eur"), &["issuer-eur 1"]),
+        (select_account("nobody"), &[]),
+    ] {
+        let (entries, _) = read_entries(&cluster.client, subject, FeedCursor::default()).await;
+        assert_eq!(describe_entries(&entries), expected, "{subject}");
+        for (index, entry) in entries.iter().enumerate() {
+            entry.verify_receipt(&cluster.network.committee).unwrap();
+            let cursor = FeedCursor::from_proof(&entry.proof).get_successor();
+            let (remainder, _) = read_entries(&cluster.client, subject, cursor).await;
+            assert_eq!(describe_entries(&remainder), expected[index + 1..]);
+        }
+    }
+    let mut reader = (cluster.client).read_feed(select_account("alice"), FeedCursor::default());
+    let page = reader.read_page().await.unwrap();
+    assert_eq!(page.iter_settled_payments().count(), 2);
+}
+
+#[tokio::test]
+async fn a_waiting_reader_gets_each_payment_once_across_pages_and_restarts() {
+    const PAYMENT_COUNT: u64 = 40;
+    let mut cluster = Cluster::start().await;
+    let start = FeedCursor::from_height(Height(cluster.client.get_high_water_mark() + 1));
+    let mut reader = cluster.client.read_feed(select_account("bob"), start);
+    let empty_page = reader.wait_for_page().await.unwrap();
+    assert!(empty_page.entries.is_empty() && empty_page.next_cursor > start);
+
+    // These exceed the size of one page, possibly within one block.
+    let payments = (1..=PAYMENT_COUNT).map(|sequence| {
+        let payment = cluster.network.sign_payment("alice", sequence, "bob", 1);
+        let payment =
+            Transaction::sign_body(*payment.get_body(), &[7; 30_000], &derive_key("alice"));
+        cluster.settle_transaction(payment.unwrap())
+    });
+    let follow_feed = async {
+        let mut entries = Vec::new();
+        while entries.len() < PAYMENT_COUNT as usize {
+            entries.extend(reader.wait_for_page().await.unwrap().entries);
+        }
+        entries
+    };
+    let (mut settlements, live_entries) = tokio::join!(join_all(payments), follow_feed);
+    settlements.sort_by_key(|settled| FeedCursor::from_proof(&settled.receipt.proof));
+    let receipts: Vec<_> = (settlements.into_iter().map(|settled| settled.receipt)).collect();
+    let expected = describe_entries(&receipts);
+    assert_eq!(describe_entries(&live_entries), expected);
+
+    cluster.restart_nodes();
+    let (entries, page_count) = read_entries(&cluster.client, select_account("bob"), start).await;
+    assert_eq!(describe_entries(&entries), expected);
+    assert!(page_count > 1);
+}
+
+#[tokio::test]
+async fn a_credential_reads_only_the_feeds_of_its_member() {
+    let cluster = start_with_two_banks().await;
+    let request_feed = async |scope, subject| {
+        let credential = cluster.issue_credential("member-1", &[scope]);
+        let mut rpc_client = cluster.connect_with(0, &credential).await;
+        let request = GetFeedRequest::from_subject(subject);
+        rpc_client.get_feed(request).await
+    };
+    let [other_member, own_member] = [0, 1].map(|index| FeedSubject::Member(ValidatorIndex(index)));
+    for subject in [own_member, select_account("carol")] {
+        let page = request_feed(Scope::ReadOwn, subject).await.unwrap();
+        assert_eq!(page.get_ref().entries.len(), 2);
+        let denial = request_feed(Scope::Submit, subject).await.unwrap_err();
+        assert_eq!(denial.code(), Code::PermissionDenied);
+    }
+    let foreign_accounts = ["alice", "nobody", "issuer-eur", "member-0"].map(select_account);
+    for subject in foreign_accounts.into_iter().chain([other_member]) {
+        let denial = request_feed(Scope::ReadOwn, subject).await.unwrap_err();
+        assert_eq!(denial.code(), Code::PermissionDenied);
+        let expected =
+            format!("a credential of member-1 with scope read-own cannot read {subject}");
+        assert_eq!(denial.message(), expected);
+    }
+}
+
+type PageEdit = fn(&mut Vec<Settlement>);
+
+struct PageEditor(Mutex<PageEdit>);
+
+impl ApiFilter for PageEditor {
+    fn filter_feed(&self, result: &mut Result<GetFeedResponse, Status>) {
+        if let Ok(page) = result {
+            self.0.lock()(&mut page.entries);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_single_node_cannot_omit_repeat_reorder_or_alter_an_entry() {
+    let mut cluster = start_with_two_banks().await;
+    let editor = Arc::new(PageEditor(Mutex::new(|_| {})));
+    restart_last_node_with(&mut cluster, editor.clone()).await;
+    let (subject, start) = (select_account("alice"), FeedCursor::default());
+    let client = create_single_node_client(&cluster, ClientOptions::default().timeout);
+    let expected = describe_entries(&read_entries(&client, subject, start).await.0);
+    assert_eq!(expected.len(), 5);
+
+    let incomplete = "not certified as complete";
+    let edits: [(PageEdit, _); 7] = [
+        (|entries| drop(entries.remove(2)), incomplete),
+        (|entries| drop(entries.pop()), incomplete),
+        (Vec::clear, incomplete),
+        (|entries| entries.push(entries[4].clone()), incomplete),
+        (|entries| entries.swap(1, 2), incomplete),
+        (
+            |entries| entries[2].transaction = entries[3].transaction.clone(),
+            "does not prove the outcome",
+        ),
+        (
+            |entries| {
+                let mut bytes = entries[2].transaction.to_vec();
+                *bytes.last_mut().unwrap() ^= 1;
+                entries[2].transaction = bytes.into();
+            },
+            "signature is not valid",
+        ),
+    ];
+    let client = create_single_node_client(&cluster, Duration::from_millis(300));
+    for (edit_entries, cause) in edits {
+        *editor.0.lock() = edit_entries;
+        wait_for_value("the error names the cause", async || {
+            let error = client
+                .read_feed(subject, start)
+                .read_page()
+                .await
+                .unwrap_err();
+            error.to_string().contains(cause).then_some(())
+        })
+        .await;
+        let failover_client = cluster.client.get_group().create_client(ClientOptions {
+            preferred_validator: Some(VALIDATOR_COUNT as u16 - 1),
+            ..ClientOptions::default()
+        });
+        let (entries, _) = read_entries(&failover_client, subject, start).await;
+        assert_eq!(describe_entries(&entries), expected);
+    }
+}
+
+/// Answers every lookup with its first answer.
+#[derive(Default)]
+struct AnswerReplayer(Mutex<Option<GetSettlementResponse>>);
+
+impl ApiFilter for AnswerReplayer {
+    fn filter_settlement(
+        &self,
+        _: &GetSettlementRequest,
+        result: &mut Result<GetSettlementResponse, Status>,
+    ) {
+        if let Ok(response) = result {
+            *response = self.0.lock().get_or_insert(response.clone()).clone();
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_absence_takes_one_call_and_cannot_be_replayed() {
+    let mut cluster = Cluster::start().await;
+    restart_last_node_with(&mut cluster, Arc::new(AnswerReplayer::default())).await;
+    let (client, alice) = (
+        create_single_node_client(&cluster, ClientOptions::default().timeout),
+        parse_account("alice"),
+    );
+    assert!(client.get_settlement(alice, 1).await.unwrap().is_none());
+    assert!((client.get_account(parse_account("nobody")).await.unwrap()).is_none());
+    for index in 0..VALIDATOR_COUNT - 1 {
+        assert!(
+            !cluster
+                .get_report(index)
+                .call_counts
+                .contains_key("GetAccount")
+        );
+    }
+
+    // This client has seen no block with the payment, and accepts an answer of any age.
+    let client = client.get_group().create_client(ClientOptions {
+        timeout: Duration::from_millis(300),
+        max_answer_age: Some(Duration::MAX),
+        ..ClientOptions::default()
+    });
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    cluster.settle_transaction(payment).await;
+    wait_for_value("the error names the cause", async || {
+        let error = client.get_settlement(alice, 1).await.unwrap_err();
+        error.to_string().contains("signature").then_some(())
+    })
+    .await;
+}

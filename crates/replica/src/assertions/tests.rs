@@ -1,0 +1,173 @@
+use vatrena_types::{
+    Claim, Day, Height, PaymentId, Predicate, Reference,
+    testing::{TestNetwork, derive_key},
+};
+
+use super::*;
+use crate::{Peer, Role};
+
+const VALIDATOR_COUNT: usize = 5;
+const FOLLOWER: PeerIndex = PeerIndex(VALIDATOR_COUNT);
+const START: Duration = Duration::ZERO;
+
+/// Returns a request of the largest size.
+fn create_request(requester: u16, height: u64, nonce: u128) -> Request {
+    let reference = "r".repeat(Reference::MAX_BYTES).parse().unwrap();
+    let predicate = Predicate::ClaimUnused {
+        nonce: nonce.to_le_bytes(),
+        claim: Claim::Payment {
+            member: ValidatorIndex(0),
+            id: PaymentId::Reference(reference),
+        },
+        business_date: Day(0),
+    };
+    Request {
+        requester: ValidatorIndex(requester),
+        assertion: Assertion {
+            height: Height(height),
+            timestamp_ms: 1,
+            predicate,
+        },
+    }
+}
+
+/// A follower's upstreams are the validators 0 and 1.
+fn create_collector(network: &TestNetwork, role: Role) -> Collector<&'static str> {
+    let peers = (0..=VALIDATOR_COUNT).map(|index| Peer {
+        key: derive_key("peer").get_public_key(),
+        bulk_address: None,
+        is_source: index < 2,
+    });
+    Collector::new(network.committee.clone(), &role, &Vec::from_iter(peers))
+}
+
+/// Returns the recipients of the messages, and the replies.
+fn drain_actions(
+    collector: &mut Collector<&'static str>,
+    now: Duration,
+) -> (Vec<usize>, Vec<&'static str>) {
+    collector.handle_timers(now);
+    let (mut recipients, mut replies) = (Vec::new(), Vec::new());
+    while let Some(action) = collector.poll_action() {
+        match action {
+            Action::Send(peer, payload) => {
+                assert!(payload.len() <= MAX_MESSAGE_BYTES);
+                recipients.push(peer.0);
+            }
+            Action::Reply(reply, _) => replies.push(reply),
+        }
+    }
+    (recipients, replies)
+}
+
+#[test]
+fn equal_requests_share_a_round_that_ends_with_the_last_needed_valid_signature() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let mut collector =
+        create_collector(&network, Role::Validator(network.signers[0].clone().into()));
+    let request = create_request(0, 1, 0);
+    collector.handle_request(START, request.clone(), "first");
+    collector.handle_request(START, request.clone(), "second");
+    collector.handle_message(START, FOLLOWER, Message::Collect(vec![request.clone()]));
+    let foreign_request = Message::Collect(vec![create_request(0, 2, 0)]);
+    collector.handle_message(START, PeerIndex(1), foreign_request);
+    assert_eq!(drain_actions(&mut collector, START).0, [0, 1, 2, 3, 4]);
+
+    // A repetition, a signature of another key, and one from a follower do not count.
+    for (peer, signer) in [(0, 0), (0, 0), (1, 2), (FOLLOWER.0, 3), (2, 2), (4, 4)] {
+        assert_eq!(drain_actions(&mut collector, START), (vec![], vec![]));
+        let signature = network.signers[signer].sign_statement(&request.assertion);
+        let message = Message::Signatures(vec![(request.assertion.compute_digest(), signature)]);
+        collector.handle_message(START, PeerIndex(peer), message);
+    }
+    let expected = (vec![FOLLOWER.0], vec!["first", "second"]);
+    assert_eq!(drain_actions(&mut collector, START), expected);
+}
+
+#[test]
+fn follower_ignores_an_invalid_certificate_of_one_upstream() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let (mut collector, request) = (
+        create_collector(&network, Role::Follower),
+        create_request(0, 1, 0),
+    );
+    collector.handle_request(START, request.clone(), "client");
+    assert_eq!(drain_actions(&mut collector, START).0, [0, 1]);
+    for (upstream, nonce, expected) in [(0, 1, &[][..]), (1, 0, &["client"])] {
+        let signed = network.certify_statement(create_request(0, 1, nonce).assertion);
+        let message = Message::Certificate(request.assertion.compute_digest(), signed.signatures);
+        collector.handle_message(START, PeerIndex(upstream), message);
+        assert_eq!(drain_actions(&mut collector, START).1, expected);
+    }
+}
+
+#[test]
+fn requests_of_a_follower_are_bounded_until_they_expire() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let mut collector =
+        create_collector(&network, Role::Validator(network.signers[0].clone().into()));
+    let message_count = VALIDATOR_COUNT * MAX_PEER_REQUESTS / MAX_MESSAGE_ITEMS;
+    for (height, now, expected) in [
+        (1, START, message_count),
+        (2, REQUEST_TIMEOUT / 2, 0),
+        (3, REQUEST_TIMEOUT, message_count),
+    ] {
+        collector.handle_timers(now);
+        let requests =
+            (0..2 * MAX_PEER_REQUESTS).map(|nonce| create_request(0, height, nonce as u128));
+        collector.handle_message(now, FOLLOWER, Message::Collect(requests.collect()));
+        assert_eq!(drain_actions(&mut collector, now).0.len(), expected);
+    }
+}
+
+fn push_request(queue: &mut WitnessQueue, peer: usize, request: Request, finalized_height: u64) {
+    let payload = Message::Sign(vec![request]).encode_payload();
+    assert!(Message::is_signing_request(&payload));
+    queue.push_requests(START, PeerIndex(peer), &payload, Height(finalized_height));
+}
+
+fn drain_heights(queue: &mut WitnessQueue, now: Duration) -> Vec<u64> {
+    let assertions = std::iter::from_fn(|| queue.pop_assertion(now));
+    assertions
+        .map(|(_, assertion)| assertion.height.0)
+        .collect()
+}
+
+#[test]
+fn flood_of_a_peer_or_of_a_member_is_bounded_and_delays_others_by_one_turn() {
+    let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+    queue.release_requests(START, Height(9));
+    for index in 0..2 * MAX_PEER_REQUESTS {
+        push_request(&mut queue, 0, create_request(index as u16, 1, 0), 0);
+    }
+    (0..100).for_each(|_| push_request(&mut queue, 1, create_request(7, 2, 0), 0));
+    push_request(&mut queue, 1, create_request(8, 3, 0), 0);
+    push_request(&mut queue, FOLLOWER.0, create_request(8, 4, 0), 0);
+    let heights = drain_heights(&mut queue, START);
+    assert_eq!(heights[..4], [1, 2, 1, 3]);
+    assert_eq!(heights.len(), MAX_PEER_REQUESTS + 101);
+    assert!(queue.is_empty());
+}
+
+#[test]
+fn absence_waits_for_its_height_and_briefly_for_the_finalized_height() {
+    let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+    for (height, finalized_height) in [(1, 1), (2, 3), (3, 9), (9, 0)] {
+        push_request(
+            &mut queue,
+            0,
+            create_request(0, height, 0),
+            finalized_height,
+        );
+    }
+    for (now, certified_height, expected) in [
+        (START, 2, &[1][..]),
+        (START, 3, &[2]),
+        (REQUEST_TIMEOUT / 2, 3, &[3]),
+        (REQUEST_TIMEOUT, 9, &[]),
+    ] {
+        queue.release_requests(now, Height(certified_height));
+        assert_eq!(drain_heights(&mut queue, now), expected);
+    }
+    assert!(queue.is_empty());
+}

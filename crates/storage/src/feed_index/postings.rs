@@ -1,0 +1,137 @@
+//! The feeds to which the transactions of one block belong.
+
+use vatrena_ledger::{AccountIndex, Ledger};
+use vatrena_types::{FeedCursor, FeedSubject, Height, Outcome, Role, Transaction, ValidatorIndex};
+
+use super::run::Posting;
+
+/// Identifies a feed. No account is deleted or moves to another member, so a later ledger gives the same key.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FeedKey(pub(super) u32);
+
+impl FeedKey {
+    /// Pads the keys of a transaction.
+    const NONE: Self = Self(u32::MAX);
+
+    /// Returns `None` for an account that does not exist.
+    pub fn find_subject(ledger: &Ledger, subject: FeedSubject) -> Option<Self> {
+        match subject {
+            FeedSubject::Member(member) => Some(Self::from_member(member)),
+            FeedSubject::Account(name) => Some(Self::from_account(ledger.find_account(&name)?.0)),
+        }
+    }
+
+    fn from_member(ValidatorIndex(member): ValidatorIndex) -> Self {
+        Self(member.into())
+    }
+
+    fn from_account(index: AccountIndex) -> Self {
+        Self(index + (1 << u16::BITS))
+    }
+}
+
+/// The keys of the signer, its member, the target and its member, without repetitions.
+type TransactionKeys = [FeedKey; 4];
+
+/// Takes 16 bytes per transaction.
+#[derive(Debug, Default)]
+pub struct BlockPostings {
+    /// In execution order.
+    pub(super) batches: Vec<Vec<TransactionKeys>>,
+}
+
+impl BlockPostings {
+    /// Adds the block's next batch. `ledger` must have executed it.
+    pub fn add_batch(
+        &mut self,
+        ledger: &Ledger,
+        transactions: &[Transaction],
+        outcomes: &[Outcome],
+    ) {
+        let find_keys = |name| {
+            let (index, account) = ledger.find_account(name)?;
+            let member_key = match account.role {
+                Role::Customer { member, .. } | Role::Member { member } => {
+                    FeedKey::from_member(member)
+                }
+                Role::Issuer { .. } => FeedKey::NONE,
+            };
+            Some([FeedKey::from_account(index), member_key])
+        };
+        let keys = transactions
+            .iter()
+            .zip(outcomes)
+            .map(|(transaction, &outcome)| {
+                let body = transaction.get_body();
+                let signer = outcome.consumes_sequence().then_some(&body.payer);
+                let target = (body.operation.get_target()).filter(|_| outcome == Outcome::Settled);
+                let [signer, target] = [signer, target]
+                    .map(|name| name.and_then(find_keys).unwrap_or([FeedKey::NONE; 2]));
+                let [account, member] = [0, 1].map(|index| {
+                    let is_repeated = target[index] == signer[index];
+                    if is_repeated {
+                        FeedKey::NONE
+                    } else {
+                        target[index]
+                    }
+                });
+                [signer[0], signer[1], account, member]
+            });
+        self.batches.push(keys.collect());
+    }
+
+    pub fn count_transactions(&self) -> usize {
+        self.batches.iter().map(Vec::len).sum()
+    }
+
+    /// Iterates over the positions in the feed with `key`, if this is the block at `height`.
+    pub(super) fn iter_positions(
+        &self,
+        height: Height,
+        key: FeedKey,
+    ) -> impl Iterator<Item = FeedCursor> {
+        let transactions = self.iter_transactions(height);
+        transactions.filter_map(move |(position, keys)| keys.contains(&key).then_some(position))
+    }
+
+    fn iter_transactions(
+        &self,
+        height: Height,
+    ) -> impl Iterator<Item = (FeedCursor, &TransactionKeys)> {
+        (0..)
+            .zip(&self.batches)
+            .flat_map(move |(batch_index, batch)| {
+                (0..).zip(batch).map(move |(transaction_index, keys)| {
+                    let position = FeedCursor {
+                        height,
+                        batch_index,
+                        transaction_index,
+                    };
+                    (position, keys)
+                })
+            })
+    }
+}
+
+/// Returns the postings of consecutive `blocks` from `first_height` on, in ascending order.
+pub(super) fn sort_postings<'a>(
+    first_height: Height,
+    blocks: impl Iterator<Item = &'a BlockPostings>,
+) -> impl Iterator<Item = Posting> {
+    // Sorting (key, index into `positions`) as one integer moves a third of the bytes.
+    let (mut positions, mut order) = (Vec::new(), Vec::<u64>::new());
+    for (height, block) in Height::iter_range(first_height..).zip(blocks) {
+        for (position, keys) in block.iter_transactions(height) {
+            let keys = keys.iter().filter(|&&key| key != FeedKey::NONE);
+            order.extend(keys.map(|key| u64::from(key.0) << 32 | positions.len() as u64));
+            positions.push(position);
+        }
+    }
+    order.sort_unstable();
+    (order.into_iter()).map(move |pair| {
+        (
+            FeedKey((pair >> 32) as u32),
+            positions[pair as u32 as usize],
+        )
+    })
+}

@@ -1,0 +1,239 @@
+//! A run: an immutable file with the sorted postings of a range of heights.
+//!
+//! ```text
+//! name    = FIRST_HEIGHT "-" LAST_HEIGHT "-" TIER ".run"
+//! page    = checksum: u32 | posting count: u16 | is last: u8 | posting* | padding
+//! posting = varint(increase << 2 | index of the first field that differs) | varint(later field)*
+//! ```
+//!
+//! The fields are the key, the height above `FIRST_HEIGHT`, the batch index and the transaction index. Each
+//! page starts from zeros, so a lookup is a binary search of the file, and a run takes no memory.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    ops::RangeInclusive,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use crc_fast::crc32_iscsi;
+use prost::encoding::{decode_varint, encode_varint};
+use vatrena_types::{FeedCursor, Height, encode};
+
+use super::FeedKey;
+use crate::{Result, StorageError, error::IoContext, files::replace_file};
+
+/// Part of each checksum, so a run of another version is corrupt, and is rebuilt.
+const FORMAT_VERSION: u32 = 1;
+const PAGE_BYTES: usize = 4_096;
+const HEADER_BYTES: usize = 7;
+/// Four varints: of 35, 64, 32 and 32 bits.
+const MAX_POSTING_BYTES: usize = 25;
+/// A run is synced in steps of this size, so it never holds up the write-ahead log's sync.
+const WRITE_STEP_BYTES: usize = 1 << 20;
+
+pub(super) type Posting = (FeedKey, FeedCursor);
+type Fields = [u64; 4];
+
+#[derive(Debug)]
+pub(super) struct Run {
+    pub path: PathBuf,
+    pub heights: RangeInclusive<Height>,
+    /// How often its postings have been merged.
+    pub tier: u8,
+    page_count: u64,
+    /// The file is deleted when its last reader has finished.
+    is_merged: AtomicBool,
+}
+
+impl Run {
+    /// Returns `None` if `path` does not have the name of a run. It verifies no page.
+    pub fn open(path: PathBuf) -> Result<Option<Self>> {
+        let parse_name = || {
+            let stem = path.file_name()?.to_str()?.strip_suffix(".run")?;
+            let [first, last, tier] = stem.split('-').collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let heights: RangeInclusive<Height> = first.parse().ok()?..=last.parse().ok()?;
+            Some((heights, tier.parse().ok()?))
+        };
+        let Some((heights, tier)) = parse_name() else {
+            return Ok(None);
+        };
+        let file_bytes = path.metadata().with_path("read", &path)?.len();
+        Ok(Some(Self {
+            page_count: file_bytes.div_ceil(PAGE_BYTES as u64).max(1),
+            path,
+            heights,
+            tier,
+            is_merged: false.into(),
+        }))
+    }
+
+    /// Durably writes `postings`, which are sorted. The first error among them cancels the file.
+    pub fn write_postings(
+        directory: &Path,
+        heights: RangeInclusive<Height>,
+        tier: u8,
+        postings: impl Iterator<Item = Result<Posting>>,
+    ) -> Result<Self> {
+        let mut run = Self {
+            path: directory.join(format!("{}-{}-{tier}.run", heights.start(), heights.end())),
+            heights,
+            tier,
+            page_count: 0,
+            is_merged: false.into(),
+        };
+        replace_file(&run.path.clone(), |path| {
+            let mut file = File::create(path).with_path("create", path)?;
+            let mut postings = postings.peekable();
+            let mut buffer = Vec::with_capacity(WRITE_STEP_BYTES);
+            loop {
+                let page_start = buffer.len();
+                buffer.resize(page_start + HEADER_BYTES, 0);
+                let (mut previous, mut count) = (Fields::default(), 0_u16);
+                while buffer.len() + MAX_POSTING_BYTES <= page_start + PAGE_BYTES
+                    && let Some(posting) = postings.next()
+                {
+                    let fields = run.to_fields(posting?);
+                    encode_posting(previous, fields, &mut buffer);
+                    (previous, count) = (fields, count + 1);
+                }
+                let is_last = postings.peek().is_none();
+                buffer.resize(page_start + PAGE_BYTES, 0);
+                let page = &mut buffer[page_start..];
+                page[4..6].copy_from_slice(&count.to_le_bytes());
+                page[6] = is_last.into();
+                let checksum = run.compute_checksum(run.page_count, page);
+                page[..4].copy_from_slice(&checksum);
+                run.page_count += 1;
+                if is_last || buffer.len() >= WRITE_STEP_BYTES {
+                    file.write_all(&buffer).with_path("write", path)?;
+                    file.sync_data().with_path("sync", path)?;
+                    buffer.clear();
+                }
+                if is_last {
+                    return Ok(());
+                }
+            }
+        })?;
+        Ok(run)
+    }
+
+    pub fn mark_merged(&self) {
+        self.is_merged.store(true, Ordering::Relaxed);
+    }
+
+    /// Iterates over the postings from `first` on.
+    pub fn iter_postings(&self, first: Posting) -> Result<impl Iterator<Item = Result<Posting>>> {
+        let file = File::open(&self.path)
+            .map_err(|error| StorageError::from_failed_read(&self.path, error))?;
+        // Finds the last page that starts at or before `first`.
+        let (mut low, mut high) = (0, self.page_count);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            if self.read_page(&file, middle, 1)?.first() <= Some(&first) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        let postings = (low..self.page_count).flat_map(move |index| {
+            let (postings, error) = match self.read_page(&file, index, usize::MAX) {
+                Ok(postings) => (postings, None),
+                Err(error) => (Vec::new(), Some(error)),
+            };
+            postings.into_iter().map(Ok).chain(error.map(Err))
+        });
+        Ok(postings.skip_while(move |posting| posting.as_ref().is_ok_and(|&own| own < first)))
+    }
+
+    /// Verifies the page at `index`, and decodes its first `max_count` postings.
+    fn read_page(&self, file: &File, index: u64, max_count: usize) -> Result<Vec<Posting>> {
+        let describe_damage =
+            |reason: &str| StorageError::new_corrupt(&self.path, format!("page {index}: {reason}"));
+        let mut page = [0; PAGE_BYTES];
+        file.read_exact_at(&mut page, index * PAGE_BYTES as u64)
+            .map_err(|error| describe_damage(&error.to_string()))?;
+        if page[..4] != self.compute_checksum(index, &page) {
+            return Err(describe_damage("checksum mismatch"));
+        }
+        if (page[6] == 1) != (index + 1 == self.page_count) {
+            return Err(describe_damage("the file has the wrong length"));
+        }
+        let count = usize::from(u16::from_le_bytes([page[4], page[5]])).min(max_count);
+        let (mut input, mut fields) = (&page[HEADER_BYTES..], Fields::default());
+        let postings = (0..count).map(|_| {
+            decode_posting(&mut fields, &mut input)?;
+            self.to_posting(fields)
+        });
+        (postings.collect::<Option<_>>()).ok_or_else(|| describe_damage("malformed posting"))
+    }
+
+    /// Also covers where the page belongs, so a misplaced page or a renamed file is corrupt.
+    fn compute_checksum(&self, index: u64, page: &[u8]) -> [u8; 4] {
+        let (first, last) = self.heights.clone().into_inner();
+        let content_checksum = crc32_iscsi(&page[4..]);
+        crc32_iscsi(&encode(&(
+            FORMAT_VERSION,
+            first,
+            last,
+            index,
+            content_checksum,
+        )))
+        .to_le_bytes()
+    }
+
+    fn to_fields(&self, (FeedKey(key), position): Posting) -> Fields {
+        [
+            key.into(),
+            position.height - *self.heights.start(),
+            position.batch_index.into(),
+            position.transaction_index.into(),
+        ]
+    }
+
+    fn to_posting(&self, [key, height, batch_index, transaction_index]: Fields) -> Option<Posting> {
+        let position = FeedCursor {
+            height: self.heights.start().checked_add(height)?,
+            batch_index: batch_index.try_into().ok()?,
+            transaction_index: transaction_index.try_into().ok()?,
+        };
+        Some((FeedKey(key.try_into().ok()?), position))
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if *self.is_merged.get_mut() {
+            // If the file stays, the next start deletes it.
+            _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+fn encode_posting(previous: Fields, fields: Fields, output: &mut Vec<u8>) {
+    let index = (0..3)
+        .find(|&index| fields[index] != previous[index])
+        .unwrap_or(3);
+    encode_varint(
+        (fields[index] - previous[index]) << 2 | index as u64,
+        output,
+    );
+    for &field in &fields[index + 1..] {
+        encode_varint(field, output);
+    }
+}
+
+/// Replaces the previous posting in `fields` with the next one.
+fn decode_posting(fields: &mut Fields, input: &mut &[u8]) -> Option<()> {
+    let prefix = decode_varint(input).ok()?;
+    let index = (prefix & 3) as usize;
+    fields[index] = fields[index].checked_add(prefix >> 2)?;
+    for field in &mut fields[index + 1..] {
+        *field = decode_varint(input).ok()?;
+    }
+    Some(())
+}

@@ -1,0 +1,68 @@
+//! Statements about the log that have no Merkle proof. Validators sign them on demand, each after
+//! checking its own copy of the log, and f + 1 signatures include that of an honest one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AccountId, Certificate, CertificateError, Claim, Committee, Day, Digest, FeedCursor,
+    FeedSubject, Height, Statement,
+};
+
+/// Chosen at random by the client that asks, so that no signature predates its call.
+pub type AbsenceNonce = [u8; 16];
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Predicate {
+    /// No account has `name`.
+    AccountAbsent {
+        nonce: AbsenceNonce,
+        name: AccountId,
+    },
+    /// No transaction has consumed `claim` for a payment of `business_date`; day 0 stands for any date.
+    ClaimUnused {
+        nonce: AbsenceNonce,
+        claim: Claim,
+        business_date: Day,
+    },
+    /// The entries of the feed of `subject` in `start..end` are exactly those whose positions have this
+    /// [digest](FeedCursor::hash_positions).
+    FeedRange {
+        subject: FeedSubject,
+        start: FeedCursor,
+        end: FeedCursor,
+        positions_digest: Digest,
+    },
+}
+
+/// `predicate` holds in the log up to the finalized block that has `height` and `timestamp_ms`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Assertion {
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub predicate: Predicate,
+}
+
+impl Statement for Assertion {
+    const DOMAIN: &'static str = "vatrena/4/assertion";
+}
+
+impl Assertion {
+    /// Identifies the assertion in messages between nodes.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("vatrena/4/assertion-id", self)
+    }
+
+    /// Returns f + 1, the signature count of a certificate.
+    pub fn get_threshold(committee: &Committee) -> usize {
+        committee.get_fault_limit() + 1
+    }
+}
+
+pub type AssertionCertificate = Certificate<Assertion>;
+
+impl AssertionCertificate {
+    /// Checks that exactly f + 1 distinct validators signed the assertion.
+    pub fn verify_witnesses(&self, committee: &Committee) -> Result<(), CertificateError> {
+        self.verify_signers(committee, Assertion::get_threshold(committee))
+    }
+}

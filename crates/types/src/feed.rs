@@ -1,0 +1,135 @@
+//! Feeds: the transactions that concern one account or one member, in log order.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    AccountId, Digest, Height, SettlementProof, ValidatorIndex, crypto::implement_serde_as_text,
+};
+
+/// The most entries that one [`Predicate::FeedRange`](crate::Predicate::FeedRange) covers.
+pub const MAX_FEED_PAGE_ENTRIES: usize = 8_192;
+/// Bounds the encoding of one response of `GetFeed`.
+pub const MAX_FEED_PAGE_BYTES: usize = 9 << 20;
+
+/// An account's feed has each transaction that the account signed and that has a final outcome, and each
+/// settled one that targets it. A member's feed is the union of the feeds of its accounts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum FeedSubject {
+    Member(ValidatorIndex),
+    Account(AccountId),
+}
+
+impl fmt::Display for FeedSubject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(index) => write!(formatter, "the feed of the member at index {index}"),
+            Self::Account(name) => write!(formatter, "the feed of account {name}"),
+        }
+    }
+}
+
+/// The position of a transaction in the log. It is the same on every node. As the start of a read it is
+/// inclusive, and need not name an existing transaction. Its text is `HEIGHT.BATCH.TRANSACTION`.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct FeedCursor {
+    pub height: Height,
+    /// The index of the batch in its block, in execution order.
+    pub batch_index: u32,
+    /// The index of the transaction in its batch.
+    pub transaction_index: u32,
+}
+
+impl FeedCursor {
+    /// Returns the position at which the block at `height` starts.
+    pub fn from_height(height: Height) -> Self {
+        Self {
+            height,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the position that `proof` proves, once it has been checked.
+    pub fn from_proof(proof: &SettlementProof) -> Self {
+        Self {
+            height: proof.header.height,
+            batch_index: proof.batch_path.index,
+            transaction_index: proof.result_path.index,
+        }
+    }
+
+    /// Returns the cursor that resumes a feed after the entry at this position.
+    pub fn get_successor(self) -> Self {
+        Self {
+            transaction_index: self.transaction_index.saturating_add(1),
+            ..self
+        }
+    }
+
+    /// Returns the digest of a list of positions.
+    pub fn hash_positions(positions: &[Self]) -> Digest {
+        Digest::hash_value("vatrena/4/feed-positions", &positions)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("invalid cursor {0:?}: expected a height, or HEIGHT.BATCH.TRANSACTION such as 1204.3.17")]
+pub struct FeedCursorError(String);
+
+impl FromStr for FeedCursor {
+    type Err = FeedCursorError;
+
+    fn from_str(text: &str) -> Result<Self, FeedCursorError> {
+        let parse_fields = || match text.split('.').collect::<Vec<_>>()[..] {
+            [height] => Some(Self::from_height(height.parse().ok()?)),
+            [height, batch_index, transaction_index] => Some(Self {
+                height: height.parse().ok()?,
+                batch_index: batch_index.parse().ok()?,
+                transaction_index: transaction_index.parse().ok()?,
+            }),
+            _ => None,
+        };
+        parse_fields().ok_or_else(|| FeedCursorError(text.to_owned()))
+    }
+}
+
+impl fmt::Display for FeedCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            height,
+            batch_index,
+            transaction_index,
+        } = self;
+        write!(formatter, "{height}.{batch_index}.{transaction_index}")
+    }
+}
+
+implement_serde_as_text!(FeedCursor);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_text_round_trips_and_a_height_is_the_start_of_its_block() {
+        let cursor: FeedCursor = "1204.3.17".parse().unwrap();
+        assert_eq!(cursor.get_successor().to_string(), "1204.3.18");
+        assert_eq!("7".parse(), Ok(FeedCursor::from_height(Height(7))));
+        for text in ["", "1.2", "1.2.3.4", "-1", "1.2.4294967296", "a.b.c"] {
+            assert!(text.parse::<FeedCursor>().is_err(), "{text:?}");
+        }
+    }
+}
