@@ -64,6 +64,28 @@ def test_a_repetition_may_omit_the_remittance_and_change_the_agent(devnet: Path)
         assert client.get_balance("bob") == Decimal("1000001")
 
 
+def test_an_added_id_names_the_settled_payment(devnet: Path, binary: str) -> None:
+    def run_payment(*ids: str) -> None:
+        arguments = ["pay", "--from=alice", "--to=bob", "--amount=1", *ids]
+        subprocess.run([binary, *arguments], cwd=devnet, check=True)
+
+    first_uetr, second_uetr = uuid.uuid4(), uuid.uuid4()
+    run_payment(f"--uetr={second_uetr}")
+    run_payment(f"--uetr={second_uetr}", "--reference=B")
+    with Client(devnet / "genesis.toml") as client:
+        first = send_payment(client, devnet, details=PaymentDetails(0, reference="A"))
+        for uetr, reference in [(first_uetr, "A"), (first_uetr, None), (None, "B")] * 2:
+            repeated = send_payment(client, devnet, details=PaymentDetails(0, uetr, reference))
+            assert (repeated.is_settled, repeated.is_repeated) == (True, True)
+        run_payment(f"--uetr={first_uetr}")
+        receipt = client.find_payment("member-0", first_uetr)
+        assert receipt
+        assert receipt.transaction == first.receipt.transaction
+        other = send_payment(client, devnet, details=PaymentDetails(0, second_uetr), remittance="X")
+        assert other.outcome is Outcome.ID_USED
+        assert client.get_balance("bob") == Decimal("1000002")
+
+
 def test_validators_refuse_ids_that_a_client_has_not_checked(
     devnet: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

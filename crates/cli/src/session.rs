@@ -52,10 +52,19 @@ pub struct Instruction<'a> {
 }
 
 impl Instruction<'_> {
-    /// Returns whether `transaction` asks for the same. A detail that this instruction omits is not
-    /// compared, nor is the remittance that a payment with ids omits, nor a kind of id that `transaction`
-    /// lacks. An agent only checks the accounts, and its id may change between two attempts.
-    pub fn matches_transaction(&self, transaction: &Transaction) -> bool {
+    /// Returns whether `transaction` has another UETR or another reference, rather than none.
+    fn has_conflicting_ids(&self, transaction: &Transaction) -> bool {
+        (self.details.zip(transaction.get_details())).is_some_and(|(own, other)| {
+            (own.uetr.zip(other.uetr)).is_some_and(|(own, other)| own != other)
+                || (own.reference.as_ref().zip(other.reference.as_ref()))
+                    .is_some_and(|(own, other)| own != other)
+        })
+    }
+
+    /// Returns whether `transaction` asks for the same, whatever its ids. A detail that this instruction omits
+    /// is not compared, nor is the remittance that a payment with ids omits. An agent only checks the accounts,
+    /// and its id may change between two attempts.
+    fn matches_transaction(&self, transaction: &Transaction) -> bool {
         let (body, no_details) = (transaction.get_body(), PaymentDetails::default());
         let own = self.details.unwrap_or(&no_details);
         let other = transaction.get_details().unwrap_or(&no_details);
@@ -67,9 +76,6 @@ impl Instruction<'_> {
         let omits_remittance = self.remittance.is_empty() && own.iter_ids().next().is_some();
         (body.payer, body.operation) == (self.payer, self.operation)
             && (omits_remittance || transaction.get_remittance() == self.remittance)
-            && (own.uetr.zip(other.uetr)).is_none_or(|(own, other)| own == other)
-            && (own.reference.as_ref().zip(other.reference.as_ref()))
-                .is_none_or(|(own, other)| own == other)
             && (texts.iter()).all(|(own, other)| own.is_empty() || own == other)
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
@@ -414,7 +420,12 @@ impl Session {
                 Resolution::Executed(settled.receipt.clone())
             }
             Ok(settled) => match self.resolve_added_id(settled.receipt.clone()).await {
-                Ok(receipt) if instruction.matches_transaction(&receipt.transaction) => {
+                // An id that was added to the first payment does not conflict with its others.
+                Ok(receipt)
+                    if instruction.matches_transaction(&receipt.transaction)
+                        && !(receipt.transaction == settled.receipt.transaction
+                            && instruction.has_conflicting_ids(&receipt.transaction)) =>
+                {
                     Resolution::Repeated(receipt)
                 }
                 Ok(receipt) => Resolution::SequenceUsed(receipt),

@@ -17,6 +17,13 @@ from typing import Self, TypeVar
 
 import grpc
 
+from ._added_ids import (
+    ADDED_ID_KIND,
+    has_conflicting_ids,
+    is_original_receipt,
+    list_reservations,
+    parse_original_claim,
+)
 from ._borsh import AccountName, Reference, decode_value, encode_value
 from ._connection import Connection, load_credential
 from ._input import (
@@ -60,6 +67,7 @@ from .transaction import (
     EPOCH,
     Operation,
     Pay,
+    ReserveId,
     RevokeCredential,
     RotateKey,
     Transaction,
@@ -249,7 +257,7 @@ class Client:
 
         The idempotency key is either `sequence`, or the UETR and the reference in `details`.
         Repeating a payment with its key returns the first outcome and moves no more money. Do so
-        after an `OutcomeUnknownError`.
+        after an `OutcomeUnknownError`. An id that a repetition adds is reserved for that payment.
 
         With a `deadline`, the payment cannot take effect after that time, and the call waits until
         its outcome is final either way; see `submit_until_final`.
@@ -269,12 +277,51 @@ class Client:
             details=details,
             business_date=business_date,
         )
-        if deadline is not None:
-            return self.submit_until_final(transaction)
+        settle = self._settle_transaction if deadline is None else self.submit_until_final
+        settlement = settle(transaction)
+        if settlement.outcome is Outcome.ID_USED:
+            return self._settle_added_ids(key, transaction, settlement.receipt)
+        return settlement
+
+    def _settle_transaction(self, transaction: Transaction) -> Settlement:
         (result,) = self._settle_group([transaction])
         if isinstance(result, VatrenaError):
             raise result
         return result
+
+    def _settle_added_ids(
+        self, key: SigningKey, submitted: Transaction, first: SettlementReceipt
+    ) -> Settlement:
+        """Return the outcome of `submitted`, which may repeat a payment that had fewer ids."""
+        receipt = self._resolve_added_id(first)
+        own, original = submitted.details, receipt.transaction.details
+        if not own or not original or (receipt is first and has_conflicting_ids(own, original)):
+            return Settlement(Outcome.ID_USED, False, receipt)
+        details = replace(own, uetr=original.uetr, reference=original.reference)
+        settlement = _create_settlement(replace(submitted, details=details), receipt)
+        for reservation in list_reservations(own, original) if settlement.is_settled else []:
+            transaction = self.sign_operation(
+                key,
+                submitted.body.payer,
+                0,
+                ReserveId(),
+                ADDED_ID_KIND,
+                details=reservation,
+                business_date=submitted.business_date,
+            )
+            with contextlib.suppress(IdUsedError):
+                self._settle_transaction(transaction)
+        return settlement
+
+    def _resolve_added_id(self, receipt: SettlementReceipt) -> SettlementReceipt:
+        """Return the original payment's receipt if `receipt` is that of an added id."""
+        if (claim := parse_original_claim(receipt)) is None:
+            return receipt
+        with contextlib.suppress(AccessDeniedError, FormatError):
+            original = self._find_id(claim.member, claim.id)
+            if original and is_original_receipt(original, receipt):
+                return original
+        return receipt
 
     def sign_operation(
         self,
@@ -416,7 +463,8 @@ class Client:
         """Return the receipt for a UETR or a reference of the payer's `member`, or `None`."""
         member_index = self.genesis.get_validator_index(member)
         receipts = (self._find_id(member_index, id_) for id_ in list_payment_ids(payment_id))
-        return next(filter(None, receipts), None)
+        receipt = next(filter(None, receipts), None)
+        return receipt and self._resolve_added_id(receipt)
 
     def _find_id(self, member: int, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
         if isinstance(payment_id, str) and any(

@@ -32,6 +32,8 @@ fn add_ids_to_messages(network: &mut Network) {
         }
         network.assert_credits(&[("emma", 1)]);
     }
+    let arguments = "pay --from acme --to emma --amount 1 --reference T-3";
+    (network.devnet.run_command(arguments).assert_exit(0)).assert_contains("first attempt");
     network.assert_message(&[(&first_uetr, 2)], "", &["RJCT"]);
     let lookup = format!("lookup --uetr {}", create_uetr(1));
     (network.devnet.run_command(&lookup).assert_exit(0)).assert_contains("acme pays 1.00 EUR");

@@ -410,6 +410,15 @@ impl Submission {
                 self.is_waiting_for_expiry = true;
                 self.copies.clear();
             }
+            // The scope `submit` learns no absence without the payer's key.
+            Err(error)
+                if error.is_access_denied() && self.reported_outcome == Some(Outcome::WrongKey) =>
+            {
+                return Err(SubmitError::NoEffect {
+                    reported_outcome: self.reported_outcome,
+                    is_expired: false,
+                });
+            }
             Err(error) if error.is_access_denied() => {
                 return Err(SubmitError::AccessDenied(error.last_error));
             }

@@ -474,6 +474,10 @@ async fn a_submitter_learns_only_the_outcomes_of_what_it_submits() {
         let expected = (!is_answered).then_some(Code::PermissionDenied);
         assert_eq!(result.err().map(|status| status.code()), expected);
     }
+    let wrong_key = sign_with(derive_key("mallory").get_public_key(), "mallory");
+    let mut submission = cluster.create_client(&credential).submit(wrong_key);
+    let error = submission.wait_for_settlement().await.unwrap_err();
+    assert!(error.to_string().contains("wrong_key"), "{error}");
     // Expired copies: of a settled payment, and of one that was never sent.
     for (transaction, is_settled) in [(&payment, true), (&unsent, false)] {
         let body = TransactionBody {
