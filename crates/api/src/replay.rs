@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 use vatrena_client::proto::{Commit, Settlement, submit_response::Event};
 use vatrena_execution::LookupError;
-use vatrena_types::{CommitProof, Outcome, SettlementReceipt, Transaction, encode};
+use vatrena_types::{CommitProof, Operation, Outcome, SettlementReceipt, Transaction, encode};
 
 use crate::{
     ApiState,
@@ -64,6 +64,11 @@ async fn find_answers(
         let submitted = transaction.clone();
         let read_answers = move |api: &ApiState, principal: &Principal| {
             let first = api.settlements.find_first_settlement(&submitted);
+            // Screening has found the id used. A reservation that needs no more than that does not
+            // depend on an archive that may be unmounted.
+            if first.is_err() && submitted.get_body().operation == Operation::ReserveId {
+                return Ok(Some(vec![Event::NonFinalOutcome(Outcome::IdUsed as u32)]));
+            }
             let Some(first) = first.map_err(to_unavailable)? else {
                 return Ok(None);
             };

@@ -330,10 +330,18 @@ pub async fn submit_reservation(
     key: &SigningKey,
     id_name: &'static str,
 ) -> Result<Option<SettlementReceipt>> {
-    let cause = match session
+    let resolution = session
         .submit_instruction(instruction, sequence, key)
-        .await?
-    {
+        .await?;
+    convert_reservation(resolution, id_name)
+}
+
+/// Returns the result of [`submit_reservation`] for the `resolution` of its transaction.
+pub fn convert_reservation(
+    resolution: Resolution,
+    id_name: &'static str,
+) -> Result<Option<SettlementReceipt>> {
+    let cause = match resolution {
         Resolution::Executed(_) => return Ok(None),
         Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
             return Ok(Some(receipt));

@@ -13,11 +13,11 @@ use vatrena_types::{
     AccountId, Claim, Day, Operation, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
 };
 
-use super::identity::{derive_reference, submit_reservation};
+use super::identity::{convert_reservation, derive_reference};
 use super::instruction_ids::has_sole_id;
 use super::payment::{Entry, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan};
-use crate::session::{Instruction, Session};
+use crate::session::{Instruction, Resolution, Session};
 
 /// The remittance of a payer's marker. It is stored on the ledger.
 const MARKER_KIND: &[u8] = b"a payer of rows without ids";
@@ -47,7 +47,11 @@ pub async fn mark_batch_payers(session: &Session, plan: &Plan) -> Result<()> {
             remittance: MARKER_KIND,
         };
         let key = plan.payers[&payer].key.as_ref().map_err(Clone::clone)?;
-        (submit_reservation(session, instruction, 0, key, "payer's marker").await).map(drop)
+        match session.submit_instruction(instruction, 0, key).await? {
+            // Whose reservation it is does not matter, so no receipt is needed.
+            Resolution::IdUsed => Ok(()),
+            resolution => convert_reservation(resolution, "payer's marker").map(drop),
+        }
     };
     (stream::iter(list_unsent_payers(&plan.entries)).map(mark_payer))
         .buffer_unordered(MAX_READS_IN_FLIGHT)
