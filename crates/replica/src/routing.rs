@@ -26,7 +26,8 @@ pub enum PeerEvent {
 
 #[derive(Debug)]
 pub enum ControlInput {
-    /// The batch and its ancestors above the lane's finalized height are verified and synced.
+    /// The batch and its ancestors above the lane's finalized height are verified and synced. If the queue
+    /// is full, the bulk plane repeats it.
     Held(BatchId),
     /// The block store durably holds every header up to `contiguous_height`, and every
     /// [`ChainInput::Finalized`] up to `received_height`.

@@ -409,3 +409,9 @@ fn relayed_lanes_recover_from_gaps_and_backlogs() {
 fn a_validator_whose_clock_was_corrected_forwards_deposes_no_leader() {
     run_passing_scenario(&Scenario::generate(92_003_767));
 }
+
+/// In this seed, an owner's control queue refuses every own batch up to the end of the holders' windows.
+#[test]
+fn a_lane_advances_after_its_held_batches_overflowed_the_control_queue() {
+    run_passing_scenario(&Scenario::generate(310_000_004));
+}

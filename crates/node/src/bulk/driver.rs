@@ -271,11 +271,15 @@ impl Driver {
             Action::OwnTip(tip) => context.own_lane.raise_tip(tip),
             Action::OwnDisseminated(height) => context.own_lane.mark_disseminated(height),
             Action::OwnFinalized(height) => context.own_lane.release_finalized(height),
-            // The control thread reads its queue before it answers a poll, and acknowledges lazily.
-            Action::Control(input @ ControlInput::Held(batch))
-                if Some(batch.lane) != context.role.get_validator_index() =>
-            {
-                _ = self.queues.control.try_push_without_waking(input, 0);
+            Action::Control(input @ ControlInput::Held(batch)) => {
+                // The control thread reads its queue before it answers a poll, and acknowledges lazily.
+                let result = match Some(batch.lane) == context.role.get_validator_index() {
+                    true => self.queues.control.try_push(input, 0),
+                    false => self.queues.control.try_push_without_waking(input, 0),
+                };
+                if result.is_err() {
+                    self.plane.defer_held_batch(batch);
+                }
             }
             Action::Control(input) => self.queues.control.push_or_drop(input, 0),
             Action::Chain(event) => forward_event(&self.queues.chain, event, ChainInput::Peer),

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use vatrena_lanes::{self as lanes, Config, Lanes, Message, Priority, Recovered};
 use vatrena_types::{
-    BlockHeader, Committee, Digest, Height, PeerIndex, SignedBatchHeader, ValidatorIndex,
+    BatchId, BlockHeader, Committee, Digest, Height, PeerIndex, SignedBatchHeader, ValidatorIndex,
     ValidatorSet,
 };
 
@@ -63,6 +63,8 @@ pub struct BulkPlane<L> {
     /// Whether the look-ahead of assembly filled up before the headers ran out.
     has_more_headers: bool,
     forked_lanes: ValidatorSet,
+    /// Retried in order. The lanes' windows bound them.
+    deferred_reports: Vec<Action<L>>,
     actions: VecDeque<Action<L>>,
 }
 
@@ -98,6 +100,7 @@ impl<L: Copy> BulkPlane<L> {
             last_header_hash: None,
             has_more_headers: false,
             forked_lanes: ValidatorSet::default(),
+            deferred_reports: Vec::new(),
             actions: VecDeque::new(),
             lanes: Lanes::new(config, committee, recovered),
         }
@@ -134,6 +137,7 @@ impl<L: Copy> BulkPlane<L> {
         store: &impl HeaderStore,
         get_queued_bytes: impl Fn(PeerIndex) -> usize,
     ) {
+        self.actions.extend(self.deferred_reports.drain(..));
         if now >= self.next_scores_at {
             self.next_scores_at = now + SCORES_INTERVAL;
             let event = PeerEvent::Scores(Arc::new(self.lanes.get_peer_scores().clone()), now);
@@ -180,11 +184,22 @@ impl<L: Copy> BulkPlane<L> {
         self.actions.pop_front()
     }
 
+    /// Takes back a [`ControlInput::Held`] that the control queue refused, together with the later ones.
+    /// A higher batch cannot stand in for it, since the lane's window may end with it.
+    pub fn defer_held_batch(&mut self, batch: BatchId) {
+        let (later_reports, other_actions): (VecDeque<_>, _) = (self.actions.drain(..))
+            .partition(|action| matches!(action, Action::Control(ControlInput::Held(_))));
+        self.actions = other_actions;
+        (self.deferred_reports).push(Action::Control(ControlInput::Held(batch)));
+        self.deferred_reports.extend(later_reports);
+    }
+
     pub fn get_next_deadline(&self, now: Duration) -> Duration {
         let deadline = self.lanes.get_next_deadline(now);
         if self.has_more_headers && self.lanes.get_next_block_height().is_some() {
             now
         } else if self.forwarder.has_waiting_requests()
+            || !self.deferred_reports.is_empty()
             || self.served_peers.values().any(|&is_congested| is_congested)
         {
             deadline.min(now + CONGESTION_POLL_INTERVAL)

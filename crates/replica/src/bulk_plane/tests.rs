@@ -1,5 +1,5 @@
 use vatrena_types::{
-    Batch, BatchId, FinalizedBlock, Height, PeerIndex,
+    Batch, FinalizedBlock, Height, PeerIndex,
     testing::{TestNetwork, extend_block},
 };
 
@@ -134,6 +134,39 @@ fn batch_is_held_only_after_both_its_verdict_and_its_sync_in_either_order() {
         );
         assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
     }
+}
+
+#[test]
+fn held_batches_that_the_control_queue_refuses_are_reported_again_in_order() {
+    let mut fixture = Fixture::new();
+    let batches = [1, 2].map(|lane| seal_batch(lane, 0));
+    let tokens = [1, 2].map(|lane| {
+        fixture
+            .receive_batch(PeerIndex(lane), &batches[lane - 1])
+            .token
+    });
+    for token in tokens {
+        fixture.apply_input(Input::Verified(token, Verdict::Valid));
+    }
+    for token in tokens {
+        fixture.plane.handle_input(NOW, Input::Synced(token, 0));
+    }
+    fixture.plane.handle_timers(NOW, &fixture.store, |_| 0);
+    let mut refused_count = 0;
+    while let Some(action) = fixture.plane.poll_action() {
+        if let Action::Control(ControlInput::Held(batch)) = action {
+            refused_count += 1;
+            fixture.plane.defer_held_batch(batch);
+        }
+    }
+    assert_eq!(refused_count, 1);
+    assert!(fixture.plane.get_next_deadline(NOW) <= NOW + CONGESTION_POLL_INTERVAL);
+    let expected = batches.each_ref().map(Batch::get_id);
+    assert_eq!(
+        fixture.list_held(Input::Local(BulkInput::BlocksStored)),
+        expected
+    );
+    assert_eq!(fixture.list_held(Input::Local(BulkInput::BlocksStored)), []);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use vatrena_replica::{
         Action, BatchToken, BulkPlane, Input, Verdict, VerificationJob, authenticate_batches,
         check_transactions,
     },
-    routing::{ChainInput, Channel, ExecutionInput},
+    routing::{ChainInput, Channel, ControlInput, ExecutionInput},
 };
 use vatrena_types::{Batch, BatchId, Height, ValidatorIndex};
 
@@ -161,6 +161,7 @@ impl World {
                 }
             }
             Action::LaneForked { .. } => self.coverage.add_mark(Mark::LaneForked),
+            Action::Control(ControlInput::Held(batch)) => self.post_held_batch(host, batch),
             Action::Control(input) => self.post_control_input(host, input),
             Action::Chain(event) => self.post_chain_input(host, ChainInput::Peer(event)),
             Action::Execution(event) => {

@@ -7,6 +7,7 @@ use vatrena_replica::{
     control_plane::ControlEvent,
     routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
+use vatrena_types::BatchId;
 
 use super::{Mark, World, event::ProcessEvent, host::HostIndex};
 
@@ -64,6 +65,15 @@ impl World {
             Queue::Control,
             ProcessEvent::Control(ControlEvent::Input(input)),
         );
+    }
+
+    pub fn post_held_batch(&mut self, host: HostIndex, batch: BatchId) {
+        if self.drops_queue_item(host, Queue::Control) {
+            self.get_process(host).bulk.plane.defer_held_batch(batch);
+        } else {
+            let event = ControlEvent::Input(ControlInput::Held(batch));
+            self.post_process_event(host, ProcessEvent::Control(event));
+        }
     }
 
     pub fn post_bulk_input(&mut self, host: HostIndex, input: BulkInput) {
