@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures execution and restart of one validator whose index has OLD_ID_COUNT payment ids; see docs/ledger.md.
 # Usage: scripts/old-ledger.sh DIRECTORY OLD_ID_COUNT [BASE_PORT]
-# The old ids take 19 bytes each in OLD_ID_DIRECTORY (default DIRECTORY), and the log 2 GB in DIRECTORY.
+# The old ids take 19 bytes each in OLD_ID_DIRECTORY (default DIRECTORY), and the log 2 GB in DIRECTORY. A later call reuses both.
 # Needs `cargo build --release`, curl and jq.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
@@ -45,7 +45,8 @@ trap 'kill "${node_pid:-}" 2>/dev/null || true' EXIT
 mkdir -p "$directory"
 echo 'localhost both' >"$directory/hosts.txt"
 "$binaries/vatrena-bench" generate "${workload[@]}" --with "old_id_count=$old_id_count" --hosts "$directory/hosts.txt" --dir "$old_id_directory"
-"$binaries/vatrena-bench" run "${workload[@]}" --dir "$directory/run" --report "$directory/report.json" >/dev/null
+[ -e "$directory/report.json" ] ||
+  "$binaries/vatrena-bench" run "${workload[@]}" --dir "$directory/run" --report "$directory/report.json" >/dev/null
 payment_count=$(jq .committed "$directory/report.json") last_height=$(jq .checked.log_height "$directory/report.json")
 
 for id_count in 0 "$old_id_count" 0 "$old_id_count" 0 "$old_id_count"; do
@@ -66,7 +67,7 @@ for id_count in 0 "$old_id_count" 0 "$old_id_count" 0 "$old_id_count"; do
   echo -n "; $peak_mib MiB; "
   start_node
   wait_for_height "$last_height"
-  restart_ms=$(($(get_time_ms) - start_ms))
+  restart_ms=$(($(get_time_ms) - start_ms)) executor_ms=$(read_cpu_ms executor)
   kill_node
-  echo "restart after SIGKILL $restart_ms ms; load average $(cut -d' ' -f1 /proc/loadavg)"
+  echo "restart after SIGKILL $restart_ms ms, with $executor_ms ms of CPU in the executor; load average $(cut -d' ' -f1 /proc/loadavg)"
 done
