@@ -46,3 +46,9 @@ afterwards. Segments are in arrival order, so the likely cause is that the damag
 
 - An `InstrId` reservation covers dates from its own first use. If a later payment reuses it, then loses its `UETR` and `TxId` and is also given a date beyond the reservation's range, it is paid again, possibly within R days of its own date.
 - Any customer of a member can reserve an `InstrId` of that member, as it can consume any of its references. The other row is then withheld, and needs another `InstrId`.
+
+## The split of the scan test, checked by another model
+
+The split is sound. Both kinds of damage are still made in a running node, and each must be found, repaired and pass `audit`. The overwrite grew from 1 byte to 17, because neither the scan nor
+a read looks at the 16 bytes of a record's framing; a CRC detects both lengths alike. One case is no longer tested: a second repair in archived segments of the same process.
+The test of a stopped node still makes both kinds at once. Its `found_count >= 2` is met by the missing segment alone, but its final audit reads the overwritten batch.
