@@ -105,6 +105,10 @@ fn smoke_workload_resolves_every_payment_and_can_be_plotted() {
     assert_fully_checked(&report);
     assert_eq!(report.timeline.len(), 5);
     assert_eq!(report.checked.audited_validators, [0]);
+    for name in ["lookups_answered", "log_bytes_read"] {
+        assert!(report.load.counters.get_count(name) > 0, "{name}");
+    }
+    assert!((report.hosts.values()).all(|host| host.tcp_segments_per_second > 0.0));
 
     fixture.run_command("plot timeline report.json --output timeline.svg", 0);
     assert!(

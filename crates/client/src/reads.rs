@@ -26,8 +26,8 @@ use crate::{
     transport::RpcClient,
 };
 
-/// A correct validator may wait this long for its next certified state.
-const STATE_HEDGE_DELAY: Duration = Duration::from_millis(600);
+/// The handshakes of many clients that start together may take this long.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// The pause after as many failures as the committee has validators.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MAX_FAN_OUT: usize = 8;
@@ -127,7 +127,7 @@ impl Client {
         // The first connection may reveal that the validator is down or slow; the second avoids it.
         for _ in 0..2 {
             self.migrate_immediately(Instant::now());
-            self.ask_nodes(STATE_HEDGE_DELAY, Purpose::Connect, |_, _| async {
+            self.ask_nodes(CONNECT_HEDGE_DELAY, Purpose::Connect, |_, _| async {
                 Ok(Answer::Proven(()))
             })
             .await?;
@@ -332,6 +332,9 @@ impl Client {
     ) -> Result<Option<AccountProof>, ReadError> {
         let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
         let freshness = self.get_freshness(minimum_height);
+        // A correct validator may wait for its next checkpoint to be certified.
+        let hedge_delay =
+            context.checkpoint_window + context.policy.lock().get_timeout(Stage::Settlement);
         let ask_validator = |_, mut rpc_client: RpcClient| async move {
             let nonce: AbsenceNonce = rand::random();
             let request = GetAccountRequest {
@@ -375,7 +378,7 @@ impl Client {
             Ok(Answer::Proven(proof))
         };
         Ok(self
-            .ask_nodes(STATE_HEDGE_DELAY, Purpose::Query, ask_validator)
+            .ask_nodes(hedge_delay, Purpose::Query, ask_validator)
             .await?
             .into_option())
     }

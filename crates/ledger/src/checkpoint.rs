@@ -2,12 +2,6 @@
 
 use vatrena_types::{BlockFields, Genesis};
 
-/// The first block whose timestamp enters a new window of this length is a checkpoint. A client that
-/// has seen a block waits for the next checkpoint to read a balance; see `journal/reads.md`.
-const WINDOW_MS: u64 = 150;
-/// The same before genesis version 4. The stored certificates of such a network are for these blocks.
-const LEGACY_WINDOW_MS: u64 = 500;
-
 /// A block is also a checkpoint if it brings the transactions since the last checkpoint to between one
 /// and this many. On a quiet network, a balance then reflects a payment as soon as it has settled.
 const MAX_EAGER_TRANSACTIONS: u64 = 4;
@@ -24,11 +18,7 @@ impl CheckpointSchedule {
     /// Starts after the checkpoint whose block has `timestamp_ms`; 0 for the genesis block.
     pub fn start_after(genesis: &Genesis, timestamp_ms: u64) -> Self {
         Self {
-            window_ms: if genesis.version < 4 {
-                LEGACY_WINDOW_MS
-            } else {
-                WINDOW_MS
-            },
+            window_ms: genesis.get_checkpoint_window_ms(),
             checkpoint_timestamp_ms: timestamp_ms,
             transaction_count: 0,
         }

@@ -324,6 +324,13 @@ impl Genesis {
         self.version > 2
     }
 
+    /// The first block whose timestamp enters a new window of this length is a checkpoint. A client
+    /// that has seen a block waits for the next one to read a balance; see `journal/reads.md`. The
+    /// stored certificates of a network before version 4 are for the longer window.
+    pub fn get_checkpoint_window_ms(&self) -> u64 {
+        if self.version < 4 { 500 } else { 150 }
+    }
+
     /// Returns the validators' names in committee order.
     pub fn list_member_names(&self) -> Vec<AccountId> {
         self.validators

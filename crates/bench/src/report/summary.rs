@@ -210,14 +210,13 @@ impl Display for Report {
             )?;
         }
         write_row("hosts", self.format_hosts())?;
-        let segment_rates =
-            (self.hosts.iter()).map(|(name, shares)| (name, shares.tcp_segments_per_second));
+        let segment_rates = (self.hosts.values()).map(|shares| shares.tcp_segments_per_second);
         write_row(
-            "segments/s",
+            "TCP segments",
             format!(
-                "{:.0} sent by all hosts, {}",
-                segment_rates.clone().map(|(_, rate)| rate).sum::<f64>(),
-                format_highest(segment_rates, 0)
+                "{:.0}/s sent by all hosts, at most {:.0}/s by one",
+                segment_rates.clone().sum::<f64>(),
+                segment_rates.fold(0.0, f64::max)
             ),
         )?;
         write_row("clients", load.counters.to_string())?;

@@ -127,6 +127,14 @@ pub struct CpuTicks {
     segment_count: u64,
 }
 
+/// Reads `Tcp: OutSegs`. `procfs::net::snmp` fails on a kernel that lacks any other counter.
+fn read_segment_count() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/net/snmp").ok()?;
+    let mut rows = text.lines().filter_map(|line| line.strip_prefix("Tcp: "));
+    let mut columns = rows.next()?.split(' ').zip(rows.next()?.split(' '));
+    columns.find(|(name, _)| *name == "OutSegs")?.1.parse().ok()
+}
+
 impl CpuTicks {
     /// Returns zeros if `/proc/stat` cannot be read.
     pub fn read_current() -> Self {
@@ -140,7 +148,7 @@ impl CpuTicks {
                     + total.softirq.unwrap_or(0),
                 steal: total.steal.unwrap_or(0),
                 idle: total.idle + total.iowait.unwrap_or(0),
-                segment_count: procfs::net::snmp().map_or(0, |snmp| snmp.tcp_out_segs),
+                segment_count: read_segment_count().unwrap_or(0),
             },
         )
     }
