@@ -1,5 +1,7 @@
 """Feeds and absences against real validators, whose responses some tests alter."""
 
+import subprocess
+import sys
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -129,3 +131,13 @@ def test_absence_takes_one_call_and_needs_its_signatures(
 def test_invalid_cursor_is_refused(text: str) -> None:
     with pytest.raises(FormatError, match="invalid cursor"):
         FeedCursor.parse_text(text)
+
+
+def test_example_pays_once_and_finds_the_payment_in_the_feed(devnet: Path) -> None:
+    example = Path(__file__).parents[1] / "examples/pay_and_follow.py"
+    command = [sys.executable, str(example), str(devnet), "INVOICE-1"]
+    outputs = [subprocess.check_output(command, text=True, timeout=120) for _ in range(2)]
+    with Client(devnet / "genesis.toml") as client:
+        (entry,) = read_entries(client, account="bob")
+    assert outputs[0] == outputs[1]
+    assert outputs[0].endswith(f"the feed continues at {entry.next_cursor}\n")

@@ -157,11 +157,15 @@ impl Plan {
 
     /// Returns the indexes of the log readers of `process`. They are spread over the hosts.
     pub fn list_log_readers(&self, process: usize) -> Vec<usize> {
+        self.list_readers(process, self.workload.traffic.log_readers)
+    }
+
+    /// Like [`Self::list_log_readers`], for `reader_count` readers of any kind.
+    pub fn list_readers(&self, process: usize, reader_count: usize) -> Vec<usize> {
         let (first_process, process_count) = match self.reader_process_count {
             0 => (0, self.load_process_count),
             count => (self.load_process_count, count),
         };
-        let reader_count = self.workload.traffic.log_readers;
         (0..reader_count)
             .filter(|reader| first_process + reader * process_count / reader_count == process)
             .collect()

@@ -104,6 +104,7 @@ fn smoke_workload_resolves_every_payment_and_can_be_plotted() {
     let report = fixture.read_report();
     assert_fully_checked(&report);
     assert_eq!(report.timeline.len(), 5);
+    assert!(report.checked.feed_entry_count > 0);
     assert_eq!(report.checked.audited_validators, [0]);
     for name in ["lookups_answered", "log_bytes_read"] {
         assert!(report.load.counters.get_count(name) > 0, "{name}");

@@ -53,8 +53,10 @@ enum Command {
     Balance(commands::balance::Arguments),
     /// Print the verified outcome of a payment, by its UETR, reference or sequence
     Lookup(commands::lookup::Arguments),
-    /// Export the verified movements of an account as CSV
+    /// Export the verified movements of an account as CSV or camt.053
     Statement(commands::statement::Arguments),
+    /// Print the transactions of a member or an account, verified to be complete
+    Feed(commands::feed::Arguments),
     /// Print the verified log
     Log(commands::log::Arguments),
     /// Check a receipt offline
@@ -132,6 +134,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Balance(arguments) => run_async(commands::balance::run_command(arguments)),
         Command::Lookup(arguments) => run_async(commands::lookup::run_command(arguments)),
         Command::Statement(arguments) => run_async(commands::statement::run_command(arguments)),
+        Command::Feed(arguments) => run_async(commands::feed::run_command(arguments)),
         Command::Log(arguments) => run_async(commands::log::run_command(arguments)),
         Command::Verify(arguments) => commands::verify::run_command(arguments),
         Command::Account(command) => run_async(commands::account::run_command(command)),

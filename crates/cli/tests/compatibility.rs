@@ -178,6 +178,23 @@ fn assert_network_resumes(version: &str) {
         .run_command("lookup --payer carol --sequence 1")
         .assert_exit(3);
 
+    // The feed index is built from the old log. The opening balances show that no entry is missing.
+    for (account, expected) in [
+        (
+            "bob",
+            "opening balance 1000000.00, closing balance 1000013.50",
+        ),
+        ("carol", "opening balance 0.00, closing balance 70.00"),
+    ] {
+        (devnet.run_command(&format!("statement {account}")))
+            .assert_exit(0)
+            .assert_contains(expected);
+    }
+    (devnet.run_command("feed --member member-0"))
+        .assert_exit(0)
+        .assert_contains("settled: alice pays 12.50 EUR to bob");
+    (devnet.run_command("lookup --payer alice --sequence 999")).assert_exit(4);
+
     devnet.run_command(FIRST_PAYMENT).assert_exit(0);
     devnet
         .run_command("pay --from carol --to bob --amount 5 --sequence 2")

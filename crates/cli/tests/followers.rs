@@ -65,6 +65,26 @@ fn followers_feed_each_other_and_survive_the_loss_of_an_upstream() {
         .assert_exit(1)
         .assert_contains("accept no transactions");
 
+    // The client cannot reach a validator, so two followers relay the requests for signatures.
+    let genesis = std::fs::read_to_string(cluster.get_path("genesis.toml")).unwrap();
+    let mut genesis = vatrena_types::Genesis::parse_toml(&genesis).unwrap();
+    for validator in &mut genesis.validators {
+        validator.api_address = format!("127.0.0.1:{}", reserve_ports(1));
+    }
+    std::fs::write(cluster.get_path("closed.toml"), genesis.format_toml()).unwrap();
+    let config = std::fs::read_to_string(cluster.get_path("child.toml")).unwrap();
+    let config = format!("genesis = \"closed.toml\"\n{config}");
+    std::fs::write(cluster.get_path("isolated.toml"), config).unwrap();
+    for (arguments, exit_code, expected) in [
+        ("balance nobody", 1, "does not exist"),
+        ("lookup --payer bob --sequence 999", 4, "999"),
+        ("feed --member member-1", 0, "complete up to"),
+    ] {
+        (cluster.run_command(&format!("{arguments} --config isolated.toml")))
+            .assert_exit(exit_code)
+            .assert_contains(expected);
+    }
+
     cluster
         .run_command("credential issue reader --scope read-own")
         .assert_exit(0);

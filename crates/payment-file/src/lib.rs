@@ -1,4 +1,4 @@
-//! Reads payments from CSV and ISO 20022 pacs.008, and writes pacs.002 status reports.
+//! Reads payments from CSV and ISO 20022 pacs.008, and writes pacs.002 status reports and camt.053 statements.
 //!
 //! Every column and every element is used, forwarded to the payee's bank, known to have no bearing
 //! on the payment, or refused by name. `docs/payment-files.md` lists which. The crate does no IO
@@ -8,6 +8,7 @@
 
 mod agents;
 mod amount;
+pub mod camt053;
 mod csv_columns;
 mod csv_reader;
 mod csv_title;

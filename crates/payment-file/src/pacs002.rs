@@ -11,7 +11,7 @@ use crate::problems::Refusal;
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10";
 /// The length of `Max35Text`, the type of every identifier.
-const MAX_ID_CHARS: usize = 35;
+pub(crate) const MAX_ID_CHARS: usize = 35;
 /// The length of `Max105Text`, the type of `AddtlInf`, which may be repeated.
 const MAX_INFORMATION_CHARS: usize = 105;
 
@@ -143,7 +143,7 @@ fn write_transfer_status<W: Write>(
     })
 }
 
-fn write_group<W: Write>(
+pub(crate) fn write_group<W: Write>(
     writer: &mut Writer<W>,
     name: &str,
     write_content: impl FnOnce(&mut Writer<W>) -> io::Result<()>,
@@ -163,7 +163,11 @@ fn write_id<W: Write>(writer: &mut Writer<W>, name: &str, id: &str) -> io::Resul
 }
 
 /// Replaces the characters that XML cannot represent.
-fn write_field<W: Write>(writer: &mut Writer<W>, name: &str, text: &str) -> io::Result<()> {
+pub(crate) fn write_field<W: Write>(
+    writer: &mut Writer<W>,
+    name: &str,
+    text: &str,
+) -> io::Result<()> {
     let is_illegal =
         |character: char| character.is_control() || "\u{fffe}\u{ffff}".contains(character);
     writer

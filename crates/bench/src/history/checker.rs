@@ -14,6 +14,10 @@ pub struct CheckCoverage {
     /// Outcomes whose content, verdict and height were compared with the replay.
     pub outcome_count: u64,
     pub balance_count: usize,
+    #[serde(default)]
+    pub feed_entry_count: u64,
+    #[serde(default)]
+    pub absence_count: usize,
     /// Copies of a payment in the log after its first, none of which may move money.
     pub repeated_count: u64,
     /// Snapshots of validators that lost their disks, whose every balance was compared with the replay.
@@ -49,6 +53,7 @@ pub fn check_history(
     checker.check_authorization();
     (clients.streams.iter()).for_each(|stream| checker.check_receipts(stream));
     checker.check_balances();
+    checker.check_feeds();
     checker.violations.merge_from(&clients.violations);
     (checker.violations, checker.coverage)
 }
@@ -180,6 +185,17 @@ impl Checker<'_> {
                 self.violations.add_violation("P6", message);
             }
         }
+    }
+
+    /// Each feed has exactly the replay's entries in their order, and no settled payment was absent.
+    fn check_feeds(&mut self) {
+        let (expected, violations) = (&self.replay.feeds, &mut self.violations);
+        for feed in &self.clients.feeds {
+            self.coverage.feed_entry_count +=
+                expected.check_feed(feed, self.replay.height, violations);
+        }
+        (self.clients.absences.iter()).for_each(|read| expected.check_absence(read, violations));
+        self.coverage.absence_count = self.clients.absences.len();
     }
 
     /// Certified balances equal the replay's, so no payment moved money twice or not at all.

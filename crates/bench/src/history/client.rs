@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::payments::{PaymentRecorder, StreamHistory};
 use super::serials::Approximation;
-use super::{HashPrefix, PaymentRecord, PaymentTag, Verdict, Violations};
+use super::{AbsenceRead, FeedHistory, HashPrefix, PaymentRecord, PaymentTag, Verdict, Violations};
 
 /// A verified balance of a tracked account, read after the last payment.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -25,6 +25,8 @@ pub struct ClientHistory {
     /// The highest height of a commit or settlement receipt.
     pub(super) max_receipt_height: u64,
     pub(super) balances: Vec<BalanceRead>,
+    pub(super) feeds: Vec<FeedHistory>,
+    pub(super) absences: Vec<AbsenceRead>,
     pub(super) violations: Violations,
 }
 
@@ -36,6 +38,8 @@ impl ClientHistory {
         }
         self.max_receipt_height = self.max_receipt_height.max(other.max_receipt_height);
         self.balances.extend_from_slice(&other.balances);
+        self.feeds.extend_from_slice(&other.feeds);
+        self.absences.extend_from_slice(&other.absences);
         self.violations.merge_from(&other.violations);
     }
 
@@ -127,6 +131,15 @@ impl ClientRecorder {
 
     pub fn add_violation(&mut self, promise: &str, message: String) {
         self.history.violations.add_violation(promise, message);
+    }
+
+    /// Records all that one reader of a feed from its start has received.
+    pub fn record_feed(&mut self, feed: FeedHistory) {
+        self.history.feeds.push(feed);
+    }
+
+    pub fn record_absence(&mut self, read: AbsenceRead) {
+        self.history.absences.push(read);
     }
 
     pub fn build_history(&self) -> ClientHistory {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use vatrena_types::Outcome;
 
 use super::serials::{Approximation, SerialBitmap, SerialRanges};
 
@@ -79,6 +80,16 @@ pub enum Verdict {
     InsufficientFunds,
     /// Any other outcome. No generated payment has one in a correct run.
     Other,
+}
+
+impl Verdict {
+    pub fn from_outcome(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Settled => Self::Settled,
+            Outcome::InsufficientFunds => Self::InsufficientFunds,
+            _ => Self::Other,
+        }
+    }
 }
 
 /// The count and the order-independent checksum of the outcomes in one bucket.
@@ -168,7 +179,7 @@ impl PaymentRecorder {
 }
 
 /// One SplitMix64 step. It is a bijection in `field`, so any single changed field changes the result.
-fn mix_field(state: u64, field: u64) -> u64 {
+pub(super) fn mix_field(state: u64, field: u64) -> u64 {
     let mut value = (state ^ field).wrapping_add(0x9e37_79b9_7f4a_7c15);
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::feeds::ExpectedFeeds;
 use super::payments::{BUCKET_SIZE, PaymentRecorder, StreamHistory};
 use super::serials::Approximation;
 use super::{PaymentClass, PaymentRecord, PaymentTag, StoredState, Verdict, Violations};
@@ -43,6 +44,7 @@ pub struct Replay {
     pub(super) has_uncompared_copy: bool,
     pub(super) streams: Vec<StreamHistory>,
     pub(super) accounts: BTreeMap<u32, AccountState>,
+    pub(super) feeds: ExpectedFeeds,
     /// The snapshots that were compared with the replay, and their differences from it.
     #[serde(default)]
     pub snapshot_count: usize,
@@ -53,6 +55,7 @@ pub struct Replay {
 pub struct Replayer {
     accounts: Vec<AccountState>,
     payments: PaymentRecorder,
+    feeds: ExpectedFeeds,
     /// By stream, bucket and serial: the checksum of the first occurrence of each recent tag.
     checksums: BTreeMap<(u16, PaymentClass), BTreeMap<u32, Vec<u64>>>,
     has_uncompared_copy: bool,
@@ -66,7 +69,7 @@ pub struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(account_count: u32) -> Self {
+    pub fn new(account_count: u32, member_count: usize) -> Self {
         let initial_state = AccountState {
             balance: INITIAL_BALANCE,
             changed_height: 0,
@@ -74,6 +77,7 @@ impl Replayer {
         Self {
             accounts: vec![initial_state; account_count as usize],
             payments: PaymentRecorder::default(),
+            feeds: ExpectedFeeds::new(member_count),
             checksums: BTreeMap::new(),
             has_uncompared_copy: false,
             height: 0,
@@ -162,6 +166,7 @@ impl Replayer {
             Verdict::Settled
         };
         self.payments.record_outcome(payment, self.height, verdict);
+        self.feeds.record_outcome(payment, self.height, verdict);
     }
 
     pub fn build_replay(&self, validator: usize) -> Replay {
@@ -173,6 +178,7 @@ impl Replayer {
             snapshot_count: self.snapshot_count,
             snapshot_violations: self.snapshot_violations.clone(),
             has_uncompared_copy: self.has_uncompared_copy,
+            feeds: self.feeds.clone(),
             streams: self.payments.build_history(Approximation::Superset),
             accounts: list_tracked_accounts(self.accounts.len() as u32)
                 .map(|index| (index, self.accounts[index as usize]))
@@ -202,7 +208,7 @@ mod tests {
                 fingerprint: 0,
             })
         };
-        let (mut replayer, payment_count) = (Replayer::new(2), MAX_BUCKET_COUNT as u32 + 1);
+        let (mut replayer, payment_count) = (Replayer::new(2, 1), MAX_BUCKET_COUNT as u32 + 1);
         replayer.apply_block((0..payment_count).map(|index| create_payment(index, 1)));
         replayer.apply_block([create_payment(1, 1), create_payment(1, 2)]);
         assert_eq!((replayer.repeated_count, replayer.foreign_count), (1, 1));

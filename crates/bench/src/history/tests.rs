@@ -69,7 +69,7 @@ impl Scenario {
             height: BLOCK_COUNT,
             balance: self.payer_balance as i64,
         });
-        let mut replayer = Replayer::new(ACCOUNT_COUNT);
+        let mut replayer = Replayer::new(ACCOUNT_COUNT, 3);
         (self.blocks.into_iter()).for_each(|block| replayer.apply_block(block));
         // Both sides pass through JSON, as they do between hosts.
         let json = serde_json::to_string(&(self.clients.build_history(), replayer.build_replay(0)));
@@ -271,7 +271,7 @@ fn false_chunk_in_a_transferred_snapshot_is_reported() {
             encoder.append_chunk(StateChunk { path, accounts });
         }
         let state = StoredState::parse_snapshot(2, &encoder.finish_contents()).unwrap();
-        let mut replayer = Replayer::new(ACCOUNT_COUNT);
+        let mut replayer = Replayer::new(ACCOUNT_COUNT, 3);
         replayer.add_states(vec![state]);
         (Scenario::new().blocks.into_iter()).for_each(|block| replayer.apply_block(block));
         let replay = replayer.build_replay(0);
@@ -282,4 +282,59 @@ fn false_chunk_in_a_transferred_snapshot_is_reported() {
     let violations = check_snapshot(Some(7));
     let expected = "P5: the snapshot of validator 2 at height 1 has (account, balance) Some((7, 100000000001))";
     assert!(violations[0].starts_with(expected), "{violations:?}");
+}
+
+/// Adds a reader of the feed of `owner` that received the payments with `serials`.
+fn create_feed_scenario(owner: FeedOwner, serials: &[u32]) -> Scenario {
+    let (mut scenario, mut feed) = (Scenario::new(), FeedHistory::new(owner));
+    scenario.blocks.resize(40, Vec::new());
+    for &serial in serials {
+        feed.record_entry(
+            &build_payment(serial),
+            u64::from(serial) + 1,
+            Verdict::Settled,
+        );
+    }
+    feed.next_height = 40;
+    scenario.clients.record_feed(feed);
+    scenario
+}
+
+#[test]
+fn omitted_repeated_or_reordered_feed_entry_is_reported() {
+    for owner in [
+        FeedOwner::Member(0),
+        FeedOwner::Member(1),
+        FeedOwner::Account(1),
+    ] {
+        let (violations, coverage) = create_feed_scenario(owner, &[0, 1, 2, 3]).run_checker();
+        assert_eq!((violations, coverage.feed_entry_count), (vec![], 4));
+        for serials in [
+            &[0, 1, 3][..],
+            &[0, 1, 2],
+            &[],
+            &[0, 1, 2, 3, 0],
+            &[0, 2, 1, 3],
+        ] {
+            create_feed_scenario(owner, serials)
+                .assert_violation(&format!("P3: the feed of {owner:?} differs from a replay"));
+        }
+    }
+    create_feed_scenario(FeedOwner::Member(2), &[0]).assert_violation("P3: the feed of Member(2)");
+}
+
+#[test]
+fn absence_of_a_settled_payment_is_reported() {
+    let create_scenario = |height| {
+        let mut scenario = Scenario::new();
+        scenario.clients.record_absence(AbsenceRead {
+            process: 0,
+            serial: 0,
+            height,
+        });
+        scenario
+    };
+    let (violations, coverage) = create_scenario(0).run_checker();
+    assert_eq!((violations, coverage.absence_count), (vec![], 1));
+    create_scenario(1).assert_violation("P3: payment 0 of load process 0 was reported as absent");
 }

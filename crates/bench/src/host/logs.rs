@@ -221,7 +221,8 @@ impl LogScanner {
             last_header: BlockHeader::create_genesis(committee),
             block_hashes: Vec::new(),
             block_sizes: Vec::new(),
-            replayer: is_replayed.then(|| Replayer::new(host.plan.workload.accounts)),
+            replayer: is_replayed
+                .then(|| Replayer::new(host.plan.workload.accounts, host.plan.workload.validators)),
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod clients;
 mod dispatch;
+mod feeds;
 mod payments;
 mod reads;
 mod signing;
@@ -139,12 +140,14 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     // Verifying whole blocks must not delay the payments' receipts.
     let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
+    let feed_readers = reader_runtime.spawn(feeds::run_feed_readers(context.clone()));
     std::thread::scope(|scope| {
         scope.spawn(|| reads::run_lookups(&context, &runtime));
         payments::submit_payments(&context, &runtime, payments);
     });
     let usage = runtime.block_on(async {
         log_readers.await?;
+        feed_readers.await?;
         reads::read_final_balances(&context).await;
         usage.await
     })?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, timeout_at};
 use vatrena_client::{Submission, SubmitError};
-use vatrena_types::{Outcome, ValidatorIndex};
+use vatrena_types::ValidatorIndex;
 
 use super::clients::KnownOutcome;
 use super::dispatch::dispatch_tasks;
@@ -30,6 +30,7 @@ pub fn submit_payments(
     let tasks = payments.into_iter().flatten().map(|payment| {
         let (context, submit_time) = (context.clone(), payment.planned.submit_time);
         (submit_time, async move {
+            super::feeds::start_absence_lookups(&context, &payment);
             run_payment(&context, payment, deadline).await
         })
     });
@@ -191,11 +192,7 @@ async fn wait_for_receipts(
     let settled = submission.wait_for_settlement().await?;
     let latency = get_latency(context, planned);
     let (header, outcome) = (&settled.receipt.proof.header, settled.get_outcome());
-    let verdict = match outcome {
-        Outcome::Settled => Verdict::Settled,
-        Outcome::InsufficientFunds => Verdict::InsufficientFunds,
-        _ => Verdict::Other,
-    };
+    let verdict = Verdict::from_outcome(outcome);
     tracked.raise_seen_height(u64::from(header.height));
     *tracked.last_outcome.lock() = Some(KnownOutcome {
         claim,
@@ -212,6 +209,9 @@ async fn wait_for_receipts(
     records
         .statistics
         .record_settlement(planned.submit_time, latency);
+    let block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
+    let block_age = context.clock.get_elapsed(block_time_s);
+    (records.statistics.settlement_lag).record_read(planned.submit_time, Some(block_age));
     if verdict != Verdict::Settled {
         records.statistics.counters.add_count("rejected", 1);
     }

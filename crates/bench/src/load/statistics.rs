@@ -82,6 +82,12 @@ pub struct LoadStatistics {
     pub balance_lookup: ReadLatencies,
     /// From a block's timestamp to its verification by a log reader.
     pub log_read_lag: ReadLatencies,
+    /// From a block's timestamp to the verification of a settlement receipt in it, and of a feed's entry.
+    pub settlement_lag: ReadLatencies,
+    pub feed_lag: ReadLatencies,
+    /// How far each feed reader is behind when the phases end.
+    pub feed_backlog: LatencyHistogram,
+    pub absence_lookup: ReadLatencies,
     /// Commits that count toward the throughput.
     pub timely_commit_count: u64,
     pub counters: Counters,
@@ -171,6 +177,10 @@ impl LoadStatistics {
         self.payment_lookup.merge_from(&other.payment_lookup);
         self.balance_lookup.merge_from(&other.balance_lookup);
         self.log_read_lag.merge_from(&other.log_read_lag);
+        self.settlement_lag.merge_from(&other.settlement_lag);
+        self.feed_lag.merge_from(&other.feed_lag);
+        self.feed_backlog.merge_from(&other.feed_backlog);
+        self.absence_lookup.merge_from(&other.absence_lookup);
         self.timely_commit_count += other.timely_commit_count;
         self.counters.merge_from(&other.counters);
     }

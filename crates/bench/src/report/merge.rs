@@ -38,7 +38,10 @@ pub fn merge_results(hosts: &[HostResult]) -> Result<Report> {
         .filter(|validator| !schedule.is_byzantine(validator.index))
         .collect();
 
-    let empty_replay = (Replayer::new(0).build_replay(0), LogSizes::default());
+    let empty_replay = (
+        Replayer::new(0, workload.validators).build_replay(0),
+        LogSizes::default(),
+    );
     let replays = hosts.iter().filter_map(|host| host.logs.replay.as_ref());
     let (replay, sizes) = replays
         .max_by_key(|(replay, _)| replay.height)
@@ -374,6 +377,15 @@ fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
         steady_balance_lookup_ms: statistics.balance_lookup.steady.get_percentiles(),
         log_read_lag_ms: statistics.log_read_lag.total.get_percentiles(),
         steady_log_read_lag_ms: statistics.log_read_lag.steady.get_percentiles(),
+        feeds: (statistics.feed_backlog.get_finite_count() > 0).then(|| super::FeedReport {
+            lag_ms: statistics.feed_lag.total.get_percentiles(),
+            steady_lag_ms: statistics.feed_lag.steady.get_percentiles(),
+            settlement_lag_ms: statistics.settlement_lag.total.get_percentiles(),
+            steady_settlement_lag_ms: statistics.settlement_lag.steady.get_percentiles(),
+            backlog_ms: statistics.feed_backlog.get_percentiles(),
+            absence_lookup_ms: statistics.absence_lookup.total.get_percentiles(),
+            steady_absence_lookup_ms: statistics.absence_lookup.steady.get_percentiles(),
+        }),
         counters: statistics.counters.clone(),
     }
 }

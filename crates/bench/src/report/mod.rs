@@ -138,7 +138,23 @@ pub struct LoadReport {
     pub steady_balance_lookup_ms: Percentiles,
     pub log_read_lag_ms: Percentiles,
     pub steady_log_read_lag_ms: Percentiles,
+    #[serde(default)]
+    pub feeds: Option<FeedReport>,
     pub counters: Counters,
+}
+
+/// The figures of a workload with feed readers. A lag runs from the block's timestamp.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct FeedReport {
+    pub lag_ms: Percentiles,
+    pub steady_lag_ms: Percentiles,
+    /// That of the payers' settlement receipts, which no feed can beat.
+    pub settlement_lag_ms: Percentiles,
+    pub steady_settlement_lag_ms: Percentiles,
+    /// How far the readers are behind when the phases end.
+    pub backlog_ms: Percentiles,
+    pub absence_lookup_ms: Percentiles,
+    pub steady_absence_lookup_ms: Percentiles,
 }
 
 /// Hosts with identical hardware.

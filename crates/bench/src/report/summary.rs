@@ -253,6 +253,33 @@ impl Display for Report {
                 format_latencies(load.log_read_lag_ms, load.steady_log_read_lag_ms),
             )?;
         }
+        if let Some(feeds) = &load.feeds {
+            write_row(
+                "feed readers",
+                format!(
+                    "{}, together {:.0} entries/s in {:.0} pages/s; at most {:.0} ms behind at the end",
+                    workload.traffic.feed_readers,
+                    compute_rate("feed_entries"),
+                    compute_rate("feed_pages"),
+                    feeds.backlog_ms.max.unwrap_or(f64::INFINITY),
+                ),
+            )?;
+            for (name, total, steady) in [
+                ("feed lag", feeds.lag_ms, feeds.steady_lag_ms),
+                (
+                    "receipt lag",
+                    feeds.settlement_lag_ms,
+                    feeds.steady_settlement_lag_ms,
+                ),
+                (
+                    "absence",
+                    feeds.absence_lookup_ms,
+                    feeds.steady_absence_lookup_ms,
+                ),
+            ] {
+                write_row(name, format_latencies(total, steady))?;
+            }
+        }
         if let Some(text) = self.format_catch_up() {
             write_row("catch-up", text)?;
         }
@@ -274,10 +301,12 @@ impl Display for Report {
         write_row(
             "checked",
             format!(
-                "{} logs, {} outcomes, {} balances: {} violations",
+                "{} logs, {} outcomes, {} balances, {} feed entries, {} absences: {} violations",
                 self.checked.log_count,
                 self.checked.outcome_count,
                 self.checked.balance_count,
+                self.checked.feed_entry_count,
+                self.checked.absence_count,
                 self.violations.len()
             ),
         )?;

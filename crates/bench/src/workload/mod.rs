@@ -85,6 +85,8 @@ pub struct Traffic {
     #[serde(default)]
     pub log_readers: usize,
     #[serde(default)]
+    pub feed_readers: usize,
+    #[serde(default)]
     pub lookups_per_second: f64,
 }
 

@@ -65,6 +65,7 @@ fn validate_traffic(traffic: &Traffic) -> Result<()> {
         traffic.invalid_percent,
         0.0..=max_invalid_percent,
     )?;
+    check_range("feed_readers", traffic.feed_readers, 0..=10_000)?;
     check_range("log_readers", traffic.log_readers, 0..=10_000)?;
     check_range(
         "lookups_per_second",

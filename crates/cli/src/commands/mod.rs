@@ -10,6 +10,7 @@ pub mod demo;
 pub mod devnet;
 mod directory;
 pub mod evidence;
+pub mod feed;
 pub mod follower;
 pub mod genesis;
 pub mod key;

@@ -1,6 +1,6 @@
-//! `vatrena statement`: the movements of an account as CSV.
+//! `vatrena statement`: the movements of an account as CSV or camt.053.
 //!
-//! The entries come from the verified log with its certified outcomes, so none can be missing. The
+//! The entries come from the account's feed, which is verified to be complete, so none can be missing. The
 //! running balance is computed backward from the account's proven balance.
 
 use std::fs::File;
@@ -9,20 +9,31 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use vatrena_client::{Client, LogContent};
+use vatrena_payment_file::camt053::{self, BookedEntry, StatementHeader};
 use vatrena_types::{
-    AccountId, Currency, Height, Operation, Outcome, PaymentDetails, Transaction, format_amount,
+    AccountId, Currency, FeedCursor, FeedSubject, Height, Operation, Outcome, PaymentDetails,
+    Transaction, format_amount,
 };
 
 use crate::describe::list_details;
 use crate::output::{
-    Exit, convert_stdout_error, create_progress_bar, escape_spreadsheet_cell, format_optional_cell,
-    format_timestamp, print_diagnostic, write_csv,
+    Exit, UsageError, convert_stdout_error, create_progress_bar, escape_spreadsheet_cell,
+    format_optional_cell, format_timestamp, print_diagnostic, write_csv,
 };
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::check_writable;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Csv,
+    /// ISO 20022 camt.053.001.08
+    #[value(alias = "camt.053")]
+    Camt053,
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,6 +48,9 @@ pub struct Arguments {
     /// Also list the account's own rejected payments, with an amount of 0
     #[arg(long)]
     include_rejected: bool,
+    /// [default: camt053 if the name of the file ends in .xml, otherwise csv]
+    #[arg(long, value_enum, ignore_case = true)]
+    format: Option<Format>,
     /// The file to write [default: standard output]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -44,10 +58,29 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+impl Arguments {
+    fn select_format(&self) -> Result<Format, UsageError> {
+        let extension = self.out.as_deref().and_then(|path| path.extension());
+        let is_xml = extension.is_some_and(|extension| extension.eq_ignore_ascii_case("xml"));
+        let format = (self.format).unwrap_or(if is_xml { Format::Camt053 } else { Format::Csv });
+        if format == Format::Camt053 && self.include_rejected {
+            let reason =
+                "--include-rejected needs --format csv: camt.053 lists only booked entries";
+            return Err(UsageError(reason.to_owned()));
+        }
+        match self.since.zip(self.until) {
+            Some((since, until)) if since > until => Err(UsageError(format!(
+                "--since is {since}, expected at most --until, {until}"
+            ))),
+            _ => Ok(format),
+        }
+    }
+}
+
 /// One debit or credit, or a rejected payment.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Entry {
-    height: Height,
+    position: FeedCursor,
     timestamp_ms: u64,
     kind: String,
     counterparty: AccountId,
@@ -109,6 +142,7 @@ impl Spool {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
+    let format = arguments.select_format()?;
     let session = Session::open_config(&arguments.connection)?;
     arguments.out.as_deref().map(check_writable).transpose()?;
     let proof = session.read_account(arguments.account).await?;
@@ -128,12 +162,32 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let opening_balance = i128::from(proof.account.balance) - spool.total_sum;
     let (entry_count, closing_balance) = (spool.entry_count, opening_balance + spool.listed_sum);
 
+    let last_ms = (proof.certificate.statement.timestamp_ms).min(end_ms.saturating_sub(1));
+    let first_ms = match arguments.since {
+        Some(date) => convert_to_ms(date)?,
+        None if format == Format::Camt053 => read_timestamp(client, Height(1)).await?,
+        None => 0,
+    };
+    let header = StatementHeader {
+        account: arguments.account,
+        currency,
+        period: [
+            convert_to_time(first_ms.min(last_ms))?,
+            convert_to_time(last_ms)?,
+        ],
+        opening_balance,
+        closing_balance,
+        entry_count,
+    };
+    let write_statement = |output: &mut dyn Write| match format {
+        Format::Csv => write_entries(output, currency, opening_balance, spool),
+        Format::Camt053 => write_booked_entries(output, &header, spool),
+    };
     match &arguments.out {
         Some(path) => File::create(path)
-            .and_then(|file| write_entries(file, currency, opening_balance, spool))
+            .and_then(|mut file| write_statement(&mut file))
             .with_context(|| format!("cannot write {}", path.display()))?,
-        None => write_entries(std::io::stdout().lock(), currency, opening_balance, spool)
-            .map_err(convert_stdout_error)?,
+        None => write_statement(&mut io::stdout().lock()).map_err(convert_stdout_error)?,
     }
     print_diagnostic(format_args!(
         "{entry_count} entries; opening balance {}, closing balance {} {}; verified up to height {last_height}",
@@ -150,16 +204,22 @@ fn convert_to_ms(date: Date) -> Result<u64> {
     Ok(timestamp_ms.try_into().unwrap_or(0))
 }
 
+fn convert_to_time(timestamp_ms: u64) -> io::Result<Timestamp> {
+    let timestamp_ms = i64::try_from(timestamp_ms).map_err(io::Error::other)?;
+    Timestamp::from_millisecond(timestamp_ms).map_err(|error| io::Error::other(error.to_string()))
+}
+
+async fn read_timestamp(client: &Client, height: Height) -> Result<u64> {
+    let mut reader = client.read_log(height, LogContent::Headers);
+    Ok(reader.read_block().await?.header.timestamp_ms)
+}
+
 /// Finds the first block at or after `start_ms` by binary search; timestamps increase with height.
 async fn find_first_height(client: &Client, start_ms: u64, last_height: Height) -> Result<Height> {
     let (mut low, mut high) = (Height(1), last_height + 1);
     while low < high {
         let middle = low + (high - low) / 2;
-        let block = client
-            .read_log(middle, LogContent::Headers)
-            .read_block()
-            .await?;
-        if block.header.timestamp_ms < start_ms {
+        if read_timestamp(client, middle).await? < start_ms {
             low = middle + 1;
         } else {
             high = middle;
@@ -176,18 +236,17 @@ async fn read_entries(
     spool: &mut Spool,
 ) -> Result<()> {
     let progress_bar = create_progress_bar(last_height + 1 - first_height, "blocks");
-    let mut reader = client.read_scoped_log(first_height, LogContent::Outcomes);
-    while reader.get_next_height() <= last_height {
-        let block = reader.read_block().await?;
-        for (transaction, outcome) in block.iter_results() {
+    let subject = FeedSubject::Account(arguments.account);
+    let mut reader = client.read_feed(subject, FeedCursor::from_height(first_height));
+    while reader.get_cursor().height <= last_height {
+        for receipt in reader.read_page().await?.entries {
+            let (transaction, proof) = (&receipt.transaction, &receipt.proof);
             let Some((kind, debited, credited, amount)) = get_transfer(transaction) else {
                 continue;
             };
-            // A repetition, or a transaction that failed authorization, has no outcome of its own.
-            let is_listed_rejection = arguments.include_rejected
-                && outcome.consumes_sequence()
-                && transaction.get_body().payer == arguments.account;
-            if outcome != Outcome::Settled && !is_listed_rejection {
+            // The feed has only the account's own rejections.
+            let is_listed = proof.outcome == Outcome::Settled || arguments.include_rejected;
+            if !is_listed || proof.header.height > last_height {
                 continue;
             }
             let amount = i128::from(amount);
@@ -196,18 +255,18 @@ async fn read_entries(
             {
                 if party == arguments.account {
                     spool.push_entry(Entry {
-                        height: block.header.height,
-                        timestamp_ms: block.header.timestamp_ms,
+                        position: FeedCursor::from_proof(proof),
+                        timestamp_ms: proof.header.timestamp_ms,
                         kind: kind.to_owned(),
                         counterparty,
                         amount,
-                        outcome,
+                        outcome: proof.outcome,
                         transaction: transaction.clone(),
                     })?;
                 }
             }
         }
-        progress_bar.inc(1);
+        progress_bar.set_position(reader.get_cursor().height - first_height);
     }
     Ok(())
 }
@@ -221,6 +280,24 @@ fn get_transfer(transaction: &Transaction) -> Option<(&'static str, AccountId, A
         Operation::Redeem { account, amount } => Some(("redemption", account, body.payer, amount)),
         _ => None,
     }
+}
+
+fn write_booked_entries(
+    output: impl Write,
+    header: &StatementHeader,
+    spool: Spool,
+) -> io::Result<()> {
+    let entries = spool.into_entries()?.map(|entry| {
+        let entry = entry?;
+        Ok(BookedEntry {
+            position: entry.position,
+            time: convert_to_time(entry.timestamp_ms)?,
+            amount: entry.amount,
+            counterparty: entry.counterparty,
+            transaction: entry.transaction,
+        })
+    });
+    camt053::write_statement(output, header, entries)
 }
 
 fn write_entries(
@@ -248,7 +325,7 @@ fn write_entries(
             .map(|(name, text)| format!("{name}: {text}"));
         Ok([
             format_timestamp(entry.timestamp_ms),
-            entry.height.to_string(),
+            entry.position.height.to_string(),
             entry.kind.clone(),
             entry.counterparty.to_string(),
             format_amount(entry.get_movement(), currency.decimals),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tonic::Status;
 use vatrena_api::ApiFilter;
 use vatrena_client::proto::{
-    GetAccountRequest, GetAccountResponse, GetHeadResponse, GetSettlementRequest,
+    GetAccountRequest, GetAccountResponse, GetFeedResponse, GetHeadResponse, GetSettlementRequest,
     GetSettlementResponse, ReadLogRequest,
 };
 use vatrena_types::Transaction;
@@ -70,6 +70,14 @@ impl ApiFilter for ApiSwitch {
         {
             self.stale_reads
                 .replace_account(request, response, &coalition);
+        }
+    }
+
+    fn filter_feed(&self, result: &mut Result<GetFeedResponse, Status>) {
+        if let (Some(coalition), Ok(page)) = (self.find_coalition(Behavior::StaleRead), result)
+            && page.entries.pop().is_some()
+        {
+            coalition.count_lie("omitted_feed_entries");
         }
     }
 

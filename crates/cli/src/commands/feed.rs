@@ -1,0 +1,94 @@
+//! `vatrena feed`: the transactions of a member or of an account, verified to be complete.
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use vatrena_types::{AccountId, FeedCursor, FeedSubject, Genesis, Outcome, SettlementReceipt};
+
+use crate::describe::{convert_settlement_to_json, describe_details, describe_settlement};
+use crate::output::{Exit, print_diagnostic, print_line};
+use crate::session::{ConnectionArguments, Session};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The member bank [default: that of the credential, or of the administrative key]
+    #[arg(long, value_name = "BANK")]
+    member: Option<AccountId>,
+    /// One account, instead of all accounts of a member
+    #[arg(long, value_parser = AccountId::parse_input, conflicts_with = "member")]
+    account: Option<AccountId>,
+    /// A height, or the cursor that was printed with the last entry that is not needed again
+    #[arg(long, value_name = "CURSOR", default_value = "1")]
+    from: FeedCursor,
+    /// Keep printing entries as they settle
+    #[arg(long)]
+    follow: bool,
+    /// Also print the subject's own rejected transactions
+    #[arg(long)]
+    include_rejected: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Print one JSON object per entry
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<Exit> {
+    let session = Session::open_config(&arguments.connection)?;
+    let subject = select_subject(&session, &arguments).await?;
+    let mut reader = session.get_reader().read_feed(subject, arguments.from);
+    loop {
+        let result = if arguments.follow {
+            reader.wait_for_page().await
+        } else {
+            reader.read_page().await
+        };
+        let page = match result {
+            Err(error) if arguments.follow && !error.is_access_denied() => {
+                let cursor = reader.get_cursor();
+                print_diagnostic(format_args!("still waiting at cursor {cursor}: {error}"));
+                continue;
+            }
+            result => result?,
+        };
+        session.save_high_water_mark();
+        let lines: Vec<_> = (page.entries.iter())
+            .filter(|entry| arguments.include_rejected || entry.proof.outcome == Outcome::Settled)
+            .map(|entry| format_entry(&session.genesis, entry, arguments.json))
+            .collect();
+        if !lines.is_empty() {
+            print_line(lines.join("\n"))?;
+        }
+        if page.is_at_head() && !arguments.follow {
+            print_diagnostic(format_args!(
+                "complete up to height {}; continue with --from {}",
+                page.certificate.statement.height, page.next_cursor
+            ));
+            return Ok(Exit::Success);
+        }
+    }
+}
+
+async fn select_subject(session: &Session, arguments: &Arguments) -> Result<FeedSubject> {
+    if let Some(account) = arguments.account {
+        // A misspelled name would have an empty feed.
+        session.read_account(account).await?;
+        return Ok(FeedSubject::Account(account));
+    }
+    let grant = session.get_reader().get_group().get_grant();
+    let member = session.select_member(arguments.member.or(grant.map(|grant| grant.member)))?;
+    let index = session.genesis.find_member(&member);
+    index
+        .map(FeedSubject::Member)
+        .with_context(|| format!("{member} is not a member bank"))
+}
+
+fn format_entry(genesis: &Genesis, entry: &SettlementReceipt, is_json: bool) -> String {
+    let cursor = FeedCursor::from_proof(&entry.proof).get_successor();
+    if is_json {
+        let mut object = convert_settlement_to_json(genesis, entry);
+        object["cursor"] = json!(cursor);
+        return object.to_string();
+    }
+    let details = describe_details(&entry.transaction, "  ");
+    format!("{cursor} {}{details}", describe_settlement(genesis, entry))
+}

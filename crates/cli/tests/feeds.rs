@@ -1,0 +1,141 @@
+//! `vatrena feed`, statements as camt.053, and the library's example.
+
+#[allow(dead_code, reason = "its `main` is not called")]
+#[path = "../../client/examples/pay_and_follow.rs"]
+mod example;
+mod harness;
+
+use harness::{Devnet, Process, wait_until};
+use serde_json::Value;
+
+fn read_feed(devnet: &Devnet, options: &str) -> Vec<Value> {
+    let output = devnet.run_command(&format!("feed --json {options}"));
+    let lines = output.assert_exit(0).stdout;
+    (lines
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap()))
+    .collect()
+}
+
+fn list_amounts(entries: &[Value]) -> Vec<&str> {
+    (entries
+        .iter()
+        .map(|entry| entry["amount"].as_str().unwrap()))
+    .collect()
+}
+
+#[test]
+fn feed_lists_resumes_and_follows_within_the_credential() {
+    let devnet = Devnet::start(3);
+    for (amount, exit_code) in [
+        ("1 --reference R1 --debtor-name Alice", 0),
+        ("9999999", 3),
+        ("2", 0),
+    ] {
+        let payment = format!("pay --from alice --to bob --amount {amount}");
+        devnet.run_command(&payment).assert_exit(exit_code);
+    }
+    let entries = read_feed(&devnet, "--member member-1");
+    assert_eq!(list_amounts(&entries), ["1.00", "2.00"]);
+    assert_eq!(entries[0]["debtor_name"], "Alice");
+    let [first_cursor, last_cursor] =
+        [0, 1].map(|index| entries[index]["cursor"].as_str().unwrap());
+    for (options, expected) in [
+        (
+            format!("--account bob --from {first_cursor}"),
+            &["2.00"][..],
+        ),
+        (format!("--account bob --from {last_cursor}"), &[]),
+        ("--account bob --include-rejected".into(), &["1.00", "2.00"]),
+        (
+            "--account alice --include-rejected".into(),
+            &["1.00", "9999999.00", "2.00"],
+        ),
+        ("--member member-2".into(), &[]),
+    ] {
+        assert_eq!(
+            list_amounts(&read_feed(&devnet, &options)),
+            expected,
+            "{options}"
+        );
+    }
+
+    let arguments = format!("feed --account bob --follow --from {last_cursor}");
+    let follower = Process::spawn_command(devnet.get_directory(), &arguments);
+    devnet
+        .run_command("pay --from bob --to alice --amount 3")
+        .assert_exit(0);
+    wait_until("the entry is printed", || {
+        follower
+            .read_output()
+            .contains("settled: bob pays 3.00 EUR")
+    });
+    assert!(!follower.read_output().contains("alice pays"));
+
+    devnet
+        .run_command("credential issue reader --scope read-own")
+        .assert_exit(0);
+    devnet.write_file("reader.toml", "credential = \"reader.pem\"");
+    assert_eq!(read_feed(&devnet, "--config reader.toml").len(), 3);
+    for (options, exit_code, expected) in [
+        ("--account nobody", 1, "does not exist"),
+        ("--member nobody", 1, "not a member bank"),
+        ("--from 1.2", 2, "invalid cursor"),
+    ] {
+        (devnet.run_command(&format!("feed {options}")))
+            .assert_exit(exit_code)
+            .assert_contains(expected);
+    }
+}
+
+#[test]
+fn statement_is_written_as_camt053() {
+    let devnet = Devnet::start(1);
+    for payment in [
+        "--from alice --to bob --amount 12.50 --reference R1",
+        "--from bob --to alice --amount 2",
+    ] {
+        devnet.run_command(&format!("pay {payment}")).assert_exit(0);
+    }
+    devnet
+        .run_command("statement bob --out bob.xml")
+        .assert_exit(0);
+    let document: String = devnet.read_file("bob.xml").split_whitespace().collect();
+    for expected in [
+        "OPBD</Cd></CdOrPrtry></Tp><AmtCcy=\"EUR\">1000000.00</Amt><CdtDbtInd>CRDT",
+        "CLBD</Cd></CdOrPrtry></Tp><AmtCcy=\"EUR\">1000010.50</Amt><CdtDbtInd>CRDT",
+        "<NbOfNtries>2<",
+        "<TxId>R1</TxId></Refs><AmtCcy=\"EUR\">12.50</Amt><CdtDbtInd>CRDT",
+        "<Ntry><AmtCcy=\"EUR\">2.00</Amt><CdtDbtInd>DBIT",
+    ] {
+        assert!(document.contains(expected), "{expected} in {document}");
+    }
+    for (options, exit_code, expected) in [
+        ("--format camt053 --until 2020-01-01", 0, "<NbOfNtries>0<"),
+        (
+            "--format camt053 --include-rejected",
+            2,
+            "only booked entries",
+        ),
+        (
+            "--since 2021-01-01 --until 2020-01-01",
+            2,
+            "expected at most --until",
+        ),
+    ] {
+        (devnet.run_command(&format!("statement bob {options}")))
+            .assert_exit(exit_code)
+            .assert_contains(expected);
+    }
+}
+
+#[tokio::test]
+async fn example_pays_once_and_finds_the_payment_in_the_feed() {
+    let devnet = Devnet::start(1);
+    let run_example = || example::pay_and_follow(devnet.get_directory(), "INVOICE-1");
+    let cursor = run_example().await.unwrap();
+    assert_eq!(run_example().await.unwrap(), cursor);
+    let entries = read_feed(&devnet, "--account bob");
+    assert_eq!(list_amounts(&entries), ["12.50"]);
+    assert_eq!(entries[0]["cursor"], cursor.to_string());
+}
