@@ -62,7 +62,10 @@ async fn a_node_that_replays_refuses_until_its_answers_are_current() {
         assert_eq!(cluster.get_balance("bob").await, sequence as i64);
         cluster.start_next_node(keeps_data);
         let endpoint = cluster.create_endpoint(VALIDATOR_COUNT as u16 - 1, Some(&credential));
-        let mut rpc_client = endpoint.connect().await.unwrap();
+        let mut rpc_client = wait_for_value("the node opens its API", async || {
+            endpoint.connect().await.ok()
+        })
+        .await;
         let assert_retryable =
             |status: &Status| assert_eq!(status.code(), Code::Unavailable, "{status}");
         let (balance, result) = wait_for_value("the node answers", async || {
