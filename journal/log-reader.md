@@ -25,11 +25,32 @@ was itself overloaded: 10,740 against 5,116 and 6,726 against 3,058 at p50.
 since it takes batches from the streams in block order. A larger HTTP/2 window alone would not help, because the send buffer is a
 system limit that a node cannot raise. Ranges of heights per connection would need an end height, and would not help a reader at the head.
 
-**Open.**
-- A change of validator still costs a slow start. Reading from both until the new one has caught up would remove it, at twice the traffic.
-- The first runs on 64 hosts with stripes showed no gain: readers got about 28 MB/s each, with 0.1 core. They shared six load hosts
-  whose tunnels were saturated by the payments' packets, where even a lookup took 36 to 120 ms on average. The host role `readers`
-  separates them, but has not run on hosts. Sharing 24 load hosts, the readers were 3.3 to 4 s behind at p50 in runs of 15 s, so they
-  do not keep up there yet.
-- All stripes come from one validator, whose uplink then carries the whole log once more. Stripes from different validators would
-  spread that and could be replaced one at a time, but a member would then read mostly from other members' nodes.
+## Stripes from many nodes
+
+**Problem.** With eight stripes, a reader on a host of its own was still 12 s behind after 25 s. Those hosts carry about 150 MB/s each way, and a
+validator sends 85 MB/s to its peers and clients. The remaining 65 MB/s are less than the log, however many connections share them.
+
+**Reproduction.** Eight validators in a network namespace, one of them 1 to 3 s away, and a log of 24 MB/s for 10 s. `tc` capped what each validator's API
+port sends at 20 MB/s. Lag in ms, p50 / p99, in alternating runs on an overloaded machine:
+
+| | First | Second | Third |
+|---|---|---|---|
+| Eight stripes from one validator | 3,191 / 5,362 | 2,816 / 5,591 | 3,473 / 5,280 |
+| Sixteen stripes over all validators | 809 / 1,959 | 37 / 218 | 23 / 145 |
+
+In the first run of the new reader the machine starved the validators too: a commit took 2.6 s at p50. A reader takes 0.11 cores for 15 MB/s of the
+usual payments, so about 0.6 for the whole rate.
+
+**Decision.** Each stripe is a stream with its own headers, task and node. Twelve readers then cost a validator 15 MB/s on average.
+
+- A block is as late as its last stripe, so a stripe that is a quarter of the stall timeout behind the median gets a second source. The first one stays
+  until the second has delivered. Replacing it at once would never finish a large batch on a slow link.
+- A validator that is steadily 1 s behind delivers at the pace of the blocks, so no timeout of its own stream finds it. Only the other stripes' arrival
+  times do, which is why each task reads ahead.
+- A lane's batches cross stripes. They are checked from the tip backwards, so a mismatch names the node that lied.
+- The headers on every stripe add about 2% of traffic. They save a special case for the stream that has them.
+
+**Wrong guess.** That a replacement should go to the node with the fewest stripes. That is the one that was just left: with 9 of 20 nodes stalled, the reader
+never finished. It now avoids the nodes that it has most recently left, up to half of all.
+
+**Open.** This has not run on hosts. Small blocks come from one node, which is left only when it stalls or keeps falling behind.

@@ -29,3 +29,19 @@ endorsement, and makes it the channel's only root.
 machine's load average rose to 80. In a profile of 5.2 s, receiving from grpcio's synchronous stream
 took 2.7 s and OpenSSL 0.9 s; the annotation-driven Borsh decoder, the expected bottleneck, was not
 among the five largest entries. It was therefore left simple.
+
+## Batched messages
+
+The profile was right: of about 420 µs per payment, grpcio took over half for the two messages that it received, and OpenSSL a seventh to verify the client's
+own signature. `SubmitBatches` carries many requests and responses per message. The client also no longer verifies a transaction that it has submitted
+itself, as in Rust, and no longer encodes one again to hash it; the decoder unpacks runs of fixed-size fields at once. These were not measured apart.
+
+CPU time per transaction in µs, three alternating runs on four validators, at a load average of 150 on 32 cores:
+
+| | Sign | Submit and verify | Read from the log |
+|---|---|---|---|
+| Before | 48, 36, 50 | 445, 395, 412 | 76, 72, 61 |
+| After | 46, 43, 57 | 62, 93, 63 | 29, 23, 29 |
+
+`submit_transactions` settled 822, 963 and 1,261 a second before, and 3,119, 1,872 and 8,875 after; the slow runs waited for the machine. It still sends a
+group of 5,000 and waits for all of it, so a long settlement latency lowers that rate.
