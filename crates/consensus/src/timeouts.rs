@@ -51,6 +51,8 @@ pub(crate) struct HopAllowances {
     /// g, for ordering a batch. The commit exchange raises it only to Δ/3: with less, a validator near the
     /// Byzantine ones blames a distant honest leader, and with more, a Byzantine leader can sustain 10Δ.
     pub ordering: Duration,
+    /// h in a view's first deadline. It is Δ until a commit or a timeout has shown what the network needs.
+    pub first: Duration,
 }
 
 impl HopAllowances {
@@ -59,6 +61,7 @@ impl HopAllowances {
             general: delta,
             leader: delta,
             ordering: delta,
+            first: delta,
         }
     }
 }
@@ -69,7 +72,7 @@ pub(crate) struct HopEstimator {
     round_trip: Peak,
     /// From the last own commit vote to its certificate. Byzantine validators can answer probes at once
     /// and withhold their votes; this is what the slowest validator that is needed then takes.
-    pub last_commit_exchange: Duration,
+    pub last_commit_exchange: Option<Duration>,
     commit_exchange: Peak,
     /// When all replacements that followed an own timeout will have been forgotten.
     forgotten_at: Duration,
@@ -77,23 +80,23 @@ pub(crate) struct HopEstimator {
 
 impl HopEstimator {
     pub fn record_replacement(&mut self, now: Duration) {
+        self.last_commit_exchange.get_or_insert_default();
         let max_count =
             FIRST_DOUBLING_REPLACEMENTS + REPLACEMENTS_PER_DOUBLING * (MAX_DOUBLINGS - 1);
         self.forgotten_at = (self.forgotten_at.max(now) + BACK_OFF_DECAY_INTERVAL)
             .min(now + BACK_OFF_DECAY_INTERVAL * max_count);
     }
 
-    /// `quorum_round_trip` is `None` until the links to a quorum have been timely once.
     pub fn estimate_hops(
         &mut self,
-        quorum_round_trip: Option<Duration>,
+        quorum_round_trip: Duration,
         delta: Duration,
         has_view_committed: bool,
         now: Duration,
     ) -> HopAllowances {
-        let round_trip =
-            quorum_round_trip.map_or(delta, |latest| self.round_trip.update_peak(latest, now));
-        let exchange = (self.commit_exchange).update_peak(self.last_commit_exchange, now);
+        let round_trip = self.round_trip.update_peak(quorum_round_trip, now);
+        let exchange =
+            (self.commit_exchange).update_peak(self.last_commit_exchange.unwrap_or_default(), now);
         let [base, ordering_base] = [delta, delta / 3].map(|exchange_limit| {
             round_trip
                 .max((exchange * 3 / 4).min(exchange_limit))
@@ -106,8 +109,10 @@ impl HopEstimator {
             false => Duration::MAX,
         };
         let factor = self.get_factor(now);
+        let general = (base * factor).min(limit);
         HopAllowances {
-            general: (base * factor).min(limit),
+            general,
+            first: self.last_commit_exchange.map_or(delta, |_| general),
             leader: (base * factor.div_ceil(2)).min(limit),
             ordering: (ordering_base * factor).min(limit),
         }
@@ -129,6 +134,7 @@ pub(crate) struct Timeouts {
     leader_hop: Duration,
     /// The allowance for ordering a batch.
     ordering_hop: Duration,
+    first_hop: Duration,
     delta: Duration,
     block_interval: Duration,
     wide_wait: Duration,
@@ -141,6 +147,7 @@ impl Timeouts {
             hop: hops.general,
             leader_hop: hops.leader,
             ordering_hop: hops.ordering,
+            first_hop: hops.first,
             delta: settings.delta,
             block_interval: settings.block_interval,
             wide_wait: settings.get_vote_wait(VoteSetting::Wide),
@@ -187,7 +194,16 @@ impl Timeouts {
 
     /// Returns C, from a leader signature to its commit: a proposal, a vote and a commit vote.
     pub fn get_commit_timeout(&self) -> Duration {
-        self.wide_wait + 3 * self.hop + 4 * self.sync_latency
+        self.compute_commit_timeout(self.hop)
+    }
+
+    fn compute_commit_timeout(&self, hop: Duration) -> Duration {
+        self.wide_wait + 3 * hop + 4 * self.sync_latency
+    }
+
+    /// Returns P + C, from a view's activation to its first commit.
+    pub fn get_first_timeout(&self) -> Duration {
+        self.compute_proposal_timeout(self.first_hop) + self.compute_commit_timeout(self.first_hop)
     }
 
     /// Returns L. It is what a view change costs, so replacing a leader sooner would gain nothing.
@@ -225,9 +241,8 @@ mod tests {
         for (exchange_ms, has_committed, expected_ms) in
             [(8, false, 1_280), (8, true, 20), (300, true, 600)]
         {
-            estimator.last_commit_exchange = Duration::from_millis(exchange_ms);
-            let hops =
-                estimator.estimate_hops(Some(round_trip), delta, has_committed, Duration::ZERO);
+            estimator.last_commit_exchange = Some(Duration::from_millis(exchange_ms));
+            let hops = estimator.estimate_hops(round_trip, delta, has_committed, Duration::ZERO);
             assert_eq!(hops.general.as_millis(), expected_ms);
         }
     }

@@ -111,8 +111,7 @@ impl Consensus {
         if !self.peers.has_timely_quorum() {
             return None;
         }
-        let first_timeout =
-            self.timeouts.get_proposal_timeout() + self.timeouts.get_commit_timeout();
+        let first_timeout = self.timeouts.get_first_timeout();
         match self.view.activated_at {
             Some(activated_at) => self.find_exhausted_duty(activated_at, first_timeout),
             None if has_leader => (self.has_timed_out(

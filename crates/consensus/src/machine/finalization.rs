@@ -123,7 +123,7 @@ impl Consensus {
                 .get_vote_time(block.round)
                 .unwrap_or(now);
             self.hop_estimator.last_commit_exchange =
-                (now - voted_at).saturating_sub(self.clock.get_stalled_time(voted_at));
+                Some((now - voted_at).saturating_sub(self.clock.get_stalled_time(voted_at)));
         }
         Ok(())
     }

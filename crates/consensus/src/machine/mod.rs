@@ -208,11 +208,8 @@ impl Consensus {
         if self.peers.has_timely_quorum() {
             self.timely_at = Some(self.clock.now);
         }
-        // The default before the first measurement would stay in force longest at the last validator to
-        // start. As the first leader, that one would outwait its followers.
-        let round_trip = self.timely_at.map(|_| self.peers.get_quorum_round_trip());
         let hops = self.hop_estimator.estimate_hops(
-            round_trip,
+            self.peers.get_quorum_round_trip(),
             self.settings.delta,
             self.finality.get_committed_block().view == self.view.number,
             self.clock.now,

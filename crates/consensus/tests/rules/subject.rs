@@ -88,6 +88,7 @@ impl Subject {
     pub fn start_in_view_one() -> Self {
         let mut subject = Self::new();
         subject.connect_peers();
+        // The hop allowance forgets the time before the first measured round trips.
         subject.advance_time(2_000);
         subject.finish_startup(0);
         subject.activate_view(1);
