@@ -6,17 +6,20 @@ use vatrena_simulator::simulation::{
     CpuModel, DelaySearch, Mark, Objective, Scenario, WorstDelay, run_scenario,
 };
 
-/// The second half of it follows the succession of f Byzantine leaders that fail, up to f = 7.
-const SUSTAINED_RUN_TIME: Duration = Duration::from_secs(16);
+/// Returns a run time whose second half follows the start-up and f Byzantine leaders that fail.
+fn get_sustained_run_time(validator_count: usize) -> Duration {
+    let fault_limit = (validator_count as u32 - 1) / 2;
+    2 * (Duration::from_millis(2_500) + Duration::from_millis(700) * fault_limit)
+}
 
 #[derive(clap::Args)]
 pub struct SearchArguments {
     /// Committee size n, of which f are Byzantine and lead the first views.
     #[arg(long = "validators", default_value_t = 7, value_parser = clap::value_parser!(u16).range(3..=256))]
     validator_count: u16,
-    /// Variations that each climb tries.
-    #[arg(long = "steps", default_value_t = 300)]
-    step_count: usize,
+    /// Variations that each climb tries. Default: 300, or 100 of the longer runs of `sustained`.
+    #[arg(long = "steps")]
+    step_count: Option<usize>,
     /// Independent climbs, each on a thread of its own.
     #[arg(long = "climbs", default_value = "4")]
     climb_count: NonZeroUsize,
@@ -31,17 +34,23 @@ impl SearchArguments {
     /// Returns whether no attack broke a promise.
     pub fn search_delays(&self) -> bool {
         let validator_count = usize::from(self.validator_count);
+        let step_count = self.step_count.unwrap_or(match self.objective {
+            Objective::Longest => 300,
+            Objective::Sustained => 100,
+        });
         let climb = |index: usize| {
             let seed = self.seed.wrapping_add(index as u64);
             let scenario = match self.objective {
                 Objective::Longest => {
                     Scenario::create_default(seed, validator_count, (validator_count - 1) / 2)
                 }
-                Objective::Sustained => {
-                    Scenario::create_loaded(seed, validator_count, SUSTAINED_RUN_TIME)
-                }
+                Objective::Sustained => Scenario::create_loaded(
+                    seed,
+                    validator_count,
+                    get_sustained_run_time(validator_count),
+                ),
             };
-            DelaySearch::new(scenario, self.objective).climb(self.step_count)
+            DelaySearch::new(scenario, self.objective).climb(step_count)
         };
         let results: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = (0..self.climb_count.get())
