@@ -26,6 +26,9 @@ Only SoftHSM 2.6.1 was tested. The voting key stays a file: its election tickets
 Requiring it for `Issue` alone would be no protection: a credit limit creates money too, and the first key could replace either key. So it covers every operation of the issuer.
 The approval has its own expiry, since each attempt signs a new one. It is text, so statements show it without special code.
 
+The first version verified any number of approvals on the executor, at tens of microseconds each. By that arithmetic a Byzantine issuer could have stalled settlement with
+valid ones, well within its lane's rate. A block now verifies 16 per issuer. A thief of the first key can use those up, until the members replace the key.
+
 A missing approval consumes the sequence, which gives an immediate receipt. The price: a thief of the first key can use up a sequence that he knows, and so void its approval.
 Refusing in `authorize_transaction` would avoid that, but admission calls it under the ledger's lock before any signature is verified.
 

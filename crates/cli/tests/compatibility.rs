@@ -299,6 +299,11 @@ fn write_fixture() {
     ] {
         run_payment(&devnet, arguments, 0);
     }
+    let second_key = devnet.run_command("key generate second.key").stdout;
+    let set_key = format!("account set-second-key issuer-eur --public-key {second_key}");
+    let output = devnet.run_command(&format!("{set_key} --approve-with second.key"));
+    let approval = output.stdout.lines().last().unwrap();
+    run_payment(&devnet, &format!("{set_key} {approval}"), 0);
     let overdraft =
         "pay --from carol --to bob --amount 81 --sequence 1 --receipt rejection.receipt";
     run_payment(&devnet, overdraft, 3);

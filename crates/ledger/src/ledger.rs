@@ -13,6 +13,7 @@ use vatrena_types::{
 
 use crate::accounts_file::{self, AccountsFileError};
 use crate::members::{self, Members};
+use crate::second_key::{ApprovalCounts, check_approval};
 use crate::{AccountIndex, AccountState, operations};
 
 /// The accounts of this many transactions fit the L1 cache.
@@ -65,6 +66,7 @@ pub struct Ledger {
     id_retention: IdRetention,
     /// One bit per account, set if it changed since the last [`Self::take_changes`].
     changed_bitmap: Vec<u64>,
+    pub(crate) approval_counts: ApprovalCounts,
 }
 
 impl Ledger {
@@ -181,7 +183,9 @@ impl Ledger {
                 used_ids.add_ids(digests.iter().map(|&digest| (digest, last_day)));
             }
         }
-        let outcome = operations::apply_operation(self, payer, transaction).err();
+        let outcome = check_approval(self, payer, transaction, timestamp_ms)
+            .and_then(|()| operations::apply_operation(self, payer, transaction))
+            .err();
         Execution {
             outcome: outcome.unwrap_or(Outcome::Settled),
             consumer: Some(payer),

@@ -16,6 +16,7 @@ mod members;
 mod operations;
 mod results;
 mod salts;
+mod second_key;
 mod state_chunk;
 mod state_tree;
 
@@ -29,5 +30,6 @@ pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use results::{
     build_batch_result_tree, build_block_result_tree, create_result_header, create_state_header,
 };
+pub use second_key::MAX_APPROVALS_PER_BLOCK;
 pub use state_chunk::{MAX_CHUNK_ACCOUNTS, StateChunk};
 pub use state_tree::{StateTree, TreeUpdate};

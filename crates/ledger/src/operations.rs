@@ -1,8 +1,8 @@
 //! The effect of each operation. Every check precedes the first change, so a rejection changes nothing.
 
 use vatrena_types::{
-    AccountId, AccountStatus, Approval, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey,
-    Role, Transaction, ValidatorIndex,
+    AccountId, AccountStatus, CurrencyCode, Operation, Outcome, PaymentHeader, PublicKey, Role,
+    Transaction, ValidatorIndex,
 };
 
 use crate::{AccountIndex, AccountState, Ledger, members, salts};
@@ -21,13 +21,6 @@ pub(crate) fn apply_operation(
         Outcome::PayerFrozen,
     )?;
     let body = transaction.get_body();
-    let account = ledger.get_account(signer);
-    let is_issuer = matches!(account.role, Role::Issuer { .. });
-    if is_issuer && let Some(second_key) = body.operation.find_approver(&account.status) {
-        let approval = Approval::read_transaction(transaction);
-        let is_approved = approval.is_some_and(|approval| approval.verify_body(body, second_key));
-        check_condition(is_approved, Outcome::NotApproved)?;
-    }
     match body.operation {
         Operation::Pay {
             payee,
@@ -118,6 +111,7 @@ pub(crate) fn apply_operation(
             members::revoke_credential(ledger, member, serial)
         }
         Operation::SetSecondKey { key } => {
+            let is_issuer = matches!(ledger.get_account(signer).role, Role::Issuer { .. });
             check_condition(is_issuer, Outcome::NotPermitted)?;
             key.iter().try_for_each(check_key)?;
             check_condition(key != Some(body.key), Outcome::InvalidKey)?;

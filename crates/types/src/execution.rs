@@ -52,7 +52,7 @@ pub enum Outcome {
     WrongCreditorAgent = 12,
     /// The account name belongs to another member, or is an IBAN outside the member's prefixes.
     ForeignAccount = 13,
-    /// The member has the maximum number of accounts, or of revoked credentials.
+    /// The member has the maximum number of accounts, or of revoked credentials; or the issuer, of approvals in the block.
     MemberLimit = 14,
     /// The directory is malformed, lists a stranger or has overlapping profiles.
     InvalidDirectory = 15,

@@ -26,9 +26,19 @@ fn sign_approval(body: &TransactionBody, label: &str) -> String {
 }
 
 fn execute_body(ledger: &mut Ledger, body: TransactionBody, remittance: &str) -> Outcome {
+    // One block per sequence.
+    execute_in_block(ledger, body, remittance, body.sequence)
+}
+
+fn execute_in_block(
+    ledger: &mut Ledger,
+    body: TransactionBody,
+    remittance: &str,
+    timestamp_ms: u64,
+) -> Outcome {
     let transaction = Transaction::sign_body(body, remittance.as_bytes(), &SIGNING_KEY).unwrap();
     ledger
-        .execute_transaction(&transaction, 1, &mut UsedIds::default())
+        .execute_transaction(&transaction, timestamp_ms, &mut UsedIds::default())
         .outcome
 }
 
@@ -184,4 +194,28 @@ fn approval_covers_one_transaction_until_it_expires() {
         };
         assert_eq!(execute_body(&mut ledger, body, &approval), expected);
     }
+}
+
+#[test]
+fn block_verifies_a_bounded_number_of_approvals_of_each_issuer() {
+    let (mut ledger, mut sequences) = (create_ledger(), 0..);
+    let mut execute_change = |issuer, timestamp_ms| {
+        let body = create_body(
+            issuer,
+            sequences.next().unwrap(),
+            create_key_change(Some("first")),
+        );
+        execute_in_block(
+            &mut ledger,
+            body,
+            &sign_approval(&body, "first"),
+            timestamp_ms,
+        )
+    };
+    for _ in 0..vatrena_ledger::MAX_APPROVALS_PER_BLOCK {
+        assert_eq!(execute_change(ISSUER, 1), Outcome::Settled);
+    }
+    assert_eq!(execute_change(ISSUER, 1), Outcome::MemberLimit);
+    assert_eq!(execute_change("issuer-jpy", 1), Outcome::Settled);
+    assert_eq!(execute_change(ISSUER, 2), Outcome::Settled);
 }
