@@ -15,6 +15,9 @@ use vatrena_types::{Committee, PeerIndex, ValidatorIndex};
 /// The delay of a lane's last rank, in units of Δ. Several times the time to finality, so that finality
 /// overtakes most deferred checks. It bounds what the order costs a lane whose first quorum is silent.
 const MAX_DELAY_DELTAS: u32 = 8;
+/// Further threads join only for due checks. A load that needs them leaves the other threads too few
+/// cores for checks that a quorum does not need; see `journal/verification-order.md`.
+const MAX_DEFERRED_CHECK_THREADS: usize = 2;
 /// 2^32 divided by the golden ratio. Its multiples scatter adjacent indexes evenly.
 const FIBONACCI_MULTIPLIER: u32 = 0x9e37_79b9;
 
@@ -49,6 +52,8 @@ pub(super) struct CheckQueue<T> {
     /// By due time, and then by arrival.
     deferred: BTreeMap<(Instant, u64), Entry<T>>,
     arrival_count: u64,
+    /// The threads that are checking items which they have removed.
+    pub busy_thread_count: usize,
 }
 
 impl<T> Default for CheckQueue<T> {
@@ -57,6 +62,7 @@ impl<T> Default for CheckQueue<T> {
             due: FairScheduler::default(),
             deferred: BTreeMap::new(),
             arrival_count: 0,
+            busy_thread_count: 0,
         }
     }
 }
@@ -75,6 +81,7 @@ impl<T> CheckQueue<T> {
             let Entry { sender, cost, item } = first.remove();
             self.due.push_item(sender, cost as u64, item);
         }
+        let has_spare_time = has_spare_time && self.has_spare_thread();
         let pop_deferred = || {
             Some(
                 self.deferred
@@ -94,8 +101,16 @@ impl<T> CheckQueue<T> {
             .collect()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.due.is_empty() && self.deferred.is_empty()
+    /// Returns whether [`Self::pop_item`] would return an item to a thread with spare time.
+    pub fn has_item(&self, now: Instant) -> bool {
+        let first_deferred = self.deferred.first_key_value();
+        !self.due.is_empty()
+            || first_deferred
+                .is_some_and(|((due_at, _), _)| self.has_spare_thread() || *due_at <= now)
+    }
+
+    fn has_spare_thread(&self) -> bool {
+        self.busy_thread_count < MAX_DEFERRED_CHECK_THREADS
     }
 }
 
@@ -163,7 +178,20 @@ mod tests {
             ["waived"]
         );
         assert_eq!(queue.pop_item(now + DELTA, true), Some("last"));
-        assert!(queue.is_empty());
+        assert!(!queue.has_item(now + DELTA));
+    }
+
+    #[test]
+    fn third_thread_joins_only_for_a_due_item() {
+        let (now, mut queue) = (Instant::now(), CheckQueue::default());
+        for (busy_thread_count, time, expected) in
+            [(1, now, true), (2, now + DELTA, true), (2, now, false)]
+        {
+            queue.push_item(now + DELTA, PeerIndex(1), 1, ());
+            queue.busy_thread_count = busy_thread_count;
+            assert_eq!(queue.has_item(time), expected);
+            assert_eq!(queue.pop_item(time, true).is_some(), expected);
+        }
     }
 
     #[test]

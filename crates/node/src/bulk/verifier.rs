@@ -148,8 +148,9 @@ impl Verifier {
         let pool_time = Duration::from_micros(context.config.verification_pool_us);
         let mut guard = None;
         while !context.is_stopping() {
-            // The lock's holder may be waiting for an arrival, so a thread never waits beside queued checks.
-            let has_checks = !self.checks.lock().is_empty();
+            // The lock's holder may be waiting for an arrival, so a thread never waits beside checks that it
+            // may take. The last busy thread always may.
+            let has_checks = self.checks.lock().has_item(Instant::now());
             if guard.is_none() {
                 guard = if has_checks {
                     self.arrivals.try_lock()
@@ -159,7 +160,7 @@ impl Verifier {
             }
             let (mut jobs, mut has_more_jobs) = (Vec::new(), false);
             if let Some(arrivals) = &mut guard {
-                if arrivals.backlog.is_empty() && self.checks.lock().is_empty() {
+                if arrivals.backlog.is_empty() && !self.checks.lock().has_item(Instant::now()) {
                     arrivals.wait_for_round(pool_time, self.pool_bytes);
                 }
                 jobs = arrivals.take_jobs(self.pool_bytes);
@@ -185,11 +186,13 @@ impl Verifier {
                 || checks.pop_item(now, !has_more_jobs),
                 AuthenticBatch::get_check_cost,
             ));
-            if !checks.is_empty() {
+            checks.busy_thread_count += 1;
+            if checks.has_item(Instant::now()) {
                 guard = None;
             }
             drop(checks);
             self.verify_pool(context, pool)?;
+            self.checks.lock().busy_thread_count -= 1;
         }
         Ok(())
     }
