@@ -214,4 +214,51 @@ mod tests {
         let expected = Selection::from([(second, Origin::Early(Duration::from_millis(30)))]);
         assert_eq!(selection, expected);
     }
+
+    #[test]
+    fn predicted_age_is_normal_within_a_second_after_two_seconds_of_slow_bulk_data() {
+        let (lane, convert) = (ValidatorIndex::default(), Duration::from_millis);
+        let create_id = |height| BatchId {
+            lane,
+            height,
+            digest: Digest::default(),
+        };
+        // A batch is sealed every 20 ms, and reaches a quorum after 50 ms, or after 450 ms if it is
+        // sealed in seconds 2 and 3. Links deliver in order.
+        let get_quorum_ms = |height: u64| match 20 * height {
+            sealed_ms @ ..2_000 => sealed_ms + 50,
+            sealed_ms @ ..4_000 => sealed_ms + 450,
+            sealed_ms => (sealed_ms + 50).max(4_450),
+        };
+        let mut candidates = Candidates::new(1, convert(17));
+        let mut predicted_ages = Vec::new();
+        for time_ms in (10..=5_500).step_by(10) {
+            let now = convert(time_ms);
+            if time_ms % 20 == 0 {
+                candidates.insert_early_tip(create_id(time_ms / 20), now);
+            }
+            let is_acknowledged = |&height: &u64| get_quorum_ms(height) + 40 == time_ms;
+            if let Some(height) = (1..=time_ms / 20).rfind(is_acknowledged) {
+                candidates.insert_announced_tip(create_id(height), now);
+            }
+            if time_ms % 50 == 0 {
+                for (batch, origin) in candidates.select_candidates(now, |_| true) {
+                    let has_quorum = get_quorum_ms(batch.height) <= time_ms;
+                    if let Origin::Early(age) = origin {
+                        candidates.record_outcome(lane, age, has_quorum);
+                    }
+                    if has_quorum {
+                        candidates.cover_lane(lane, batch.height);
+                    }
+                }
+            }
+            if [4_000, 5_500].contains(&time_ms) {
+                predicted_ages.push(candidates.lanes[0].predicted_age.as_millis());
+            }
+        }
+        assert!(
+            matches!(predicted_ages[..], [400..=500, ..=60]),
+            "{predicted_ages:?}"
+        );
+    }
 }
