@@ -203,6 +203,22 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         devnet.run_command("pay-file message-2.xml").assert_exit(0);
         devnet.restart_network();
     }
+    // An added id is reserved under the date of the repetition.
+    for ids in [
+        format!("--reference TX-1 --uetr {UETR}"),
+        format!("--uetr {UETR}"),
+    ] {
+        let command = format!("pay --from alice --to bob --amount 1 {ids} --business-date {other}");
+        (devnet.run_command(&command).assert_exit(0)).assert_contains("first attempt");
+    }
+    devnet.write_file(
+        "rows.csv",
+        "payer,payee,amount,payment_id\nalice,bob,10.00,P-2\n",
+    );
+    (devnet
+        .run_command(&format!("pay-file rows.csv --business-date {other}"))
+        .assert_exit(3))
+    .assert_contains("pass that file's --batch-id");
     // A payment with a sequence needs no date.
     devnet
         .run_command("pay --from alice --to bob --amount 0.50")
