@@ -34,6 +34,14 @@ pub fn start_threads(context: &Arc<ExecutionContext>, shared: &Arc<Shared>) -> R
         while !context.is_stopping() {
             let has_rebuilt = match shared.index.find_gap() {
                 Some(gap) if *gap.end() <= shared.results.get_certified_height() => {
+                    // The blocks above a transferred snapshot do not wait for those below it.
+                    let base_height = context.log.get_gap().get_base_height().unwrap_or_default();
+                    let upper_part = (base_height + 1).max(*gap.start())..=*gap.end();
+                    let gap = if upper_part.is_empty() {
+                        gap
+                    } else {
+                        upper_part
+                    };
                     rebuild_run(context, &shared, gap)?
                 }
                 _ => false,

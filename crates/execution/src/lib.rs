@@ -97,12 +97,18 @@ pub fn start_threads(
         &context.committee,
         results.get_stored_height(),
     );
-    let (mut ledger, tree, certificate) = match snapshot {
-        Some(snapshot) => (snapshot.ledger, snapshot.tree, Some(snapshot.certificate)),
+    let (mut ledger, accounts, tree, certificate) = match snapshot {
+        Some(snapshot) => (
+            snapshot.ledger,
+            snapshot.accounts,
+            snapshot.tree,
+            Some(snapshot.certificate),
+        ),
         None => {
             let ledger = load_genesis_ledger(&context.genesis, &context.directory)?;
             let tree = StateTree::new(ledger.get_accounts());
-            (ledger, tree, None)
+            let accounts = ledger.get_accounts().to_vec();
+            (ledger, accounts, tree, None)
         }
     };
     ledger.set_id_retention(context.genesis.parameters.id_retention_days);
@@ -136,11 +142,7 @@ pub fn start_threads(
         is_snapshot_requested: AtomicBool::new(false),
         needs_result_records: AtomicBool::new(false),
         executed_bytes: Mutex::new(vec![0; context.genesis.count_volume_holders()]),
-        certified_state: RwLock::new(CertifiedState::new(
-            ledger.get_accounts().to_vec(),
-            tree.clone(),
-            certificate,
-        )),
+        certified_state: RwLock::new(CertifiedState::new(accounts, tree.clone(), certificate)),
         certified_state_height: watch::Sender::new(height),
         ledger: RwLock::new(ledger),
     });

@@ -118,12 +118,14 @@ impl Ledger {
 
     /// Restores a ledger from the result of [`Self::get_accounts`]. It needs [`Self::set_id_retention`].
     pub fn from_accounts(accounts: Vec<AccountState>) -> Result<Self, LedgerError> {
-        let mut ledger = Self::default();
-        ledger.reserve_accounts(accounts.len());
-        for account in accounts {
-            ledger.insert_account(account)?;
-        }
-        ledger.changed_bitmap.fill(0);
+        let mut ledger = Self {
+            indexes: HashTable::with_capacity(accounts.len()),
+            changed_bitmap: vec![0; accounts.len().div_ceil(64)],
+            accounts,
+            ..Self::default()
+        };
+        (0..ledger.accounts.len())
+            .try_for_each(|index| ledger.register_account(index).map(drop))?;
         Ok(ledger)
     }
 
@@ -406,14 +408,25 @@ impl Ledger {
         &mut self,
         account: AccountState,
     ) -> Result<AccountIndex, LedgerError> {
+        self.accounts.push(account);
+        let index = (self.register_account(self.accounts.len() - 1))
+            .inspect_err(|_| drop(self.accounts.pop()))?;
+        self.changed_bitmap
+            .resize(self.accounts.len().div_ceil(64), 0);
+        self.edit_account(index);
+        Ok(index)
+    }
+
+    /// Adds the stored account at `index` to the tables that are derived from the accounts.
+    fn register_account(&mut self, index: usize) -> Result<AccountIndex, LedgerError> {
         let Self {
             accounts,
             indexes,
             hasher,
             ..
         } = self;
-        let index =
-            AccountIndex::try_from(accounts.len()).expect("memory holds fewer than 2^32 accounts");
+        let account = &accounts[index];
+        let index = AccountIndex::try_from(index).expect("memory holds fewer than 2^32 accounts");
         let Entry::Vacant(entry) = indexes.entry(
             hasher.hash_one(account.id),
             |&other| accounts[other as usize].id == account.id,
@@ -425,11 +438,7 @@ impl Ledger {
         if let Role::Issuer { currency } = account.role {
             self.issuers.insert(currency, index);
         }
-        self.members.add_account(&account);
-        self.accounts.push(account);
-        self.changed_bitmap
-            .resize(self.accounts.len().div_ceil(64), 0);
-        self.edit_account(index);
+        self.members.add_account(account);
         Ok(index)
     }
 }

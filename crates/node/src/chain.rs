@@ -68,6 +68,10 @@ impl HeaderStore for StoredHeaders {
         self.0.get_base_height()
     }
 
+    fn get_filled_height(&self) -> Height {
+        self.0.get_filled_height()
+    }
+
     fn get_contiguous_height(&self) -> Height {
         self.0.get_contiguous_height()
     }

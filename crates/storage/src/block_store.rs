@@ -7,9 +7,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use vatrena_types::{FinalizedBlock, Height, HeightSet, decode, encode};
 
-use crate::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::height_store::HeightStore;
+use crate::{DirectReader, LogGap};
 
 /// The highest blocks that stay decoded in memory: 6.4 s of blocks, 1.3 MB with 64 validators.
 const CACHED_BLOCK_COUNT: usize = 256;
@@ -19,6 +19,7 @@ struct Shared {
     store: HeightStore,
     recent_blocks: Mutex<BTreeMap<Height, FinalizedBlock>>,
     put_mutex: Mutex<()>,
+    filled_height: Mutex<Height>,
 }
 
 /// The blocks from height 1 on; the genesis block is not stored. Clones share one store.
@@ -146,13 +147,20 @@ impl BlockStore {
         self.0.store.sync_records()
     }
 
-    /// See [`LogGap::get_base_height`](crate::LogGap::get_base_height).
+    /// See [`LogGap::get_base_height`].
     pub fn get_base_height(&self) -> Option<Height> {
         self.0.store.get_base_height()
     }
 
-    pub(crate) fn set_base_height(&self, height: Option<Height>) {
-        self.0.store.set_base_height(height);
+    /// Returns the height up to which the [`LogGap`] is filled, or 0 if the log has none.
+    pub fn get_filled_height(&self) -> Height {
+        *self.0.filled_height.lock()
+    }
+
+    pub(crate) fn set_gap(&self, gap: &LogGap) {
+        self.0.store.set_base_height(gap.get_base_height());
+        *self.0.filled_height.lock() =
+            (gap.get_missing_heights()).map_or(Height(0), |heights| *heights.start() - 1);
     }
 
     /// See [`HeightStore::get_contiguous_height`].
@@ -175,6 +183,7 @@ impl BlockStore {
             store,
             recent_blocks: Mutex::default(),
             put_mutex: Mutex::default(),
+            filled_height: Mutex::default(),
         }))
     }
 }

@@ -51,7 +51,7 @@ impl FinalizedLog {
         assembled_height: Height,
         cache_bytes: usize,
     ) -> Self {
-        blocks.set_base_height(batches.get_gap().get_base_height());
+        blocks.set_gap(&batches.get_gap());
         Self {
             blocks,
             batches,
@@ -76,9 +76,8 @@ impl FinalizedLog {
 
     /// Replaces the gap durably. Everything that it no longer covers must be durable.
     pub fn store_gap(&self, gap: LogGap) -> Result<(), StorageError> {
-        let base_height = gap.get_base_height();
         self.batches.store_gap(gap)?;
-        self.blocks.set_base_height(base_height);
+        self.blocks.set_gap(&self.get_gap());
         Ok(())
     }
 

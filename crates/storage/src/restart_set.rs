@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use vatrena_types::{FinalizedBlock, decode};
 
 use crate::error::{Result, StorageError};
-use crate::{HeightStore, NodeDirectory, batch_store, sequence_index, snapshot_store};
+use crate::{HeightStore, LogGap, NodeDirectory, batch_store, sequence_index, snapshot_store};
 
 pub(crate) struct RestartSet {
     /// Start-up scans this segment and all later ones.
@@ -24,8 +24,11 @@ impl RestartSet {
     /// only ever needs fewer of its sealed segments.
     pub fn read_directory(node: &NodeDirectory) -> Result<[Self; 3]> {
         // Execution resumes at a snapshot, and the sequence index is completed from its last run.
+        // Nothing waits for the index below a transferred snapshot, and the older log may not fit the disk.
+        let gap = LogGap::read_file(&node.get_batches_directory())?;
+        let base_height = gap.get_base_height().unwrap_or_default();
         let height = snapshot_store::read_lowest_height(&node.get_snapshot_directory()).min(
-            sequence_index::read_covered_height(&node.get_sequence_index_directory()),
+            sequence_index::read_covered_height(&node.get_sequence_index_directory(), base_height),
         );
         let directory = node.get_blocks_directory();
         let Some(bytes) = HeightStore::open_unlocked(&directory)?.get_record(height)? else {

@@ -42,6 +42,8 @@ const WRITE_PAUSE: Duration = Duration::from_millis(10);
 pub struct Snapshot {
     pub certificate: Arc<StateCertificate>,
     pub ledger: Ledger,
+    /// A second copy of the ledger's accounts, from which a node proves balances.
+    pub accounts: Vec<AccountState>,
     pub tree: StateTree,
 }
 
@@ -103,14 +105,21 @@ pub fn decode_snapshot(
         height <= max_height,
         "it is at height {height}, but the result store ends at height {max_height}"
     );
-    let tree = StateTree::new(&accounts);
+    let (tree, copy) = std::thread::scope(|scope| {
+        let copy = scope.spawn(|| accounts.clone());
+        (
+            StateTree::new(&accounts),
+            copy.join().expect("a copy does not panic"),
+        )
+    });
     ensure!(
         tree.get_root() == certificate.statement.accounts_root,
         "its accounts do not match the certified state root"
     );
     Ok(Snapshot {
         certificate,
-        ledger: Ledger::from_accounts(accounts)?,
+        ledger: Ledger::from_accounts(copy)?,
+        accounts,
         tree,
     })
 }

@@ -39,6 +39,7 @@ pub(super) struct Backfill<'a> {
     progressed_at: Instant,
     /// A past `filled_height` that waits for the checkpoint of the batch store.
     unsaved: Option<LogCursor>,
+    saved_height: Height,
     saved_at: Instant,
 }
 
@@ -58,6 +59,7 @@ impl<'a> Backfill<'a> {
             window_batch_count: 0,
             progressed_at: Instant::now(),
             unsaved: None,
+            saved_height: filled.height,
             saved_at: Instant::now(),
         })
     }
@@ -136,7 +138,7 @@ impl<'a> Backfill<'a> {
         let log = &self.context.log;
         let is_due =
             self.saved_at.elapsed() >= SAVE_INTERVAL || self.filled_height == self.base.height;
-        if is_due && self.unsaved.is_none() {
+        if is_due && self.filled_height > self.saved_height && self.unsaved.is_none() {
             let block = log.get_required_block(self.filled_height)?;
             self.unsaved = block.map(|block| LogCursor::from(&block.header));
         }
@@ -149,7 +151,7 @@ impl<'a> Backfill<'a> {
         };
         log.get_block_store().sync_blocks()?;
         self.results.sync_records()?;
-        self.saved_at = Instant::now();
+        (self.saved_height, self.saved_at) = (filled.height, Instant::now());
         let (is_closed, base) = (filled == self.base, self.base.clone());
         if is_closed {
             tracing::info!(

@@ -45,6 +45,9 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without progress on the lowest gap, the peers' write-ahead logs are asked too.
 /// After a power loss on every validator, only those may hold a finalized header.
 const HEADER_REQUEST_DELAY: Duration = Duration::from_millis(500);
+/// The headers below a transferred snapshot are fetched this far ahead of their bodies. A long log's
+/// headers alone would fill a disk, and can be archived only behind the bodies.
+const BACKFILL_LOOKAHEAD_BLOCKS: u64 = 8_192;
 /// Certificates that wait for the block store to reach their heights.
 const MAX_UNCHECKED_CERTIFICATES: usize = 256;
 
@@ -62,6 +65,11 @@ pub trait HeaderStore {
     /// `None` while a node without data has not decided where its execution starts.
     fn get_base_height(&self) -> Option<Height> {
         Some(Height(0))
+    }
+
+    /// Returns the height up to which the node has fetched the log below the base height.
+    fn get_filled_height(&self) -> Height {
+        Height(0)
     }
 
     /// Returns the greatest `h` for which all heights above the base height and up to `h` are stored.
@@ -451,6 +459,12 @@ impl HeaderSync {
 fn list_gaps(heights: &HeightSet, store: &impl HeaderStore) -> Vec<RangeInclusive<Height>> {
     let mut gaps = Vec::from_iter(heights.iter_gaps(heights.get_highest_height()));
     match store.get_base_height() {
+        Some(base_height)
+            if heights.get_contiguous_height()
+                >= store.get_filled_height() + BACKFILL_LOOKAHEAD_BLOCKS =>
+        {
+            gaps.retain(|gap| *gap.end() > base_height)
+        }
         Some(base_height) => gaps.sort_by_key(|gap| *gap.end() < base_height),
         None => gaps.reverse(),
     }

@@ -88,8 +88,9 @@ fn scan_groups(
     Ok(None)
 }
 
-/// Returns the height up to which the run files in `directory` have no gap, judging by their names.
-pub(crate) fn read_covered_height(directory: &Path) -> Height {
+/// Returns the height up to which the run files in `directory` have no gap above `base_height`,
+/// judging by their names.
+pub(crate) fn read_covered_height(directory: &Path, base_height: Height) -> Height {
     let parse_heights = |name: &str| -> Option<(Height, Height)> {
         let stem = name.strip_suffix(RUN_EXTENSION)?.strip_suffix('.')?;
         let (first, last) = stem.split_once('-')?;
@@ -102,7 +103,7 @@ pub(crate) fn read_covered_height(directory: &Path) -> Height {
     ranges.sort_unstable();
     ranges
         .into_iter()
-        .fold(Height(0), |covered, (first, last)| {
+        .fold(base_height, |covered, (first, last)| {
             if first <= covered + 1 {
                 covered.max(last)
             } else {

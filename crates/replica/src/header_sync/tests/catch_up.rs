@@ -310,3 +310,23 @@ fn range_whose_answers_were_dropped_is_requested_again_at_growing_intervals() {
     let times_s: Vec<_> = (0..15).filter(has_range_request).collect();
     assert!(matches!(times_s[..], [0, 1..=3, 6..=14]), "{times_s:?}");
 }
+
+#[test]
+fn headers_below_a_transferred_snapshot_come_last_and_stay_near_their_bodies() {
+    let mut store = MemoryStore {
+        base_height: Height(1_000_000),
+        ..MemoryStore::default()
+    };
+    let list_gaps = |store: &MemoryStore| {
+        let gaps = crate::header_sync::list_gaps(&store.heights, store).into_iter();
+        Vec::from_iter(gaps.map(|gap| (gap.start().0, gap.end().0)))
+    };
+    let recent_gap = (1_000_001, 1_000_499);
+    store.heights.insert_height(Height(1_000_000));
+    store.heights.insert_height(Height(1_000_500));
+    assert_eq!(list_gaps(&store), [recent_gap, (1, 999_999)]);
+    (1..=20_000).for_each(|height| store.heights.insert_height(Height(height)));
+    assert_eq!(list_gaps(&store), [recent_gap]);
+    store.filled_height = Height(19_000);
+    assert_eq!(list_gaps(&store), [recent_gap, (20_001, 999_999)]);
+}

@@ -23,6 +23,8 @@ pub(crate) struct MemoryStore {
     blocks: BTreeMap<Height, FinalizedBlock>,
     heights: HeightSet,
     corrupt_heights: BTreeSet<Height>,
+    base_height: Height,
+    filled_height: Height,
 }
 
 impl MemoryStore {
@@ -51,8 +53,16 @@ impl HeaderStore for MemoryStore {
         self.heights.clone()
     }
 
+    fn get_base_height(&self) -> Option<Height> {
+        Some(self.base_height)
+    }
+
+    fn get_filled_height(&self) -> Height {
+        self.filled_height
+    }
+
     fn get_contiguous_height(&self) -> Height {
-        self.heights.get_contiguous_height()
+        self.heights.get_contiguous_height_above(self.base_height)
     }
 
     fn get_corrupt_heights(&self) -> BTreeSet<Height> {
