@@ -10,11 +10,18 @@ use vatrena_types::{Committee, Day, Height};
 use vatrena_replica::certification::messages::{
     BulkMessage, HeaderSignature, decode_message, encode_message,
 };
+use vatrena_replica::state_transfer::message::Message as TransferMessage;
 
 /// Decodes `bytes` as a message of either plane. A result record on disk has the same encoding.
 pub fn check_message(committee: &Committee, bytes: &[u8]) {
     if let Some(signatures) = decode_message::<Vec<HeaderSignature>>(bytes) {
         assert_eq!(encode_message(&signatures), bytes);
+    }
+    if let Some(TransferMessage::Chunk {
+        chunk: Some(chunk), ..
+    }) = TransferMessage::decode(bytes)
+    {
+        assert_eq!(chunk.verify_accounts(&committee.get_chain_id()), None);
     }
     let Some(message) = decode_message::<BulkMessage>(bytes) else {
         return;

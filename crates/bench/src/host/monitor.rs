@@ -157,12 +157,13 @@ impl Monitor {
         }
     }
 
-    /// Times the validator's recovery from its latest fault.
+    /// Times the validator's recovery from its latest fault. `bulk_delay` is no part of its lag.
     pub fn track_recovery(
         &mut self,
         status: &StatusReport,
         clock: &RunClock,
         schedule: &FaultSchedule,
+        bulk_delay: Duration,
     ) {
         let time_s = clock.get_time_s();
         let fault_end_s = (schedule.faults.iter())
@@ -185,7 +186,7 @@ impl Monitor {
             timer.handle_lag(
                 fault_end_s,
                 time_s,
-                time_s - clock.convert_timestamp(position.timestamp_ms),
+                time_s - clock.convert_timestamp(position.timestamp_ms) - bulk_delay.as_secs_f64(),
             );
         }
     }

@@ -295,8 +295,12 @@ impl Supervisor {
                 if self.host.is_measuring() {
                     self.monitor.measure_status(&status, clock);
                 }
-                self.monitor
-                    .track_recovery(&status, clock, &self.host.schedule.read());
+                self.monitor.track_recovery(
+                    &status,
+                    clock,
+                    &self.host.schedule.read(),
+                    self.host.plan.workload.get_max_bulk_delay(),
+                );
             }
             None => self.monitor.handle_early_status(&status),
         }

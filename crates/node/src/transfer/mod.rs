@@ -134,6 +134,13 @@ impl TransferThread {
         let context = self.context.clone();
         let mut download = Download::new(context.committee.clone(), &context.peers, rand::random());
         let mut height = Height(0);
+        let report_progress = |height, (verified_account_count, account_count)| {
+            *context.status.transfer.lock() = Some(TransferReport {
+                height,
+                verified_account_count,
+                account_count,
+            });
+        };
         while !context.supervisor.is_stopping() {
             if let Some(event) = self.receive_event(POLL_INTERVAL) {
                 download.handle_input(self.origin.elapsed(), &event);
@@ -156,6 +163,8 @@ impl TransferThread {
                         })?;
                     }
                     DownloadAction::Completed(offer, chunks) => {
+                        let account_count = chunks[0].path.leaf_count;
+                        report_progress(height, (account_count, account_count));
                         return install_snapshot(&context, &offer, chunks);
                     }
                     DownloadAction::Declined => {
@@ -166,12 +175,7 @@ impl TransferThread {
                     }
                 }
             }
-            let (verified_account_count, account_count) = download.count_accounts();
-            *context.status.transfer.lock() = Some(TransferReport {
-                height,
-                verified_account_count,
-                account_count,
-            });
+            report_progress(height, download.count_accounts());
         }
         Ok(())
     }
