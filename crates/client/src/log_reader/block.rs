@@ -20,7 +20,7 @@ pub struct VerifiedBlock {
     pub batches: Vec<Batch>,
     /// One per transaction, in execution order.
     pub outcomes: Vec<Outcome>,
-    /// Instead of the batches and outcomes, with [`LogContent::Settlements`]. In execution order.
+    /// Instead of the batches and outcomes, with [`crate::LogContent::Settlements`]. In execution order.
     pub settlements: Vec<SettlementReceipt>,
     /// The validator that delivered the block, or its first stripe.
     pub validator_index: NodeIndex,

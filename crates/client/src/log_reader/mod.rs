@@ -52,7 +52,7 @@ struct Stripe {
     next_source: Option<Source>,
     /// The stripe's part of the next block.
     delivery: Option<Delivery>,
-    /// Whether a source has failed, so that the next one waits before it connects.
+    /// Whether a source has failed during this block, so that the next one waits before it connects.
     has_failed: bool,
 }
 
@@ -132,7 +132,7 @@ impl LogReader {
 
     /// Moves the first stripe to another validator, as soon as that one has delivered a block.
     pub fn switch_validator(&mut self) {
-        self.stripes[0].next_source = Some(self.open_source(0, Duration::ZERO));
+        self.stripes[0].next_source = Some(self.open_source(0));
     }
 
     /// Waits for the next block. After an error or a cancellation, the reader resumes at that block.
@@ -169,6 +169,9 @@ impl LogReader {
         })?;
         self.client.raise_high_water_mark(self.next_height);
         self.next_height += 1;
+        for stripe in &mut self.stripes {
+            stripe.has_failed = false;
+        }
         self.pace.record_block(block.header.timestamp_ms);
         let batch_sizes = block.batches.iter().map(|batch| batch.get_bytes().len());
         if self.stripes.len() == 1 && batch_sizes.sum::<usize>() >= LARGE_BODY_BYTES {
@@ -193,7 +196,7 @@ impl LogReader {
                         self.avoid_validator(
                             late_source.expect("the stripe is open").validator_index,
                         );
-                        let replacement = self.open_source(index, Duration::ZERO);
+                        let replacement = self.open_source(index);
                         self.stripes[index].next_source = Some(replacement);
                     }
                 },
@@ -270,9 +273,8 @@ impl LogReader {
         for index in 0..self.stripes.len() {
             let stripe = &mut self.stripes[index];
             if stripe.source.is_none() {
-                let delay = RETRY_PAUSE * u32::from(stripe.has_failed);
                 let source = stripe.next_source.take();
-                let source = source.unwrap_or_else(|| self.open_source(index, delay));
+                let source = source.unwrap_or_else(|| self.open_source(index));
                 self.stripes[index].source = Some(source);
             }
         }
@@ -288,13 +290,13 @@ impl LogReader {
         }
     }
 
-    fn open_source(&self, stripe_index: usize, delay: Duration) -> Source {
+    fn open_source(&self, stripe_index: usize) -> Source {
         Source::open(
             &self.client.get_group().context,
             self.choose_validator(&self.stripes[stripe_index]),
             self.create_request(stripe_index),
             self.pace,
-            delay,
+            RETRY_PAUSE * u32::from(self.stripes[stripe_index].has_failed),
         )
     }
 
