@@ -43,5 +43,6 @@ CPU time per transaction in µs, three alternating runs on four validators, at a
 | Before | 48, 36, 50 | 445, 395, 412 | 76, 72, 61 |
 | After | 46, 43, 57 | 62, 93, 63 | 29, 23, 29 |
 
-`submit_transactions` settled 822, 963 and 1,261 a second before, and 3,119, 1,872 and 8,875 after; the slow runs waited for the machine. It still sends a
+`submit_transactions` settled 822, 963 and 1,261 a second before, and 3,119, 1,872 and 8,875 after; the slow runs waited for the machine. Three later runs
+gave 8,665, 9,512 and 10,528, or 5,480, 5,610 and 7,080 with the time to sign. It still sends a
 group of 5,000 and waits for all of it, so a long settlement latency lowers that rate.
