@@ -73,6 +73,12 @@ def test_feed_is_complete_resumable_and_live(devnet: Path) -> None:
         )
         assert [entry.transaction.details for entry in next(live_pages).entries] == [details]
 
+        # At the head of a member's feed, a page has one range per block.
+        member_pages = client.read_feed(
+            member="member-1", cursor=pages[-1].next_cursor, follow=True
+        )
+        assert [entry.transaction.details for entry in next(member_pages).entries] == [details]
+
 
 def test_altered_page_is_refused(devnet: Path) -> None:
     def swap_transaction(page: ledger_pb2.GetFeedResponse) -> None:
@@ -87,6 +93,7 @@ def test_altered_page_is_refused(devnet: Path) -> None:
     alterations: list[tuple[Callable[[Any], object], str]] = [
         (lambda page: page.entries.pop(), "not certified as complete"),
         (lambda page: page.entries.append(page.entries[2]), "not certified as complete"),
+        (lambda page: page.ranges.pop(), "has 0 ranges"),
         (swap_transaction, "does not prove the outcome"),
         (change_outcome, "does not prove the outcome"),
         (truncate_proof, "bytes"),

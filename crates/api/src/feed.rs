@@ -6,14 +6,16 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tonic::Status;
 use vatrena_client::{
     Scope,
-    proto::{GetFeedRequest, GetFeedResponse, Settlement},
+    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
 };
 use vatrena_ledger::SettledBlock;
 use vatrena_types::{
-    Assertion, FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES, Predicate, encode,
+    Assertion, FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES, MAX_FEED_PAGE_RANGES,
+    Predicate, ValidatorIndex, encode,
 };
 
 use crate::{
@@ -30,6 +32,10 @@ const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 const PERMIT_ENTRY_COUNT: usize = 256;
 /// One turn in the read pool ends with the batch that reaches this size.
 const TURN_BATCH_BYTES: usize = 2 << 20;
+
+/// For a reader at the head of a member's feed, the node requests the signatures of at least this many
+/// future blocks, and half as many at a time.
+const PREPARED_BLOCK_COUNT: u64 = 8;
 
 /// The entries of a page while they are read.
 struct PageBuilder {
@@ -115,6 +121,44 @@ fn list_positions(
     Ok((positions, timestamp_ms))
 }
 
+/// Returns the member, if the request follows its feed from the start of a block shortly before `height`.
+fn find_followed_member(
+    request: &GetFeedRequest,
+    subject: FeedSubject,
+    start: FeedCursor,
+    height: Height,
+) -> Option<ValidatorIndex> {
+    let is_at_head = request.waits
+        && start == FeedCursor::from_height(start.height.max(Height(1)))
+        && height - start.height < MAX_FEED_PAGE_RANGES as u64;
+    match subject {
+        FeedSubject::Member(member) if is_at_head => Some(member),
+        _ => None,
+    }
+}
+
+/// Returns one range for each block at `heights`, or `None` after a timeout.
+async fn certify_blocks(
+    api: &ApiState,
+    principal: &Principal,
+    member: ValidatorIndex,
+    heights: std::ops::RangeInclusive<Height>,
+) -> Option<Vec<FeedRange>> {
+    let ranges = Height::iter_range(heights).map(|height| async move {
+        let certificate = api
+            .settlements
+            .certify_block(principal.member.index, member, height)
+            .await?;
+        Some(FeedRange {
+            end: Some(FeedCursor::from_height(height + 1).into()),
+            height: height.0,
+            timestamp_ms: certificate.statement.timestamp_ms,
+            signatures: encode(&certificate.signatures).into(),
+        })
+    });
+    join_all(ranges).await.into_iter().collect()
+}
+
 pub(crate) async fn read_page(
     api: &ApiState,
     principal: &Arc<Principal>,
@@ -132,6 +176,14 @@ pub(crate) async fn read_page(
             list_positions(api, principal, subject, (scan_start, height))
         });
         let listing = listing.await?;
+        if let Some(member) = find_followed_member(request, subject, start, height) {
+            let last_height =
+                (height.0 + PREPARED_BLOCK_COUNT).next_multiple_of(PREPARED_BLOCK_COUNT / 2);
+            for height in Height::iter_range(scan_start.height..=Height(last_height)) {
+                api.settlements
+                    .prepare_block(principal.member.index, member, height);
+            }
+        }
         if !request.waits || !listing.0.is_empty() || Instant::now() >= wait_deadline {
             break (height, listing);
         }
@@ -162,28 +214,41 @@ pub(crate) async fn read_page(
     }
 
     let (included, excluded) = positions.split_at(page.entries.len());
-    let end = match (included.last(), excluded) {
-        (Some(last), [_, ..]) => last.get_successor(),
-        _ => FeedCursor::from_height(height + 1),
+    let block_ranges = match find_followed_member(request, subject, start, height) {
+        Some(member) if excluded.is_empty() => {
+            certify_blocks(api, principal, member, start.height..=height).await
+        }
+        _ => None,
     };
-    let assertion = Assertion {
-        height,
-        timestamp_ms,
-        predicate: Predicate::FeedRange {
+    let ranges = if let Some(ranges) = block_ranges {
+        ranges
+    } else {
+        let end = match (included.last(), excluded) {
+            (Some(last), [_, ..]) => last.get_successor(),
+            _ => FeedCursor::from_height(height + 1),
+        };
+        let predicate = Predicate::FeedRange {
             subject,
             start,
             end,
             positions_digest: FeedCursor::hash_positions(included),
-        },
+        };
+        let assertion = Assertion {
+            height,
+            timestamp_ms,
+            predicate,
+        };
+        vec![FeedRange {
+            end: Some(end.into()),
+            height: height.0,
+            timestamp_ms,
+            signatures: collect_signatures(api, principal, permit, assertion).await?,
+        }]
     };
-    let signatures = collect_signatures(api, principal, permit, assertion).await?;
     // The call may have outlasted its credential.
     api.check_access(principal)?;
     Ok(GetFeedResponse {
         entries: page.entries,
-        end: Some(end.into()),
-        height: height.0,
-        timestamp_ms,
-        signatures,
+        ranges,
     })
 }

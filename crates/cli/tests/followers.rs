@@ -85,6 +85,16 @@ fn followers_feed_each_other_and_survive_the_loss_of_an_upstream() {
             .assert_contains(expected);
     }
 
+    let arguments = "feed --member member-1 --follow --config isolated.toml";
+    let reader = harness::Process::spawn_command(&cluster.get_path(""), arguments);
+    for payment_count in [101, 102, 103] {
+        cluster.send_payments(1);
+        wait_until("the follower's feed has the payment", || {
+            reader.read_output().matches("settled: alice pays").count() == payment_count
+        });
+    }
+    drop(reader);
+
     cluster
         .run_command("credential issue reader --scope read-own")
         .assert_exit(0);

@@ -7,15 +7,15 @@ use std::{sync::Arc, time::Duration};
 
 use vatrena_types::{
     Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
-    MAX_FEED_PAGE_BYTES, Operation, Outcome, Predicate, ResultCertificate, SettlementProof,
-    SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
+    MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate,
+    SettlementProof, SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
 };
 
 use crate::{
     Client, NodeError, NodeIndex, ReadError,
     clock::get_unix_time_ms,
     context::GroupContext,
-    proto::{GetFeedRequest, GetFeedResponse, Settlement},
+    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
     reads::{Answer, Purpose},
     transport::RpcClient,
 };
@@ -32,8 +32,8 @@ pub struct FeedPage {
     pub entries: Vec<SettlementReceipt>,
     /// Where the feed continues. Store it together with the effects of `entries`.
     pub next_cursor: FeedCursor,
-    /// Shows that `entries` is complete.
-    pub certificate: AssertionCertificate,
+    /// On consecutive ranges. They show that `entries` is complete.
+    certificates: Vec<AssertionCertificate>,
     /// The node that delivered the page.
     pub validator_index: NodeIndex,
 }
@@ -50,9 +50,23 @@ impl FeedPage {
         })
     }
 
+    /// Returns the certificates that show the page to be complete, one per range of it.
+    pub fn get_certificates(&self) -> &[AssertionCertificate] {
+        &self.certificates
+    }
+
+    /// Returns the last range's assertion. It has the height and the timestamp of the node's newest block.
+    pub fn get_last_assertion(&self) -> &Assertion {
+        &self
+            .certificates
+            .last()
+            .expect("a page has a range")
+            .statement
+    }
+
     /// Returns whether the page reaches the end of a current block, so that the reader has caught up.
     pub fn is_at_head(&self) -> bool {
-        self.next_cursor.height > self.certificate.statement.height
+        self.next_cursor.height > self.get_last_assertion().height
     }
 }
 
@@ -107,16 +121,17 @@ impl FeedReader {
         let ask_node = |validator_index, rpc_client: RpcClient| async move {
             let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
             let response = rpc_client.get_feed(request.clone()).await?.into_inner();
-            freshness.check_block(Height(response.height), response.timestamp_ms)?;
             let page = verify_page(context, subject, start, response, validator_index).await?;
+            let assertion = page.get_last_assertion();
+            freshness.check_block(assertion.height, assertion.timestamp_ms)?;
             Ok(Answer::Proven(page))
         };
         let page = client.ask_nodes(PAGE_HEDGE_DELAY, self.purpose, ask_node);
         let page = (page.await?.into_option()).expect("the call reports no absence");
-        client.raise_high_water_mark(page.certificate.statement.height);
+        client.raise_high_water_mark(page.get_last_assertion().height);
         self.cursor = page.next_cursor;
         // A node could hold a reader back with short or old pages, so only a current one keeps it.
-        let age_ms = get_unix_time_ms().saturating_sub(page.certificate.statement.timestamp_ms);
+        let age_ms = get_unix_time_ms().saturating_sub(page.get_last_assertion().timestamp_ms);
         self.purpose = Purpose::NextPage {
             previous_node: page.validator_index,
             keeps_node: page.is_at_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY,
@@ -136,36 +151,17 @@ async fn verify_page(
         .map(|entry| decode(&entry.proof))
         .collect::<Result<Vec<SettlementProof>, _>>()?;
     let positions: Vec<_> = proofs.iter().map(FeedCursor::from_proof).collect();
-    let end = FeedCursor::from(response.end.unwrap_or_default());
-    let certificate = Certificate {
-        statement: Assertion {
-            height: Height(response.height),
-            timestamp_ms: response.timestamp_ms,
-            predicate: Predicate::FeedRange {
-                subject,
-                start,
-                end,
-                positions_digest: FeedCursor::hash_positions(&positions),
-            },
-        },
-        signatures: decode(&response.signatures)?,
-    };
-    (certificate.verify_witnesses(&context.committee)).map_err(|error| {
-        NodeError::create_invalid_answer(format!(
-            "the {} entries of {subject} from {start} to {end} are not certified as complete: {error}",
-            positions.len()
-        ))
-    })?;
+    let (certificates, end) = verify_ranges(context, subject, start, &response.ranges, &positions)?;
     let mut page = FeedPage {
         entries: Vec::with_capacity(proofs.len()),
         next_cursor: end,
-        certificate,
+        certificates,
         validator_index,
     };
     if proofs.is_empty() && !page.is_at_head() {
         return Err(NodeError::create_invalid_answer(format!(
             "an empty page ends at {end}, expected the end of block {}",
-            response.height
+            page.get_last_assertion().height
         )));
     }
     let mut proofs = proofs.into_iter();
@@ -186,6 +182,53 @@ async fn verify_page(
         tokio::task::yield_now().await;
     }
     Ok(page)
+}
+
+/// Checks that `ranges` have exactly the entries at `positions`. Returns their certificates and their end.
+fn verify_ranges(
+    context: &GroupContext,
+    subject: FeedSubject,
+    mut start: FeedCursor,
+    ranges: &[FeedRange],
+    mut positions: &[FeedCursor],
+) -> Result<(Vec<AssertionCertificate>, FeedCursor), NodeError> {
+    if !(1..=MAX_FEED_PAGE_RANGES).contains(&ranges.len()) {
+        return Err(NodeError::create_invalid_answer(format!(
+            "the page has {} ranges, expected 1 to {MAX_FEED_PAGE_RANGES}",
+            ranges.len()
+        )));
+    }
+    let mut certificates = Vec::new();
+    for range in ranges {
+        let end = FeedCursor::from(range.end.unwrap_or_default());
+        let is_last = certificates.len() + 1 == ranges.len();
+        let entry_count = (positions
+            .iter()
+            .take_while(|&&position| is_last || position < end))
+        .count();
+        let positions_digest = FeedCursor::hash_positions(&positions[..entry_count]);
+        let certificate = Certificate {
+            statement: Assertion {
+                height: Height(range.height),
+                timestamp_ms: range.timestamp_ms,
+                predicate: Predicate::FeedRange {
+                    subject,
+                    start,
+                    end,
+                    positions_digest,
+                },
+            },
+            signatures: decode(&range.signatures)?,
+        };
+        (certificate.verify_witnesses(&context.committee)).map_err(|error| {
+            NodeError::create_invalid_answer(format!(
+                "the {entry_count} entries of {subject} from {start} to {end} are not certified as complete: {error}"
+            ))
+        })?;
+        certificates.push(certificate);
+        (start, positions) = (end, &positions[entry_count..]);
+    }
+    Ok((certificates, start))
 }
 
 /// Checks everything but the signature of the transaction.

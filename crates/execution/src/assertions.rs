@@ -12,15 +12,15 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use vatrena_replica::{
     assertions::{
-        Action, Collector, MAX_MESSAGE_BYTES, MAX_MESSAGE_ITEMS, Message, Request, SEND_INTERVAL,
-        WitnessQueue, address_payload,
+        Action, Collector, MAX_MESSAGE_BYTES, MAX_MESSAGE_ITEMS, Message, Progress, Query, Request,
+        SEND_INTERVAL, WitnessQueue, address_payload,
     },
     routing::BulkInput,
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{
-    Assertion, AssertionCertificate, Day, FeedCursor, MAX_FEED_PAGE_ENTRIES, PeerIndex, Predicate,
-    Signer, ValidatorIndex,
+    Assertion, AssertionCertificate, Day, Digest, FeedCursor, FeedSubject, Height,
+    MAX_FEED_PAGE_ENTRIES, PeerIndex, Predicate, Signer, ValidatorIndex,
 };
 
 use crate::{ExecutionContext, LookupError, Settlements};
@@ -32,7 +32,9 @@ type Reply = oneshot::Sender<Arc<AssertionCertificate>>;
 
 pub enum AssertionInput {
     Peer(PeerIndex, Bytes),
-    Local(Request, Reply),
+    Local(Request, Option<Reply>),
+    /// This validator's answer to the [`Query::Block`] with that digest.
+    Answer(Digest, Assertion),
 }
 
 /// Both ends of the collector's queue.
@@ -49,13 +51,80 @@ impl Settlements {
         requester: ValidatorIndex,
         assertion: Assertion,
     ) -> Option<Arc<AssertionCertificate>> {
-        let (reply, certificate) = oneshot::channel();
+        self.certify_query(requester, Query::Check(assertion)).await
+    }
+
+    /// Like [`Self::certify_assertion`], for the entries of `member` in the block at `height`.
+    pub async fn certify_block(
+        &self,
+        requester: ValidatorIndex,
+        member: ValidatorIndex,
+        height: Height,
+    ) -> Option<Arc<AssertionCertificate>> {
+        self.certify_query(requester, Query::Block { member, height })
+            .await
+    }
+
+    /// Starts the work of a later [`Self::certify_block`]. The block need not exist yet.
+    pub fn prepare_block(&self, requester: ValidatorIndex, member: ValidatorIndex, height: Height) {
         let request = Request {
             requester,
-            assertion,
+            query: Query::Block { member, height },
         };
-        (self.shared.assertions).push_or_drop(AssertionInput::Local(request, reply), 0);
+        (self.shared.assertions).push_or_drop(AssertionInput::Local(request, None), 0);
+    }
+
+    async fn certify_query(
+        &self,
+        requester: ValidatorIndex,
+        query: Query,
+    ) -> Option<Arc<AssertionCertificate>> {
+        let (reply, certificate) = oneshot::channel();
+        let input = AssertionInput::Local(Request { requester, query }, Some(reply));
+        self.shared.assertions.push_or_drop(input, 0);
         certificate.await.ok()
+    }
+
+    /// Returns the assertion to sign for `query`, if there is one. Blocks.
+    fn answer_query(
+        &self,
+        context: &ExecutionContext,
+        query: &Query,
+    ) -> Result<Option<Assertion>, LookupError> {
+        let (subject, height) = match *query {
+            Query::Block { member, height } => (FeedSubject::Member(member), height),
+            Query::Check(ref assertion) => {
+                return Ok(self.check_assertion(assertion)?.then(|| assertion.clone()));
+            }
+        };
+        let Ok(Some(header)) = context.log.get_header(height) else {
+            return Ok(None);
+        };
+        let [start, end] = [height, height + 1].map(FeedCursor::from_height);
+        Ok(self
+            .hash_feed_range(subject, start, end)?
+            .map(|positions_digest| Assertion {
+                height,
+                timestamp_ms: header.timestamp_ms,
+                predicate: Predicate::FeedRange {
+                    subject,
+                    start,
+                    end,
+                    positions_digest,
+                },
+            }))
+    }
+
+    /// Returns `None` if the range has more entries than a page.
+    fn hash_feed_range(
+        &self,
+        subject: FeedSubject,
+        start: FeedCursor,
+        end: FeedCursor,
+    ) -> Result<Option<Digest>, LookupError> {
+        let positions = self.list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)?;
+        Ok((positions.len() <= MAX_FEED_PAGE_ENTRIES)
+            .then(|| FeedCursor::hash_positions(&positions)))
     }
 
     /// Returns whether `assertion` is true of the certified log. Blocks.
@@ -86,12 +155,9 @@ impl Settlements {
                 end,
                 positions_digest,
             } => {
-                start <= end && end <= FeedCursor::from_height(assertion.height + 1) && {
-                    let positions =
-                        self.list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)?;
-                    positions.len() <= MAX_FEED_PAGE_ENTRIES
-                        && FeedCursor::hash_positions(&positions) == positions_digest
-                }
+                start <= end
+                    && end <= FeedCursor::from_height(assertion.height + 1)
+                    && self.hash_feed_range(subject, start, end)? == Some(positions_digest)
             }
         })
     }
@@ -158,6 +224,9 @@ fn run_collector(
             Some(AssertionInput::Local(request, reply)) => {
                 collector.handle_request(now, request, reply)
             }
+            Some(AssertionInput::Answer(digest, assertion)) => {
+                collector.handle_answer(digest, assertion)
+            }
             Some(AssertionInput::Peer(peer, payload)) if Message::is_signing_request(&payload) => {
                 let heap_bytes = payload.len();
                 witness.push_or_drop((peer, payload), heap_bytes);
@@ -193,7 +262,11 @@ fn run_witness(
     while !context.is_stopping() {
         let first_request = requests.pop_with_timeout(timeout);
         let now = origin.elapsed();
-        queue.release_requests(now, settlements.get_certified_height());
+        let progress = Progress {
+            indexed_height: settlements.shared.feed_index.get_last_height(),
+            certified_height: settlements.get_certified_height(),
+        };
+        queue.release_requests(now, progress);
         let is_in_pass = |pass_start| origin.elapsed() < pass_start + SEND_INTERVAL;
         for (peer, payload) in first_request.into_iter().chain(requests.drain_items()) {
             queue.push_requests(now, peer, &payload, context.finalized_height.get_value().0);
@@ -204,7 +277,7 @@ fn run_witness(
         let (mut signatures, pass_start) = (BTreeMap::<_, Vec<_>>::new(), origin.elapsed());
         timeout = Duration::ZERO;
         while is_in_pass(pass_start) {
-            let Some((peer, assertion)) = queue.pop_assertion(now) else {
+            let Some((peer, query)) = queue.pop_query(now) else {
                 // A waiting request is released by polling.
                 timeout = if queue.is_empty() {
                     STOP_CHECK_INTERVAL
@@ -213,12 +286,20 @@ fn run_witness(
                 };
                 break;
             };
-            match settlements.check_assertion(&assertion) {
-                Ok(true) => (signatures.entry(peer).or_default()).push((
-                    assertion.compute_digest(),
-                    signer.sign_statement(&assertion),
-                )),
-                result => tracing::debug!(peer = peer.0, ?assertion, ?result, "not signing"),
+            let assertion = match settlements.answer_query(context, &query) {
+                Ok(Some(assertion)) => assertion,
+                result => {
+                    tracing::debug!(peer = peer.0, ?query, ?result, "not signing");
+                    continue;
+                }
+            };
+            let (digest, signature) = (query.compute_digest(), signer.sign_statement(&assertion));
+            signatures
+                .entry(peer)
+                .or_default()
+                .push((digest, signature));
+            if Some(peer) == outbox.own_index && matches!(query, Query::Block { .. }) {
+                (outbox.own_queue).push_or_drop(AssertionInput::Answer(digest, assertion), 0);
             }
         }
         for (peer, signatures) in signatures {

@@ -24,7 +24,7 @@ pub struct BatchEntries {
 
 impl Settlements {
     /// Returns the first `max_count` positions in `range` of the feed of `subject`. The range must end within
-    /// the certified log. Blocks.
+    /// the executed log. Blocks.
     pub fn list_feed_positions(
         &self,
         subject: FeedSubject,

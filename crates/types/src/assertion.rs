@@ -47,11 +47,6 @@ impl Statement for Assertion {
 }
 
 impl Assertion {
-    /// Identifies the assertion in messages between nodes.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value("vatrena/4/assertion-id", self)
-    }
-
     /// Returns f + 1, the signature count of a certificate.
     pub fn get_threshold(committee: &Committee) -> usize {
         committee.get_fault_limit() + 1

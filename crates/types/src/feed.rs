@@ -10,6 +10,8 @@ use crate::{
 
 /// The most entries that one [`Predicate::FeedRange`](crate::Predicate::FeedRange) covers.
 pub const MAX_FEED_PAGE_ENTRIES: usize = 8_192;
+/// The most assertions that cover one page.
+pub const MAX_FEED_PAGE_RANGES: usize = 32;
 /// Bounds the encoding of one response of `GetFeed`.
 pub const MAX_FEED_PAGE_BYTES: usize = 9 << 20;
 

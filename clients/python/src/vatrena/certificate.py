@@ -87,7 +87,7 @@ Certificate = CommitCertificate | ResultCertificate | StateCertificate | Asserti
 
 
 def verify_assertion(
-    answer: ledger_pb2.Absence | ledger_pb2.GetFeedResponse, predicate: Predicate, genesis: Genesis
+    answer: ledger_pb2.Absence | ledger_pb2.FeedRange, predicate: Predicate, genesis: Genesis
 ) -> None:
     """Check that the signatures of `answer` are on `predicate`, at the block that it names."""
     statement = Assertion(answer.height, answer.timestamp_ms, predicate)

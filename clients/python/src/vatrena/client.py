@@ -576,11 +576,11 @@ class Client:
         def ask_validator(connection: Connection, timeout_s: float) -> FeedPage:
             response_type = ledger_pb2.GetFeedResponse
             response = connection.call_method("GetFeed", request, response_type, timeout_s)
-            self._check_freshness(response, minimum_timestamp_ms)
             page = verify_page(subject, start, response, self.genesis)
+            self._check_freshness(response.ranges[-1], minimum_timestamp_ms)
             if waits and page.next_cursor == start:
                 raise VerificationError(f"the page does not advance beyond cursor {start}")
-            self._raise_high_water_mark(response.height)
+            self._raise_high_water_mark(response.ranges[-1].height)
             return page
 
         return self._read_value(ask_validator)
@@ -818,7 +818,7 @@ class Client:
 
     def _check_freshness(
         self,
-        block: ledger_pb2.Absence | ledger_pb2.GetFeedResponse | StateHeader,
+        block: ledger_pb2.Absence | ledger_pb2.FeedRange | StateHeader,
         minimum_timestamp_ms: int,
     ) -> None:
         if block.height < self.high_water_mark:

@@ -5,6 +5,7 @@ sign the digest of a page's positions. A member's feed has thousands of entries 
 proofs are checked in their encoded form, and a transaction is decoded when it is first used.
 """
 
+import bisect
 import functools
 import struct
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ _POSITIONS_DOMAIN = "vatrena/4/feed-positions"
 # The index, the leaf count and the sibling count of a Merkle path.
 _PATH_PREFIX = struct.Struct("<III")
 _POSITION = struct.Struct("<QII")
+_MAX_RANGE_COUNT = 32
 _DIGEST_BYTES = 32
 _RESULT_HEADER_BYTES = 80
 
@@ -105,7 +107,7 @@ def verify_page(
     response: ledger_pb2.GetFeedResponse,
     genesis: Genesis,
 ) -> FeedPage:
-    entries, positions = [], [encode_value(len(response.entries), U32)]
+    entries, positions = [], []
     certificate, encoded_header, batch_indexes = None, b"", dict[tuple[bytes, bytes], int]()
     for item in response.entries:
         proof, transaction = item.proof, item.transaction
@@ -124,21 +126,40 @@ def verify_page(
             batch_path.verify_leaf(hash_leaf(batch_key[0]), header.results_root, "outcome")
             batch_indexes[batch_key] = batch_path.index
         position = (header.height, batch_indexes[batch_key], result_path.index)
-        positions.append(_POSITION.pack(*position))
+        positions.append(position)
         entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction))
-    end = FeedCursor(response.end.height, response.end.batch_index, response.end.transaction_index)
-    predicate = FeedRange(subject, start, end, hash_message(_POSITIONS_DOMAIN, b"".join(positions)))
-    try:
-        verify_assertion(response, predicate, genesis)
-    except VerificationError as error:
-        raise VerificationError(
-            f"the {len(entries)} entries from {start} to {end} are not certified as complete: "
-            f"{error}"
-        ) from error
-    page = FeedPage(tuple(entries), end, end.height > response.height, response.timestamp_ms)
+    end, last = _verify_ranges(subject, start, response, positions, genesis), response.ranges[-1]
+    page = FeedPage(tuple(entries), end, end.height > last.height, last.timestamp_ms)
     if not (page.entries or page.is_at_head):
-        raise VerificationError(f"an empty page ends at {end}, before block {response.height} does")
+        raise VerificationError(f"an empty page ends at {end}, before block {last.height} does")
     return page
+
+
+def _verify_ranges(
+    subject: MemberSubject | AccountSubject,
+    start: FeedCursor,
+    response: ledger_pb2.GetFeedResponse,
+    positions: list[tuple[int, int, int]],
+    genesis: Genesis,
+) -> FeedCursor:
+    """Check that the ranges have exactly the entries at `positions`, and return their end."""
+    range_count = len(response.ranges)
+    if not 1 <= range_count <= _MAX_RANGE_COUNT:
+        raise FormatError(f"the page has {range_count} ranges, expected 1 to {_MAX_RANGE_COUNT}")
+    for number, item in enumerate(response.ranges, 1):
+        fields = (item.end.height, item.end.batch_index, item.end.transaction_index)
+        count = len(positions) if number == range_count else bisect.bisect_left(positions, fields)
+        encoding = b"".join(_POSITION.pack(*position) for position in positions[:count])
+        digest = hash_message(_POSITIONS_DOMAIN, encode_value(count, U32) + encoding)
+        end = FeedCursor(*fields)
+        try:
+            verify_assertion(item, FeedRange(subject, start, end, digest), genesis)
+        except VerificationError as error:
+            raise VerificationError(
+                f"the {count} entries from {start} to {end} are not certified as complete: {error}"
+            ) from error
+        start, positions = end, positions[count:]
+    return start
 
 
 def _read_path(data: bytes) -> tuple[MerklePath, bytes]:

@@ -80,7 +80,7 @@ fn record_page(context: &LoadContext, page: &FeedPage, history: &mut FeedHistory
     counters.add_count("feed_pages", 1);
     counters.add_count("feed_entries", page.entries.len() as u64);
     if page.is_at_head() {
-        (context.clock).convert_timestamp(page.certificate.statement.timestamp_ms)
+        (context.clock).convert_timestamp(page.get_last_assertion().timestamp_ms)
     } else {
         block_time_s
     }

@@ -61,7 +61,8 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         if page.is_at_head() && !arguments.follow {
             print_diagnostic(format_args!(
                 "complete up to height {}; continue with --from {}",
-                page.certificate.statement.height, page.next_cursor
+                page.get_last_assertion().height,
+                page.next_cursor
             ));
             return Ok(Exit::Success);
         }

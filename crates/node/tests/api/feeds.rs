@@ -168,6 +168,53 @@ async fn a_credential_reads_only_the_feeds_of_its_member() {
     }
 }
 
+#[tokio::test]
+async fn a_member_at_the_head_gets_a_range_per_block_and_none_can_be_dropped() {
+    struct RangeDropper;
+    impl ApiFilter for RangeDropper {
+        fn filter_feed(&self, result: &mut Result<GetFeedResponse, Status>) {
+            if let Ok(page) = result
+                && page.ranges.len() > 1
+            {
+                page.ranges.remove(0);
+                page.entries.remove(0);
+            }
+        }
+    }
+    let mut cluster = start_with_two_banks().await;
+    restart_last_node_with(&mut cluster, Arc::new(RangeDropper)).await;
+    let subject = FeedSubject::Member(ValidatorIndex(1));
+    for sequence in (4..100).step_by(2) {
+        let mut heights = Vec::new();
+        for sequence in [sequence, sequence + 1] {
+            let payment = cluster.network.sign_payment("alice", sequence, "carol", 1);
+            heights.push(cluster.settle_transaction(payment).await.get_height());
+        }
+        let start = FeedCursor::from_height(Height(heights[0]));
+        let client = create_single_node_client(&cluster, Duration::from_secs(1));
+        let result = client.read_feed(subject, start).wait_for_page().await;
+        let page = cluster
+            .client
+            .read_feed(subject, start)
+            .wait_for_page()
+            .await
+            .unwrap();
+        let expected = [sequence, sequence + 1].map(|sequence| format!("alice {sequence}"));
+        assert_eq!(describe_entries(&page.entries), expected);
+        // On a slow machine, the reader may be too far behind for one range per block.
+        match result {
+            Ok(page) => assert_eq!(describe_entries(&page.entries), expected),
+            Err(error) if error.to_string().contains("not certified as complete") => {
+                if page.get_certificates().len() as u64 == page.next_cursor.height - start.height {
+                    return;
+                }
+            }
+            Err(_) => {}
+        }
+    }
+    panic!("no page had one range per block");
+}
+
 type PageEdit = fn(&mut Vec<Settlement>);
 
 struct PageEditor(Mutex<PageEdit>);

@@ -8,12 +8,12 @@ use std::{
 
 use bytes::Bytes;
 use vatrena_types::{
-    Assertion, AssertionCertificate, Certificate, Committee, Digest, PeerIndex, Signature,
-    SignatureCollector, ValidatorIndex,
+    Assertion, AssertionCertificate, Committee, Digest, PeerIndex, Signature, SignatureCollector,
+    ValidatorIndex,
 };
 
 use super::{
-    MAX_MESSAGE_ITEMS, MAX_PEER_REQUESTS, Message, REQUEST_TIMEOUT, Request, SEND_INTERVAL,
+    MAX_MESSAGE_ITEMS, MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request, SEND_INTERVAL,
 };
 use crate::{Peer, Role};
 
@@ -24,16 +24,23 @@ pub enum Action<R> {
     Reply(R, Arc<AssertionCertificate>),
 }
 
-/// The work on one assertion. Equal requests share it.
+/// The work on one query. Equal requests share it. That of a block outlives its certification, since it
+/// is requested before any client waits for it.
 struct Round<R> {
     expires_at: Duration,
-    assertion: Assertion,
-    /// Used by a validator.
-    signatures: SignatureCollector<Assertion>,
-    /// Used by a follower: each upstream can cause one verification.
-    answered_upstreams: Vec<PeerIndex>,
+    query: Query,
+    state: RoundState,
     followers: Vec<PeerIndex>,
     replies: Vec<R>,
+}
+
+enum RoundState {
+    /// This validator has not executed the block yet. There is at most one signature per validator.
+    Early(Vec<(ValidatorIndex, Signature)>),
+    Collecting(SignatureCollector<Assertion>),
+    /// This follower has verified one certificate of each of these upstreams.
+    Relayed(Vec<PeerIndex>),
+    Certified(Arc<AssertionCertificate>),
 }
 
 /// `R` delivers a certificate to a local client. It is dropped if there is none in time.
@@ -45,7 +52,7 @@ pub struct Collector<R> {
     rounds: BTreeMap<Digest, Round<R>>,
     /// The rounds in order of expiry. Those that have ended remain until then.
     expiries: VecDeque<(Duration, Digest)>,
-    /// For each peer, the rounds in which it is a follower.
+    /// For each peer, the uncertified rounds in which it is a follower.
     request_counts: Vec<usize>,
     unsent_requests: Vec<Request>,
     next_send_at: Duration,
@@ -71,33 +78,48 @@ impl<R> Collector<R> {
         }
     }
 
-    /// Handles a request of a local client. The caller bounds how many are unanswered.
-    pub fn handle_request(&mut self, now: Duration, request: Request, reply: R) {
-        self.open_round(now, request).replies.push(reply);
+    /// Handles a request of a local client. The caller bounds how many are unanswered. Without a `reply`,
+    /// it only prepares the certificate.
+    pub fn handle_request(&mut self, now: Duration, request: Request, reply: Option<R>) {
+        let round = self.open_round(now, request).1;
+        match (&round.state, reply) {
+            (RoundState::Certified(certificate), Some(reply)) => {
+                let action = Action::Reply(reply, certificate.clone());
+                self.actions.push_back(action);
+            }
+            (_, reply) => round.replies.extend(reply),
+        }
+    }
+
+    /// Handles the assertion with which this validator's own witness answers a [`Query::Block`].
+    pub fn handle_answer(&mut self, digest: Digest, assertion: Assertion) {
+        if let Some(round) = self.rounds.get_mut(&digest)
+            && let RoundState::Early(signatures) = &mut round.state
+        {
+            let signatures = std::mem::take(signatures);
+            round.state = start_collecting(&self.committee, assertion);
+            for (signer, signature) in signatures {
+                self.add_signature(digest, signer, signature);
+            }
+        }
     }
 
     /// Handles any message but [`Message::Sign`] from the authenticated `peer`.
     pub fn handle_message(&mut self, now: Duration, peer: PeerIndex, message: Message) {
         match (message, peer.to_validator(self.committee.get_size())) {
-            (Message::Signatures(signatures), Some(signer)) if self.is_validator => {
+            (Message::Signatures(signatures), Some(signer)) => {
                 for (digest, signature) in signatures {
                     self.add_signature(digest, signer, signature);
                 }
             }
-            (Message::Certificate(digest, signatures), _)
-                if !self.is_validator && self.recipients.contains(&peer) =>
-            {
-                self.add_certificate(digest, peer, signatures)
+            (Message::Certificate(digest, certificate), _) if self.recipients.contains(&peer) => {
+                self.add_certificate(digest, peer, certificate)
             }
             // A validator collects for itself. Its request here would be sent on to all others.
             (Message::Collect(requests), None) => {
                 let spare_count = MAX_PEER_REQUESTS - self.request_counts[peer];
                 for request in requests.into_iter().take(spare_count) {
-                    let followers = &mut self.open_round(now, request).followers;
-                    if !followers.contains(&peer) {
-                        followers.push(peer);
-                        self.request_counts[peer] += 1;
-                    }
+                    self.add_follower(now, peer, request);
                 }
             }
             _ => tracing::debug!(peer = peer.0, "unexpected assertion message"),
@@ -139,30 +161,54 @@ impl<R> Collector<R> {
         }
     }
 
-    fn open_round(&mut self, now: Duration, request: Request) -> &mut Round<R> {
-        let digest = request.assertion.compute_digest();
-        self.rounds.entry(digest).or_insert_with(|| {
-            let (assertion, expires_at) = (request.assertion.clone(), now + REQUEST_TIMEOUT);
+    fn open_round(&mut self, now: Duration, request: Request) -> (Digest, &mut Round<R>) {
+        let digest = request.query.compute_digest();
+        let round = self.rounds.entry(digest).or_insert_with(|| {
+            let (query, expires_at) = (request.query.clone(), now + REQUEST_TIMEOUT);
             self.expiries.push_back((expires_at, digest));
             self.unsent_requests.push(request);
-            let threshold = Assertion::get_threshold(&self.committee);
             Round {
                 expires_at,
-                signatures: SignatureCollector::with_threshold(assertion.clone(), threshold),
-                assertion,
-                answered_upstreams: Vec::new(),
+                state: match &query {
+                    _ if !self.is_validator => RoundState::Relayed(Vec::new()),
+                    Query::Check(assertion) => start_collecting(&self.committee, assertion.clone()),
+                    Query::Block { .. } => RoundState::Early(Vec::new()),
+                },
+                query,
                 followers: Vec::new(),
                 replies: Vec::new(),
             }
-        })
+        });
+        (digest, round)
+    }
+
+    fn add_follower(&mut self, now: Duration, peer: PeerIndex, request: Request) {
+        let (digest, round) = self.open_round(now, request);
+        if round.followers.contains(&peer) {
+            return;
+        }
+        round.followers.push(peer);
+        if let RoundState::Certified(certificate) = &round.state {
+            let payload = encode_certificate(digest, certificate);
+            self.actions.push_back(Action::Send(peer, payload));
+        } else {
+            self.request_counts[peer] += 1;
+        }
     }
 
     fn add_signature(&mut self, digest: Digest, signer: ValidatorIndex, signature: Signature) {
-        if let Some(round) = self.rounds.get_mut(&digest)
-            && let Some(certificate) =
-                (round.signatures).add_signature(&self.committee, signer, signature)
-        {
-            self.finish_round(digest, certificate);
+        match self.rounds.get_mut(&digest).map(|round| &mut round.state) {
+            Some(RoundState::Early(early)) if early.iter().all(|(other, _)| *other != signer) => {
+                early.push((signer, signature));
+            }
+            Some(RoundState::Collecting(collector)) => {
+                if let Some(certificate) =
+                    collector.add_signature(&self.committee, signer, signature)
+                {
+                    self.finish_round(digest, certificate);
+                }
+            }
+            _ => {}
         }
     }
 
@@ -170,37 +216,48 @@ impl<R> Collector<R> {
         &mut self,
         digest: Digest,
         upstream: PeerIndex,
-        signatures: Vec<(ValidatorIndex, Signature)>,
+        certificate: AssertionCertificate,
     ) {
         if let Some(round) = self.rounds.get_mut(&digest)
-            && !round.answered_upstreams.contains(&upstream)
+            && let RoundState::Relayed(upstreams) = &mut round.state
+            && !upstreams.contains(&upstream)
         {
-            round.answered_upstreams.push(upstream);
-            let certificate = Certificate {
-                statement: round.assertion.clone(),
-                signatures,
-            };
-            if certificate.verify_witnesses(&self.committee).is_ok() {
+            upstreams.push(upstream);
+            if round.query.is_answered_by(&certificate.statement)
+                && certificate.verify_witnesses(&self.committee).is_ok()
+            {
                 self.finish_round(digest, certificate);
             }
         }
     }
 
     fn finish_round(&mut self, digest: Digest, certificate: AssertionCertificate) {
-        let (round, certificate) = (self.remove_round(digest), Arc::new(certificate));
-        for peer in round.followers {
-            let message = Message::Certificate(digest, certificate.signatures.clone());
-            (self.actions).push_back(Action::Send(peer, message.encode_payload()));
+        let (mut round, certificate) = (self.remove_round(digest), Arc::new(certificate));
+        for &peer in &round.followers {
+            (self.actions).push_back(Action::Send(peer, encode_certificate(digest, &certificate)));
         }
-        let replies = round.replies.into_iter();
+        let replies = round.replies.drain(..);
         (self.actions).extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
+        if matches!(round.query, Query::Block { .. }) {
+            round.state = RoundState::Certified(certificate);
+            self.rounds.insert(digest, round);
+        }
     }
 
     fn remove_round(&mut self, digest: Digest) -> Round<R> {
         let round = self.rounds.remove(&digest).expect("the round is open");
-        for &peer in &round.followers {
-            self.request_counts[peer] -= 1;
+        if !matches!(round.state, RoundState::Certified(_)) {
+            (round.followers.iter()).for_each(|&peer| self.request_counts[peer] -= 1);
         }
         round
     }
+}
+
+fn start_collecting(committee: &Committee, assertion: Assertion) -> RoundState {
+    let threshold = Assertion::get_threshold(committee);
+    RoundState::Collecting(SignatureCollector::with_threshold(assertion, threshold))
+}
+
+fn encode_certificate(digest: Digest, certificate: &AssertionCertificate) -> Bytes {
+    Message::Certificate(digest, certificate.clone()).encode_payload()
 }

@@ -17,11 +17,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_types::{Assertion, Digest, PeerIndex, Signature, ValidatorIndex, decode, encode};
+use vatrena_types::{
+    Assertion, AssertionCertificate, Digest, FeedCursor, FeedSubject, Height, PeerIndex, Predicate,
+    Signature, ValidatorIndex, decode, encode,
+};
 
 pub use self::{
     collector::{Action, Collector},
-    witness_queue::WitnessQueue,
+    witness_queue::{Progress, WitnessQueue},
 };
 use crate::routing::{BulkInput, Channel};
 
@@ -38,14 +41,54 @@ pub const SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// The unanswered requests that a node keeps for one peer, or for its own clients.
 const MAX_PEER_REQUESTS: usize = 4_096;
 
+/// What a validator is asked to sign.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// This assertion, if it is true.
+    Check(Assertion),
+    /// The true assertion on a member's entries in one block. It can be sent before that block exists,
+    /// so a reader at the head waits only for the signatures' way back.
+    Block {
+        member: ValidatorIndex,
+        height: Height,
+    },
+}
+
+impl Query {
+    /// Identifies the query in messages.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("vatrena/4/assertion-query", self)
+    }
+
+    fn is_answered_by(&self, assertion: &Assertion) -> bool {
+        match (self, &assertion.predicate) {
+            (Self::Check(expected), _) => assertion == expected,
+            (
+                &Self::Block { member, height },
+                &Predicate::FeedRange {
+                    subject,
+                    start,
+                    end,
+                    ..
+                },
+            ) => {
+                let bounds = [height, height.saturating_add(1)].map(FeedCursor::from_height);
+                (assertion.height, subject, [start, end])
+                    == (height, FeedSubject::Member(member), bounds)
+            }
+            (Self::Block { .. }, _) => false,
+        }
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
     /// The member whose credential asks. It only divides the sending node's share of a witness's time.
     pub requester: ValidatorIndex,
-    pub assertion: Assertion,
+    pub query: Query,
 }
 
-/// A digest is that of [`Assertion::compute_digest`].
+/// A digest is that of [`Query::compute_digest`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// From one validator to another.
@@ -53,7 +96,7 @@ pub enum Message {
     Signatures(Vec<(Digest, Signature)>),
     /// From a follower to its upstreams.
     Collect(Vec<Request>),
-    Certificate(Digest, Vec<(ValidatorIndex, Signature)>),
+    Certificate(Digest, AssertionCertificate),
 }
 
 impl Message {

@@ -1,5 +1,5 @@
 use vatrena_types::{
-    Claim, Day, Height, PaymentId, Predicate, Reference,
+    Claim, Day, PaymentId, Reference,
     testing::{TestNetwork, derive_key},
 };
 
@@ -10,8 +10,8 @@ const VALIDATOR_COUNT: usize = 5;
 const FOLLOWER: PeerIndex = PeerIndex(VALIDATOR_COUNT);
 const START: Duration = Duration::ZERO;
 
-/// Returns a request of the largest size.
-fn create_request(requester: u16, height: u64, nonce: u128) -> Request {
+/// Returns an assertion of the largest size.
+fn create_assertion(height: u64, nonce: u128) -> Assertion {
     let reference = "r".repeat(Reference::MAX_BYTES).parse().unwrap();
     let predicate = Predicate::ClaimUnused {
         nonce: nonce.to_le_bytes(),
@@ -21,13 +21,47 @@ fn create_request(requester: u16, height: u64, nonce: u128) -> Request {
         },
         business_date: Day(0),
     };
+    Assertion {
+        height: Height(height),
+        timestamp_ms: 1,
+        predicate,
+    }
+}
+
+fn create_request(requester: u16, height: u64, nonce: u128) -> Request {
     Request {
         requester: ValidatorIndex(requester),
-        assertion: Assertion {
-            height: Height(height),
+        query: Query::Check(create_assertion(height, nonce)),
+    }
+}
+
+/// Returns the request for the entries of member 0 at `height`, and its answer.
+fn create_block_request(height: u64) -> (Request, Assertion) {
+    let (member, height) = (ValidatorIndex(0), Height(height));
+    let predicate = Predicate::FeedRange {
+        subject: FeedSubject::Member(member),
+        start: FeedCursor::from_height(height),
+        end: FeedCursor::from_height(height + 1),
+        positions_digest: Digest::ZERO,
+    };
+    let request = Request {
+        requester: member,
+        query: Query::Block { member, height },
+    };
+    (
+        request,
+        Assertion {
+            height,
             timestamp_ms: 1,
             predicate,
         },
+    )
+}
+
+fn create_progress(height: u64) -> Progress {
+    Progress {
+        indexed_height: Height(height + 1),
+        certified_height: Height(height),
     }
 }
 
@@ -66,8 +100,8 @@ fn equal_requests_share_a_round_that_ends_with_the_last_needed_valid_signature()
     let mut collector =
         create_collector(&network, Role::Validator(network.signers[0].clone().into()));
     let request = create_request(0, 1, 0);
-    collector.handle_request(START, request.clone(), "first");
-    collector.handle_request(START, request.clone(), "second");
+    collector.handle_request(START, request.clone(), Some("first"));
+    collector.handle_request(START, request.clone(), Some("second"));
     collector.handle_message(START, FOLLOWER, Message::Collect(vec![request.clone()]));
     let foreign_request = Message::Collect(vec![create_request(0, 2, 0)]);
     collector.handle_message(START, PeerIndex(1), foreign_request);
@@ -76,8 +110,8 @@ fn equal_requests_share_a_round_that_ends_with_the_last_needed_valid_signature()
     // A repetition, a signature of another key, and one from a follower do not count.
     for (peer, signer) in [(0, 0), (0, 0), (1, 2), (FOLLOWER.0, 3), (2, 2), (4, 4)] {
         assert_eq!(drain_actions(&mut collector, START), (vec![], vec![]));
-        let signature = network.signers[signer].sign_statement(&request.assertion);
-        let message = Message::Signatures(vec![(request.assertion.compute_digest(), signature)]);
+        let signature = network.signers[signer].sign_statement(&create_assertion(1, 0));
+        let message = Message::Signatures(vec![(request.query.compute_digest(), signature)]);
         collector.handle_message(START, PeerIndex(peer), message);
     }
     let expected = (vec![FOLLOWER.0], vec!["first", "second"]);
@@ -91,11 +125,11 @@ fn follower_ignores_an_invalid_certificate_of_one_upstream() {
         create_collector(&network, Role::Follower),
         create_request(0, 1, 0),
     );
-    collector.handle_request(START, request.clone(), "client");
+    collector.handle_request(START, request.clone(), Some("client"));
     assert_eq!(drain_actions(&mut collector, START).0, [0, 1]);
     for (upstream, nonce, expected) in [(0, 1, &[][..]), (1, 0, &["client"])] {
-        let signed = network.certify_statement(create_request(0, 1, nonce).assertion);
-        let message = Message::Certificate(request.assertion.compute_digest(), signed.signatures);
+        let signed = network.certify_statement(create_assertion(1, nonce));
+        let message = Message::Certificate(request.query.compute_digest(), signed);
         collector.handle_message(START, PeerIndex(upstream), message);
         assert_eq!(drain_actions(&mut collector, START).1, expected);
     }
@@ -127,16 +161,16 @@ fn push_request(queue: &mut WitnessQueue, peer: usize, request: Request, finaliz
 }
 
 fn drain_heights(queue: &mut WitnessQueue, now: Duration) -> Vec<u64> {
-    let assertions = std::iter::from_fn(|| queue.pop_assertion(now));
-    assertions
-        .map(|(_, assertion)| assertion.height.0)
-        .collect()
+    let heights = std::iter::from_fn(|| queue.pop_query(now)).map(|(_, query)| match query {
+        Query::Check(Assertion { height, .. }) | Query::Block { height, .. } => height.0,
+    });
+    heights.collect()
 }
 
 #[test]
 fn flood_of_a_peer_or_of_a_member_is_bounded_and_delays_others_by_one_turn() {
     let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
-    queue.release_requests(START, Height(9));
+    queue.release_requests(START, create_progress(9));
     for index in 0..2 * MAX_PEER_REQUESTS {
         push_request(&mut queue, 0, create_request(index as u16, 1, 0), 0);
     }
@@ -166,8 +200,64 @@ fn absence_waits_for_its_height_and_briefly_for_the_finalized_height() {
         (REQUEST_TIMEOUT / 2, 3, &[3]),
         (REQUEST_TIMEOUT, 9, &[]),
     ] {
-        queue.release_requests(now, Height(certified_height));
+        queue.release_requests(now, create_progress(certified_height));
         assert_eq!(drain_heights(&mut queue, now), expected);
     }
     assert!(queue.is_empty());
+}
+
+#[test]
+fn block_is_signed_once_indexed_and_its_certificate_is_kept_for_later_requests() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let (request, assertion) = create_block_request(5);
+    let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+    push_request(&mut queue, 1, request.clone(), 9);
+    for (certified_height, expected) in [(3, &[][..]), (4, &[5])] {
+        queue.release_requests(START, create_progress(certified_height));
+        assert_eq!(drain_heights(&mut queue, START), expected);
+    }
+
+    let mut collector =
+        create_collector(&network, Role::Validator(network.signers[0].clone().into()));
+    let digest = request.query.compute_digest();
+    collector.handle_request(START, request.clone(), None);
+    assert_eq!(
+        drain_actions(&mut collector, START).0.len(),
+        VALIDATOR_COUNT
+    );
+    collector.handle_request(START, request.clone(), Some("early"));
+    for signer in 1..4 {
+        let signature = network.signers[signer].sign_statement(&assertion);
+        collector.handle_message(
+            START,
+            PeerIndex(signer),
+            Message::Signatures(vec![(digest, signature)]),
+        );
+    }
+    assert_eq!(drain_actions(&mut collector, START), (vec![], vec![]));
+    collector.handle_answer(digest, assertion);
+    collector.handle_request(START, request.clone(), Some("late"));
+    collector.handle_message(START, FOLLOWER, Message::Collect(vec![request; 2]));
+    let expected = (vec![FOLLOWER.0], vec!["early", "late"]);
+    assert_eq!(drain_actions(&mut collector, START), expected);
+    assert_eq!(
+        drain_actions(&mut collector, REQUEST_TIMEOUT),
+        (vec![], vec![])
+    );
+}
+
+#[test]
+fn follower_ignores_the_certificate_of_another_block() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let (mut collector, request) = (
+        create_collector(&network, Role::Follower),
+        create_block_request(5).0,
+    );
+    collector.handle_request(START, request.clone(), Some("client"));
+    for (upstream, height, expected) in [(0, 4, &[][..]), (1, 5, &["client"])] {
+        let signed = network.certify_statement(create_block_request(height).1);
+        let message = Message::Certificate(request.query.compute_digest(), signed);
+        collector.handle_message(START, PeerIndex(upstream), message);
+        assert_eq!(drain_actions(&mut collector, START).1, expected);
+    }
 }

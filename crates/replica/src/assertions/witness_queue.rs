@@ -4,12 +4,19 @@
 use std::{collections::VecDeque, time::Duration};
 
 use vatrena_flow::FairScheduler;
-use vatrena_types::{Assertion, Height, PeerIndex, Predicate, ValidatorIndex};
+use vatrena_types::{Height, PeerIndex, Predicate, ValidatorIndex};
 
-use super::{MAX_PEER_REQUESTS, Message, REQUEST_TIMEOUT, Request};
+use super::{MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request};
 
 /// How long an absence waits for this node to execute the blocks that it has finalized.
 const MAX_EXECUTION_WAIT: Duration = Duration::from_secs(1);
+
+/// How far this node has processed the log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub indexed_height: Height,
+    pub certified_height: Height,
+}
 
 struct Entry {
     request: Request,
@@ -21,8 +28,11 @@ struct Entry {
 impl Entry {
     /// An absence also waits for the blocks that were finalized before the request, so that it is as
     /// current as this node. If execution lags for long, the asserted height suffices.
-    fn is_ready(&self, now: Duration, certified_height: Height) -> bool {
-        let assertion = &self.request.assertion;
+    fn is_ready(&self, now: Duration, progress: Progress) -> bool {
+        let (certified_height, assertion) = match &self.request.query {
+            Query::Block { height, .. } => return progress.indexed_height >= *height,
+            Query::Check(assertion) => (progress.certified_height, assertion),
+        };
         certified_height >= assertion.height
             && (certified_height >= self.finalized_height
                 || matches!(assertion.predicate, Predicate::FeedRange { .. })
@@ -32,7 +42,7 @@ impl Entry {
 
 #[derive(Default)]
 struct PeerQueue {
-    /// Those for which this node has not certified enough blocks.
+    /// Those for which this node has not processed enough blocks.
     waiting: Vec<Entry>,
     ready: FairScheduler<ValidatorIndex, Entry>,
     entry_count: usize,
@@ -43,7 +53,7 @@ pub struct WitnessQueue {
     peers: Vec<PeerQueue>,
     /// The peers that have ready entries, in the order of their turns.
     turns: VecDeque<PeerIndex>,
-    certified_height: Height,
+    progress: Progress,
     released_at: Duration,
 }
 
@@ -52,7 +62,7 @@ impl WitnessQueue {
         Self {
             peers: (0..validator_count).map(|_| PeerQueue::default()).collect(),
             turns: VecDeque::new(),
-            certified_height: Height(0),
+            progress: Progress::default(),
             released_at: Duration::ZERO,
         }
     }
@@ -81,13 +91,12 @@ impl WitnessQueue {
         }
     }
 
-    /// Releases the waiting requests that `certified_height` or the time has made ready.
-    pub fn release_requests(&mut self, now: Duration, certified_height: Height) {
-        if certified_height == self.certified_height && now < self.released_at + MAX_EXECUTION_WAIT
-        {
+    /// Releases the waiting requests that `progress` or the time has made ready.
+    pub fn release_requests(&mut self, now: Duration, progress: Progress) {
+        if progress == self.progress && now < self.released_at + MAX_EXECUTION_WAIT {
             return;
         }
-        (self.certified_height, self.released_at) = (certified_height, now);
+        (self.progress, self.released_at) = (progress, now);
         for peer in PeerIndex::iter_below(self.peers.len()) {
             for entry in std::mem::take(&mut self.peers[peer].waiting) {
                 self.place_entry(now, peer, entry);
@@ -95,8 +104,8 @@ impl WitnessQueue {
         }
     }
 
-    /// Returns the next assertion to check, and the peer that asked.
-    pub fn pop_assertion(&mut self, now: Duration) -> Option<(PeerIndex, Assertion)> {
+    /// Returns the next query to answer, and the peer that asked.
+    pub fn pop_query(&mut self, now: Duration) -> Option<(PeerIndex, Query)> {
         loop {
             let peer = self.turns.pop_front()?;
             let queue = &mut self.peers[peer];
@@ -106,7 +115,7 @@ impl WitnessQueue {
                 self.turns.push_back(peer);
             }
             if now < entry.received_at + REQUEST_TIMEOUT {
-                return Some((peer, entry.request.assertion));
+                return Some((peer, entry.request.query));
             }
         }
     }
@@ -119,7 +128,7 @@ impl WitnessQueue {
         let queue = &mut self.peers[peer];
         if now >= entry.received_at + REQUEST_TIMEOUT {
             queue.entry_count -= 1;
-        } else if entry.is_ready(now, self.certified_height) {
+        } else if entry.is_ready(now, self.progress) {
             if queue.ready.is_empty() {
                 self.turns.push_back(peer);
             }

@@ -225,18 +225,24 @@ class GetFeedRequest(_message.Message):
     def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ...) -> None: ...
 
 class GetFeedResponse(_message.Message):
-    __slots__ = ("entries", "end", "height", "timestamp_ms", "signatures")
+    __slots__ = ("entries", "ranges")
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    RANGES_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[Settlement]
+    ranges: _containers.RepeatedCompositeFieldContainer[FeedRange]
+    def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., ranges: _Optional[_Iterable[_Union[FeedRange, _Mapping]]] = ...) -> None: ...
+
+class FeedRange(_message.Message):
+    __slots__ = ("end", "height", "timestamp_ms", "signatures")
     END_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURES_FIELD_NUMBER: _ClassVar[int]
-    entries: _containers.RepeatedCompositeFieldContainer[Settlement]
     end: Cursor
     height: int
     timestamp_ms: int
     signatures: bytes
-    def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadRequest(_message.Message):
     __slots__ = ("minimum_height",)
