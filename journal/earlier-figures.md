@@ -114,3 +114,55 @@ an 8 ms verification pool and 20 ms acknowledgements. Without IFMA a signature c
 For comparison, Mysticeti was measured on 28 cores of another machine at p99 174 under the load of `unshaped-16`, and 2,800 under that of
 `unshaped-64`. It checks no client signature, does not sync before it commits, executes nothing and answers no client.
 
+
+## Execution, restart and audit, before 0.4.0
+
+1,000,000 accounts, Zipf 1.0 payers and payees, 512-byte payments on average. [performance.md](../docs/performance.md#the-main-workload) has the
+CPU use under load.
+
+One node with a stored log of 5.4 million transactions on tmpfs, on a 32-core AMD EPYC machine that other jobs
+oversubscribed several times. Three runs each:
+
+| Task | Time |
+|---|---|
+| Loading `accounts.csv` and hashing the state, until the node's ports answer | 1.5 to 2.2 s |
+| The same from a snapshot | 1.2 to 1.6 s |
+| Replaying the log above that snapshot | 2.9 to 3.9 s |
+| Replaying the whole log | 6.5 to 9.1 s: 600,000 to 830,000 transactions a second, at most 820 MiB for the whole node |
+| `vatrena audit --threads 8` | 11.5 to 14.5 s, 37 s of CPU time |
+
+The node votes while it loads and replays.
+
+With two ids on each of 5.6 million payments of 256 bytes, on the same machine at a load average of 20 to 40. The old ids are
+[synthetic](../docs/benchmark.md#an-old-ledger), and their file is on tmpfs. Five runs each, alternating:
+
+| Task | Result |
+|---|---|
+| Executing the log on an empty index | 502,000 to 805,000 payments a second |
+| The same with two billion stored ids, while their filters load | 318,000 to 737,000, in at most 5.7 GiB for the whole node |
+| Replaying it on the node's own index and results, with those ids | 738,000 to 797,000 |
+| A restart from a snapshot with those ids, until the log is executed | 4.0 to 5.7 s |
+
+With 400 million ids on a virtual disk that serves about 55,000 random reads a second, and evicted from the page cache four times a second
+(one run each of `cargo run --release -p vatrena-bench --example id_index -- DIRECTORY 400 NEW_MILLIONS FILTER_MIB`):
+
+| Filter memory per id | Reads per new id | New ids a second |
+|---|---|---|
+| 2.5 bytes | 0.001 | 3,300,000 |
+| 1 byte | 0.026 | 930,000 |
+| 0.5 bytes | 0.16 | 260,000 |
+| None | 1.03 | 51,000 |
+
+## Followers, before 0.4.0
+
+`cargo test -p vatrena --test followers -- --ignored --nocapture` runs 4 validators and 200 followers on one machine. Each
+validator feeds one follower, and each follower up to eight more. Each row is 250 payments of 8 KB, 2.06 MB in all, from one
+run on a shared 32-core AMD EPYC virtual machine:
+
+| Followers | Bulk bytes sent by the four validators |
+|---|---|
+| 0 | 6,157,728 |
+| 4 | 14,520,214 |
+| 200 | 14,501,617 |
+
+The 196 followers that joined last caught up with 4 MB of log in 0.9 s. Followers have not been measured at the full rate.

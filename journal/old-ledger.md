@@ -57,7 +57,7 @@ but its word is not: layers that shared their crowded words would have about twi
 The first version of the probe loop looked as if its cache misses overlapped. It had about 35 instructions between two loads, and took over half of the lookup's time.
 
 Interpolation takes 1.03 reads per lookup in a run of 400 million ids. The read pool is wasteful: its 32 threads spin between chunks, and at 0.026 reads per id
-the process used 5.8 µs of CPU per id. `io_uring` would be the remedy, where containers allow it. `docs/ledger.md` has the figures of a whole node. Its slowest run, 318,000
+the process used 5.8 µs of CPU per id. `io_uring` would be the remedy, where containers allow it. [earlier-figures.md](earlier-figures.md) has the figures of a whole node. Its slowest run, 318,000
 payments a second, was the first of five, with the same CPU per payment as the others; the cause was not found.
 
 On four validators at 30,000 payments a second, two ids raised the executor from 0.035 to 0.048 cores and left `ingress` at 0.13. Admission makes one batched search,
@@ -83,3 +83,23 @@ An id cannot be forgotten safely unless its repetition can be refused, and a rer
 
 Headers and results were the rest of the disk that could not be archived, an estimated 40 GB a day. With their archive unmounted, a node that had lost its snapshots first stopped at height 5,
 because the repair of a batch bisects the headers. Required headers and results are now fetched as batches are. The location indexes, about 4 GB a day, still grow.
+
+## Measured again for 0.4.0
+
+`scripts/old-ledger.sh`, three runs per row, alternating with an empty index. The machine had 32 cores and was never idle. The disk had no room for two billion ids (38 GB).
+
+| Code | Old ids | Load average | Thousand payments a second (empty index) | Restart, s (empty index) | CPU per payment in ns: executor, `id-search`, `index-*` (empty index) |
+|---|---|---|---|---|---|
+| `b2f84a9` | 2 billion, tmpfs | 77 to 127 | 363, 308, 213 (318, 352, 335) | 13.3, 17.8, 10.4 (9.8, 9.1, 6.9) | Not recorded |
+| `985f2f0` | 200 million, disk | 125 to 400 | 164, 161, 239 (130, 244, 212) | 26.0, 16.1, 19.7 (13.2, 9.6, 17.0) | 1,320-1,470, 320-360, 670-690 (1,380-1,450, 210-220, 490-520) |
+| `5c4cefe` | 2 billion, tmpfs | 150 to 200 | 245, 267, 288 (277, 323, 304) | 11.5, 13.1, 17.9 (15.3, 8.9, 10.4) | 1,410-1,610, 370-400, 1,260-1,540 (1,420-1,490, 190-210, 480-510) |
+
+The executor, the slowest serial stage, costs the same with and without old ids, and allows over 600,000 payments a second on a core of its own. The wall times prove neither target: the
+empty index misses them too at this load. The restart was slower with old ids in 8 of 9 pairs. The likely cause is the loading of the filters, which is most of the `index-*` time and competes for the cores; that was not isolated.
+On a disk, those 5 GB must be read before lookups are cheap again, which tmpfs hides.
+
+## A run of 30 minutes
+
+No host can store 139 GB of log, and the checker read the log only after the run, with a hash map of every payment: an estimated 9 GB. It now reads during the run, so that segments can be archived and discarded,
+and keeps the checksums of the last 4 million payments of each load process. A rehearsal of 10 minutes, with 2 validators at 15,000 payments a second and 4.7 GB of log, had no violation. From minute 3 on, a data directory
+stayed at 1.1 to 1.2 GiB, the checker at 65 to 86 MiB, a validator at 374 to 554 MiB, and the load process at 0.9 to 1.5 GiB, without a trend. Its latencies followed the machine's other jobs.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures execution and restart of one validator whose index has OLD_ID_COUNT payment ids; see docs/ledger.md.
+# Measures execution and restart of one validator whose index has OLD_ID_COUNT payment ids; see docs/benchmark.md.
 # Usage: scripts/old-ledger.sh DIRECTORY OLD_ID_COUNT [BASE_PORT]
 # The old ids take 19 bytes each in OLD_ID_DIRECTORY (default DIRECTORY), and the log 2 GB in DIRECTORY. A later call reuses both.
 # Needs `cargo build --release`, curl and jq.

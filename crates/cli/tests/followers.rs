@@ -142,7 +142,7 @@ fn unknown_upstream_is_a_usage_error() {
 
 /// Each of four validators feeds one follower, and each follower up to eight more.
 #[test]
-#[ignore = "runs 204 processes; docs/followers.md has the command and the figures"]
+#[ignore = "runs 204 processes; journal/earlier-figures.md has the command and the figures"]
 fn validator_traffic_does_not_grow_with_200_followers() {
     const FAN_OUT: usize = 8;
     const ROOT_COUNT: usize = 4;
