@@ -17,9 +17,9 @@ pub struct SearchArguments {
     /// Committee size n, of which f are Byzantine and lead the first views.
     #[arg(long = "validators", default_value_t = 7, value_parser = clap::value_parser!(u16).range(3..=256))]
     validator_count: u16,
-    /// Variations that each climb tries. Default: 300, or 100 of the longer runs of `sustained`.
-    #[arg(long = "steps")]
-    step_count: Option<usize>,
+    /// Variations that each climb tries. A long run counts as several.
+    #[arg(long = "steps", default_value_t = 300)]
+    step_count: usize,
     /// Independent climbs, each on a thread of its own.
     #[arg(long = "climbs", default_value = "4")]
     climb_count: NonZeroUsize,
@@ -34,10 +34,6 @@ impl SearchArguments {
     /// Returns whether no attack broke a promise.
     pub fn search_delays(&self) -> bool {
         let validator_count = usize::from(self.validator_count);
-        let step_count = self.step_count.unwrap_or(match self.objective {
-            Objective::Longest => 300,
-            Objective::Sustained => 100,
-        });
         let climb = |index: usize| {
             let seed = self.seed.wrapping_add(index as u64);
             let scenario = match self.objective {
@@ -50,7 +46,7 @@ impl SearchArguments {
                     get_sustained_run_time(validator_count),
                 ),
             };
-            DelaySearch::new(scenario, self.objective).climb(step_count)
+            DelaySearch::new(scenario, self.objective).climb(self.step_count)
         };
         let results: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = (0..self.climb_count.get())

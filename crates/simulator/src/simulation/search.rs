@@ -7,6 +7,8 @@ use super::{
     run_scenario,
 };
 
+const EVENTS_PER_STEP: u64 = 250_000;
+
 /// What the search maximizes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Objective {
@@ -54,17 +56,17 @@ impl DelaySearch {
         }
     }
 
-    /// Tries `step_count` variations, each of the best attack so far, or stops at a failure.
+    /// Tries `step_count` variations, each of the best attack so far, or stops at a failure. A flood
+    /// multiplies a run's cost, so a variation counts once per [`EVENTS_PER_STEP`] events.
     pub fn climb(mut self, step_count: usize) -> WorstDelay {
-        for _ in 0..step_count {
-            if self.worst.report.outcome.is_err() {
-                break;
-            }
+        let mut spent_step_count = 0;
+        while spent_step_count < step_count as u64 && self.worst.report.outcome.is_ok() {
             let mut scenario = self.worst.scenario.clone();
             for _ in 0..=self.random.draw_below(3) {
                 self.vary_attack(&mut scenario);
             }
             let report = run_scenario(&scenario);
+            spent_step_count += report.event_count.div_ceil(EVENTS_PER_STEP);
             let candidate = WorstDelay { scenario, report };
             let (has_failed, mut min_delay) = self.worst.get_score(self.objective);
             // A flood that is kept for a chance gain would multiply the cost of every later step.
