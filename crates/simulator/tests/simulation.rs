@@ -415,3 +415,9 @@ fn a_validator_whose_clock_was_corrected_forwards_deposes_no_leader() {
 fn a_lane_advances_after_its_held_batches_overflowed_the_control_queue() {
     run_passing_scenario(&Scenario::generate(310_000_004));
 }
+
+/// In this seed, a source declines the last two of seven batches whose size was estimated far too high.
+#[test]
+fn a_partly_declined_range_does_not_stop_the_fetching_on_a_narrow_link() {
+    run_passing_scenario(&Scenario::generate(310_016_608));
+}

@@ -460,10 +460,16 @@ impl Fetcher {
             return;
         };
         self.pending.remove_request(peer, ticket);
-        // Sources that are short of capacity are not asked faster for it.
-        if ending != Ending::Declined || !attempt.is_claimed {
-            self.pacer.refund_estimate(now, attempt.charged_bytes);
-        }
+        // Sources that are short of capacity are not asked faster for it, so the declined batches stay
+        // charged. Those that arrived have been charged again, and have corrected the estimate.
+        let declined_count = match ending == Ending::Declined && attempt.is_claimed {
+            true => attempt.id.height.saturating_sub(attempt.first_height) + 1,
+            false => 0,
+        };
+        let batch_bytes =
+            (self.pacer.get_batch_bytes(attempt.id.lane)).max(MIN_ANSWER_BYTES as u64);
+        let refund_bytes = (attempt.charged_bytes).saturating_sub(declined_count * batch_bytes);
+        self.pacer.refund_estimate(now, refund_bytes);
         let is_awaited = (self.requests.get(&attempt.id))
             .is_some_and(|request| request.tickets.contains(&ticket));
         match ending {
