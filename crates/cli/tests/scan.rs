@@ -84,6 +84,11 @@ fn each_kind_of_file_is_repaired_in_a_running_node() {
     });
     let run_path = &cluster.list_files("validator-0/data/sequence-index")[0];
     assert_repaired(DataKind::SequenceIndex, &|| overwrite_range(run_path, 8, 8));
+    let mut feed_runs = cluster.list_files("validator-0/data/feed-index");
+    feed_runs.retain(|path| path.extension() == Some("run".as_ref()));
+    assert_repaired(DataKind::FeedIndex, &|| {
+        overwrite_range(&feed_runs[0], 8, 8)
+    });
     // Repairing a checkpoint also writes that store's index.
     for name in ["blocks/checkpoint", "results/checkpoint", "chain-id"] {
         assert_repaired(DataKind::Metadata, &|| {

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use vatrena_ledger::SettledBlock;
 use vatrena_runtime::STOP_CHECK_INTERVAL;
-use vatrena_storage::feed_index::{BlockPostings, FeedKey, is_run_complete};
+use vatrena_storage::feed_index::{BlockPostings, FeedIndex, FeedKey, is_run_complete};
 use vatrena_types::{Batch, FeedCursor, FeedSubject, Height, SettlementProof};
 
 use crate::{ExecutionContext, LookupError, Settlements};
@@ -23,6 +23,11 @@ pub struct BatchEntries {
 }
 
 impl Settlements {
+    /// For the background scan.
+    pub fn get_feed_index(&self) -> &FeedIndex {
+        &self.shared.feed_index
+    }
+
     /// Returns the first `max_count` positions in `range` of the feed of `subject`. The range must end within
     /// the executed log. Blocks.
     pub fn list_feed_positions(
@@ -118,7 +123,7 @@ fn rebuild_run(
     gap: RangeInclusive<Height>,
 ) -> Result<bool> {
     let (mut blocks, mut transaction_count, last_height) = (Vec::new(), 0, *gap.end());
-    for height in Height::iter_range(gap).rev() {
+    for height in Height::iter_range(gap.clone()).rev() {
         if is_run_complete(transaction_count, blocks.len()) || context.is_stopping() {
             break;
         }
@@ -134,5 +139,11 @@ fn rebuild_run(
     blocks.reverse();
     let first_height = last_height + 1 - blocks.len() as u64;
     (settlements.shared.feed_index).fill_gap(first_height, &blocks)?;
+    let missing_block_count = first_height - *gap.start();
+    tracing::info!(
+        first_height = first_height.0,
+        missing_block_count,
+        "indexed the feeds of earlier blocks"
+    );
     Ok(true)
 }

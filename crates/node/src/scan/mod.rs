@@ -43,6 +43,7 @@ pub enum DataKind {
     Header,
     Results,
     SequenceIndex,
+    FeedIndex,
     Snapshot,
     /// The checkpoints of headers and results, and the chain id.
     Metadata,
@@ -79,7 +80,15 @@ pub struct ScanReport {
 impl Default for ScanReport {
     fn default() -> Self {
         use DataKind::*;
-        let kinds = [Batch, Header, Results, SequenceIndex, Snapshot, Metadata];
+        let kinds = [
+            Batch,
+            Header,
+            Results,
+            SequenceIndex,
+            FeedIndex,
+            Snapshot,
+            Metadata,
+        ];
         Self {
             height: Height(0),
             end_height: Height(0),

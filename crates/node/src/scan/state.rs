@@ -1,4 +1,4 @@
-//! The scan of the files that the node can write again by itself: snapshots, the sequence index,
+//! The scan of the files that the node can write again by itself: snapshots, the sequence and feed indexes,
 //! checkpoints and the chain id.
 
 use std::mem::take;
@@ -19,6 +19,8 @@ struct StateScan<'a> {
     context: &'a ScanContext,
     reader: DirectReader,
     unrepaired_run_count: u64,
+    /// The last height of each run of the feed index that awaits its rebuild.
+    unrepaired_feed_heights: Vec<Height>,
     unrepaired_snapshot_count: u64,
     /// The height of the newest snapshot when one was last found damaged.
     damaged_snapshot_height: Height,
@@ -31,6 +33,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
         context,
         reader,
         unrepaired_run_count: 0,
+        unrepaired_feed_heights: Vec::new(),
         unrepaired_snapshot_count: 0,
         damaged_snapshot_height: Height(0),
     };
@@ -58,6 +61,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
             }
         }
         file.save_position(&position);
+        scan.verify_feed_index()?;
         context.wait_for_next_pass(|| scan.poll_repairs());
     }
     Ok(())
@@ -104,8 +108,38 @@ impl StateScan<'_> {
         }
     }
 
+    fn verify_feed_index(&mut self) -> Result<()> {
+        let (context, index) = (self.context, self.context.settlements.get_feed_index());
+        let (mut file, mut position) = PositionFile::open::<(Height, u64)>(context, "feed-index");
+        while !context.supervisor.is_stopping() {
+            match index.scan_pages(&mut position, &mut self.reader)? {
+                ScanStep::Verified { .. } => {}
+                ScanStep::Discarded => {
+                    self.unrepaired_feed_heights.push(position.0 - 1);
+                    context.record_damage(DataKind::FeedIndex, 1);
+                }
+                ScanStep::Finished => {
+                    position = Default::default();
+                    break;
+                }
+            }
+            self.poll_repairs();
+            if file.is_save_due() {
+                file.save_position(&position);
+            }
+        }
+        file.save_position(&position);
+        Ok(())
+    }
+
     fn poll_repairs(&mut self) {
         let context = self.context;
+        self.unrepaired_feed_heights.retain(|height| {
+            let gaps = context.settlements.get_feed_index().list_gaps();
+            let is_missing = gaps.iter().any(|gap| gap.contains(height));
+            context.record_repair(DataKind::FeedIndex, u64::from(!is_missing));
+            is_missing
+        });
         let (_, index) = context.settlements.get_stores();
         if self.unrepaired_run_count > 0 && index.find_gap().is_none() {
             context.record_repair(

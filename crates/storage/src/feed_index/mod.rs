@@ -26,7 +26,10 @@ use self::{
     postings::sort_postings,
     run::{Posting, Run},
 };
-use crate::{Result, StorageError, create_directory, error::IoContext};
+use crate::{
+    DirectReader, Result, StorageError, create_directory, error::IoContext,
+    sequence_index::ScanStep,
+};
 
 /// A new run ends with the block that reaches either count. The first bounds the memory, and the second
 /// the gap after a restart when most blocks are empty.
@@ -267,6 +270,31 @@ impl FeedIndex {
             self.contents.lock().insert_run(output);
         }
         Ok(true)
+    }
+
+    /// Verifies some pages on the disk, and advances `position`: a run's first height and a page's index.
+    /// A damaged run becomes a gap.
+    pub fn scan_pages(
+        &self,
+        position: &mut (Height, u64),
+        reader: &mut DirectReader,
+    ) -> Result<ScanStep> {
+        let runs = self.contents.lock().runs.clone();
+        let Some(run) = runs.iter().find(|run| *run.heights.start() >= position.0) else {
+            return Ok(ScanStep::Finished);
+        };
+        let (first_height, last_height) = run.heights.clone().into_inner();
+        let page_index = if first_height == position.0 {
+            position.1
+        } else {
+            0
+        };
+        reader.clear_windows();
+        let result = self.discard_if_corrupt(run.scan_pages(page_index, reader))?;
+        *position = (result.flatten()).map_or((last_height + 1, 0), |index| (first_height, index));
+        Ok(result.map_or(ScanStep::Discarded, |_| ScanStep::Verified {
+            repaired_count: 0,
+        }))
     }
 
     fn write_blocks<'a>(

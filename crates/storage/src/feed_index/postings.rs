@@ -5,6 +5,9 @@ use vatrena_types::{FeedCursor, FeedSubject, Height, Outcome, Role, Transaction,
 
 use super::run::Posting;
 
+/// This many postings fit the L1 cache.
+const GATHER_COUNT: usize = 1_024;
+
 /// Identifies a feed. No account is deleted or moves to another member, so a later ledger gives the same key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FeedKey(pub(super) u32);
@@ -128,10 +131,16 @@ pub(super) fn sort_postings<'a>(
         }
     }
     order.sort_unstable();
-    (order.into_iter()).map(move |pair| {
-        (
-            FeedKey((pair >> 32) as u32),
-            positions[pair as u32 as usize],
-        )
-    })
+    // Most of these reads miss the cache. In a loop of their own, the misses overlap.
+    (0..order.len())
+        .step_by(GATHER_COUNT)
+        .flat_map(move |start| {
+            let pairs = order[start..].iter().take(GATHER_COUNT);
+            Vec::from_iter(pairs.map(|&pair| {
+                (
+                    FeedKey((pair >> 32) as u32),
+                    positions[pair as u32 as usize],
+                )
+            }))
+        })
 }

@@ -23,7 +23,10 @@ use prost::encoding::{decode_varint, encode_varint};
 use vatrena_types::{FeedCursor, Height, encode};
 
 use super::FeedKey;
-use crate::{Result, StorageError, error::IoContext, files::replace_file};
+use crate::{
+    DirectReader, Result, StorageError, direct_reader::WINDOW_BYTES, error::IoContext,
+    files::replace_file,
+};
 
 /// Part of each checksum, so a run of another version is corrupt, and is rebuilt.
 const FORMAT_VERSION: u32 = 1;
@@ -152,24 +155,46 @@ impl Run {
 
     /// Verifies the page at `index`, and decodes its first `max_count` postings.
     fn read_page(&self, file: &File, index: u64, max_count: usize) -> Result<Vec<Posting>> {
-        let describe_damage =
-            |reason: &str| StorageError::new_corrupt(&self.path, format!("page {index}: {reason}"));
         let mut page = [0; PAGE_BYTES];
         file.read_exact_at(&mut page, index * PAGE_BYTES as u64)
-            .map_err(|error| describe_damage(&error.to_string()))?;
-        if page[..4] != self.compute_checksum(index, &page) {
-            return Err(describe_damage("checksum mismatch"));
-        }
-        if (page[6] == 1) != (index + 1 == self.page_count) {
-            return Err(describe_damage("the file has the wrong length"));
-        }
+            .map_err(|error| self.describe_damage(index, &error.to_string()))?;
+        self.verify_page(index, &page)?;
         let count = usize::from(u16::from_le_bytes([page[4], page[5]])).min(max_count);
         let (mut input, mut fields) = (&page[HEADER_BYTES..], Fields::default());
         let postings = (0..count).map(|_| {
             decode_posting(&mut fields, &mut input)?;
             self.to_posting(fields)
         });
-        (postings.collect::<Option<_>>()).ok_or_else(|| describe_damage("malformed posting"))
+        (postings.collect::<Option<_>>())
+            .ok_or_else(|| self.describe_damage(index, "malformed posting"))
+    }
+
+    /// Verifies one window of pages on the disk, from `first_index` on. Returns the index that follows
+    /// it, or `None` at the end of the file.
+    pub fn scan_pages(&self, first_index: u64, reader: &mut DirectReader) -> Result<Option<u64>> {
+        let end_index = (first_index + (WINDOW_BYTES / PAGE_BYTES) as u64).min(self.page_count);
+        for index in first_index..end_index {
+            let page = reader.read_range(&self.path, index * PAGE_BYTES as u64, PAGE_BYTES);
+            self.verify_page(
+                index,
+                &page.ok_or_else(|| self.describe_damage(index, "unreadable"))?,
+            )?;
+        }
+        Ok((end_index < self.page_count).then_some(end_index))
+    }
+
+    fn verify_page(&self, index: u64, page: &[u8]) -> Result<()> {
+        if page[..4] != self.compute_checksum(index, page) {
+            return Err(self.describe_damage(index, "checksum mismatch"));
+        }
+        if (page[6] == 1) != (index + 1 == self.page_count) {
+            return Err(self.describe_damage(index, "the file has the wrong length"));
+        }
+        Ok(())
+    }
+
+    fn describe_damage(&self, index: u64, reason: &str) -> StorageError {
+        StorageError::new_corrupt(&self.path, format!("page {index}: {reason}"))
     }
 
     /// Also covers where the page belongs, so a misplaced page or a renamed file is corrupt.

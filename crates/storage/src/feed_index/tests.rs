@@ -53,6 +53,15 @@ fn check_queries(index: &FeedIndex, last_height: u64) {
     }
 }
 
+/// Performs one pass of the scan.
+fn count_discarded_runs(index: &FeedIndex) -> usize {
+    let (mut position, reader) = ((Height(0), 0), &mut DirectReader::new(|_| {}));
+    let steps = std::iter::repeat_with(|| index.scan_pages(&mut position, reader).unwrap());
+    (steps.take_while(|step| !matches!(step, ScanStep::Finished)))
+        .filter(|step| matches!(step, ScanStep::Discarded))
+        .count()
+}
+
 fn list_names(directory: &Path) -> Vec<String> {
     let entries = fs::read_dir(directory).unwrap();
     let mut names: Vec<_> = entries
@@ -133,7 +142,10 @@ fn damaged_run_is_never_an_answer_and_becomes_a_gap() {
         |bytes| bytes.copy_within(..4_096, 4_096),
         Vec::clear,
     ];
-    for damage_file in damages {
+    for (damage_file, is_scanned) in damages
+        .into_iter()
+        .flat_map(|damage| [(damage, false), (damage, true)])
+    {
         let directory = tempfile::tempdir().unwrap();
         let open_index = || FeedIndex::open(directory.path().into(), Height(21)).unwrap();
         let list_feeds = |index: &FeedIndex| -> Vec<_> {
@@ -150,11 +162,15 @@ fn damaged_run_is_never_an_answer_and_becomes_a_gap() {
         fs::write(&path, bytes).unwrap();
 
         let index = open_index();
+        if is_scanned {
+            assert_eq!(count_discarded_runs(&index), 1);
+        }
         for (actual, expected) in list_feeds(&index).iter().zip(&expected) {
             assert!(actual.is_none() || actual == expected);
         }
         assert_eq!(index.list_gaps(), [Height(1)..=Height(20)]);
         fill_heights(&index, 1..=20);
+        assert_eq!(count_discarded_runs(&index), 0);
         assert_eq!(list_feeds(&index), expected);
     }
 }
