@@ -138,7 +138,7 @@ impl Verifier {
             checks: Mutex::default(),
             check_delays,
             pool_bytes: POOL_BYTES_PER_US
-                .saturating_mul(context.config.verification_pool_us as usize),
+                * context.config.verification_pool_us.clamp(500, 8_000) as usize,
             writes,
             completions,
         }
