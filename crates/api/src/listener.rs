@@ -86,18 +86,8 @@ impl SocketBudget {
 }
 
 pub(crate) fn create_runtimes(shard_count: usize) -> io::Result<Vec<Runtime>> {
-    use std::{cell::Cell, thread, time::Instant};
-    const WAKE_INTERVAL: Duration = Duration::from_millis(1);
-    thread_local!(static WOKEN_AT: Cell<Instant> = Cell::new(Instant::now()));
-    let pause_thread = || thread::sleep(WAKE_INTERVAL.saturating_sub(WOKEN_AT.get().elapsed()));
     (0..shard_count)
-        .map(|_| {
-            Builder::new_current_thread()
-                .enable_all()
-                .on_thread_unpark(|| WOKEN_AT.set(Instant::now()))
-                .on_thread_park(pause_thread)
-                .build()
-        })
+        .map(|_| Builder::new_current_thread().enable_all().build())
         .collect()
 }
 
