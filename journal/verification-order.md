@@ -89,3 +89,4 @@ which favours the later run of each pair. Only the last three columns had under 
 
 No target is met in the worst of three runs. `unshaped-64` carried 10,700 a second before, and 10,400 with the fourth design of the first series.
 Not built: fewer control packets per block, one batch verification for headers and payments together, and a run with f silent validators under a backlog.
+`packets-and-wake-ups.md` continues from here.

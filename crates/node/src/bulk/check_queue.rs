@@ -16,7 +16,7 @@ use vatrena_types::{Committee, PeerIndex, ValidatorIndex};
 /// overtakes most deferred checks. It bounds what the order costs a lane whose first quorum is silent.
 const MAX_DELAY_DELTAS: u32 = 8;
 /// Further threads join only for due checks. A load that needs them leaves the other threads too few
-/// cores for checks that a quorum does not need; see `journal/verification-order.md`.
+/// cores for checks that a quorum does not need; see `journal/packets-and-wake-ups.md`.
 const MAX_DEFERRED_CHECK_THREADS: usize = 2;
 /// 2^32 divided by the golden ratio. Its multiples scatter adjacent indexes evenly.
 const FIBONACCI_MULTIPLIER: u32 = 0x9e37_79b9;
