@@ -44,7 +44,8 @@ def alter_responses(monkeypatch: pytest.MonkeyPatch, alter: Callable[[Any], obje
 
     def call_and_alter(*arguments: Any) -> Any:
         response = call_method(*arguments)
-        alter(response)
+        if "GetChanges" not in arguments:
+            alter(response)
         return response
 
     monkeypatch.setattr(Connection, "call_method", call_and_alter)

@@ -20,7 +20,8 @@ use vatrena_client::{CredentialCertificate, Grant, Scope, proto::Refusal};
 use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
-    AccountId, AccountStatus, Claim, Digest, Genesis, PublicKey, Role, Transaction, ValidatorIndex,
+    AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role, Transaction,
+    ValidatorIndex,
 };
 
 use crate::{
@@ -340,6 +341,12 @@ impl Principals {
         let member_index = self.genesis.find_member(&grant.member).map(usize::from);
         let member_index =
             member_index.ok_or_else(|| Invalid(format!("{} is not a member", grant.member)))?;
+        let status = self
+            .genesis
+            .get_member_status(ValidatorIndex::from_usize(member_index));
+        if status != MemberStatus::Active {
+            return Err(Invalid(format!("{} is {status}", grant.member)));
+        }
         // Held until the insertion, so that a change of the authority is followed by a check of it.
         let authorities = self.authorities.read();
         let authority = &authorities[member_index];
@@ -358,12 +365,13 @@ impl Principals {
     /// Copies the members' keys and revocations, and returns whether any has changed.
     pub fn update_authorities(&self, ledger: &Ledger) -> bool {
         let accounts = self.genesis.validators.iter().map(|validator| {
-            let (_, account) = ledger
+            // Until execution reaches the epoch that added a member, it has no account.
+            let account = ledger
                 .find_account(&validator.name)
-                .expect("a member has an account");
+                .map(|(_, account)| account);
             Authority {
-                admin_key: account.key,
-                status: account.status.clone(),
+                admin_key: account.map_or(validator.admin_key, |account| account.key),
+                status: account.map_or(AccountStatus::Active, |account| account.status.clone()),
             }
         });
         let authorities: Vec<_> = accounts.collect();

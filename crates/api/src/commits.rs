@@ -100,7 +100,7 @@ fn answer_blocks(
     let Some(head) = api.get_block(head_height)? else {
         return Ok(answered_height);
     };
-    let get_entry = |header: &BlockHeader| header.lanes[lane];
+    let get_entry = |header: &BlockHeader| header.get_lane_entry(lane);
     while answered_height < head_height
         && api
             .sealed_batches

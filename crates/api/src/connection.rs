@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use futures_util::future::Either;
+use futures_util::{FutureExt, future::Either};
 use hyper::{Request, Response, body::Incoming, server::conn::http2, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::{
@@ -21,13 +21,17 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 use tonic::{Code, Status, body::Body, codegen::Service};
-use vatrena_client::{proto::ledger_server::LedgerServer, transport::configure_socket};
+use vatrena_client::{
+    proto::{EPOCH_KEY, ledger_server::LedgerServer},
+    transport::configure_socket,
+};
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
 use crate::{
     ApiState,
     access::{AuthenticationError, Principal},
     buffers::ChargedBody,
+    changes::{answer_node, is_node_credential},
     fair_pool::{Holder, Lease},
     service::LedgerService,
     standard_services::{is_health_call, is_standard_call},
@@ -52,7 +56,7 @@ const MAX_HEADER_BYTES: u32 = 4 << 10;
 pub(crate) const MAX_SUBMIT_REQUEST_BYTES: usize = 2 * MAX_TRANSACTION_BYTES;
 /// Unfinished requests are buffered, so the many streams for reads get a small limit.
 pub(crate) const MAX_READ_REQUEST_BYTES: usize = 1 << 10;
-const METHODS: [&str; 9] = [
+const METHODS: [&str; 10] = [
     "Submit",
     "SubmitBatches",
     "GetFeed",
@@ -62,6 +66,7 @@ const METHODS: [&str; 9] = [
     "GetHead",
     "ReadLog",
     "GetStatus",
+    "GetChanges",
 ];
 
 /// An authenticated connection.
@@ -150,9 +155,15 @@ async fn authenticate_client(
     let metrics = api.context.metrics.clone();
     let reason = status.message().to_owned();
     let routes = api.standard_services.routes.clone();
+    let genesis = api.context.genesis.clone();
+    let is_node =
+        genesis.get_epoch() > 0 && certificate.is_some_and(|der| is_node_credential(&genesis, der));
     let refuse_call = move |request: Request<Incoming>| {
         if is_health_call(&request) {
-            return Either::Left(routes.clone().call(request));
+            return Either::Left(routes.clone().call(request).boxed());
+        }
+        if is_node && find_method(&request) == "GetChanges" {
+            return Either::Left(answer_node(genesis.clone(), request).map(Ok).boxed());
         }
         metrics.count_call(find_method(&request), status.code());
         Either::Right(std::future::ready(Ok(status.clone().into_http::<Body>())))
@@ -193,6 +204,7 @@ async fn serve_calls(
     let server = LedgerServer::new(LedgerService::new(api.clone(), connection.clone()));
     let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
     let routes = api.standard_services.routes.clone();
+    let epoch = api.context.committee.get_epoch();
     let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
         let method = find_method(&request);
         let limit_bytes = if matches!(method, "Submit" | "SubmitBatches" | "GetSettlement") {
@@ -211,10 +223,13 @@ async fn serve_calls(
         });
         let metrics = metrics.clone();
         async move {
-            let response: Response<Body> = match call {
+            let mut response: Response<Body> = match call {
                 Ok(call) => call.await?,
                 Err(status) => status.into_http(),
             };
+            if epoch > 0 {
+                response.headers_mut().insert(EPOCH_KEY, epoch.into());
+            }
             // A call that fails before its first message has its status in the headers.
             let code = response.headers().get(Status::GRPC_STATUS);
             metrics.count_call(

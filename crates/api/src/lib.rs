@@ -14,6 +14,7 @@ mod absence;
 mod access;
 mod admission;
 mod buffers;
+mod changes;
 mod commits;
 mod connection;
 mod context;

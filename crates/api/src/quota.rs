@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::{Genesis, Role};
+use vatrena_types::{Genesis, Role, ValidatorIndex};
 
 use crate::admission::refuse_over_quota;
 
@@ -160,7 +160,13 @@ pub(crate) struct VolumeQuotas {
 impl VolumeQuotas {
     pub fn new(genesis: Arc<Genesis>, bytes_per_second: u64) -> Self {
         let create_quota = |index| match index < genesis.validators.len() {
-            true => VolumeQuota::new(bytes_per_second, 1),
+            true => {
+                let mib_s = genesis.get_quota_mib_s(ValidatorIndex::from_usize(index));
+                VolumeQuota::new(
+                    mib_s.map_or(bytes_per_second, |mib_s| u64::from(mib_s) << 20),
+                    1,
+                )
+            }
             false => VolumeQuota::new(bytes_per_second, genesis.currencies.len() as u64),
         };
         Self {
@@ -249,7 +255,7 @@ impl VolumeQuota {
 #[cfg(test)]
 mod tests {
     use vatrena_types::{
-        Currency, ValidatorIndex,
+        Currency,
         testing::{TestNetwork, get_euro},
     };
 

@@ -184,7 +184,12 @@ fn find_exhaustion(
         return Some(refuse_over_quota(match exhaustion {
             VolumeExhaustion::Rate => format!(
                 "the payer's member exceeds member_quota_mib_s, which is {}",
-                api.context.config.member_quota_mib_s
+                match payer {
+                    Role::Customer { member, .. } | Role::Member { member } =>
+                        api.context.genesis.get_quota_mib_s(member),
+                    Role::Issuer { .. } => None,
+                }
+                .map_or(api.context.config.member_quota_mib_s, u64::from)
             ),
             VolumeExhaustion::DiskShare => format!(
                 "the payer's member has recently stored more than the {} MiB that remain on the disk",

@@ -10,6 +10,7 @@ use vatrena_client::proto::{self, ledger_server::Ledger};
 
 use crate::{
     ApiFilter, ApiState, absence,
+    changes::list_changes,
     connection::Connection,
     feed, log_stream,
     reads::{Read, read_certificate},
@@ -180,6 +181,14 @@ impl Ledger for LedgerService {
             request.into_inner(),
         )
         .map(Response::new)
+    }
+
+    async fn get_changes(
+        &self,
+        request: Request<proto::GetChangesRequest>,
+    ) -> Result<Response<proto::GetChangesResponse>, Status> {
+        let response = list_changes(&self.api.context.genesis, request.get_ref());
+        Ok(Response::new(response))
     }
 
     async fn get_status(

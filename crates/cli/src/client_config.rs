@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vatrena_client::{ClientGroup, Credential, Grant};
 use vatrena_keys::file::{read_private_file, write_private_file};
 use vatrena_keys::{SigningKey, Token, read_public_key};
-use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey};
+use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
 const TOKEN_FILE_NAME: &str = "token.toml";
@@ -167,9 +167,15 @@ impl KeyDirectory {
         Ok(())
     }
 
-    /// Returns the first member of `genesis` whose administrative key is in the directory.
+    /// Returns the first active member of `genesis` whose administrative key is in the directory.
     pub fn find_member(&self, genesis: &Genesis) -> Option<AccountId> {
-        let mut members = genesis.validators.iter().map(|validator| validator.name);
+        let (active, others): (Vec<_>, Vec<_>) = (ValidatorIndex::enumerate(&genesis.validators))
+            .partition(|&(member, _)| genesis.is_active_member(member));
+        // The nodes explain why they refuse the credential of any other member.
+        let mut members = active
+            .iter()
+            .chain(&others)
+            .map(|(_, validator)| validator.name);
         members.find(|&name| self.check_key_exists(name).is_ok())
     }
 

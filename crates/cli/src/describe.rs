@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use vatrena_types::{
-    Claim, CurrencyCode, Directory, Genesis, Operation, Outcome, SettlementReceipt, Transaction,
-    TransactionBody, decode,
+    Change, Claim, CurrencyCode, Directory, Genesis, Operation, Outcome, SettlementReceipt,
+    Transaction, TransactionBody, decode,
 };
 
 use crate::output::{Exit, format_timestamp};
@@ -65,6 +65,7 @@ pub fn describe_operation(genesis: &Genesis, body: &TransactionBody) -> String {
         Operation::Redeem { account, amount } => {
             format!("redeems {} from {account}", format_money(amount))
         }
+        Operation::ApproveChange => "approves a change".to_owned(),
         Operation::ApproveDirectory => "approves a directory".to_owned(),
         Operation::ReserveId => "reserves an id".to_owned(),
         Operation::RevokeCredential { serial } => format!("revokes credential {serial}"),
@@ -85,6 +86,10 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
                 directory.compute_digest()
             ),
             Err(_) => format!("{} approves a malformed directory", body.payer),
+        },
+        (Operation::ApproveChange, bytes) => match decode::<Change>(bytes) {
+            Ok(change) => format!("{} approves change {}", body.payer, change.compute_digest()),
+            Err(_) => format!("{} approves a malformed change", body.payer),
         },
         (_, []) => describe_operation(genesis, body),
         // Debug formatting escapes terminal control sequences.
@@ -135,6 +140,10 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
             let directory = decode::<Directory>(transaction.get_remittance()).ok();
             json!({ "operation": "approve_directory", "directory": directory })
         }
+        Operation::ApproveChange => {
+            let change = decode::<Change>(transaction.get_remittance()).ok();
+            json!({ "operation": "approve_change", "change": change })
+        }
         Operation::ReserveId => json!({ "operation": "reserve_id" }),
         Operation::RevokeCredential { serial } => {
             json!({ "operation": "revoke_credential", "serial": serial })
@@ -162,7 +171,7 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
             .then_some(body.sequence)
     );
     object["remittance"] = json!(match body.operation {
-        Operation::ApproveDirectory => "".into(),
+        Operation::ApproveDirectory | Operation::ApproveChange => "".into(),
         _ => String::from_utf8_lossy(transaction.get_remittance()),
     });
     object

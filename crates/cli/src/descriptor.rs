@@ -136,6 +136,7 @@ pub fn assemble_genesis(
         currencies: Vec::new(),
         validators: Vec::new(),
         members: Vec::new(),
+        epoch: Default::default(),
     };
     for descriptor in descriptors {
         genesis.members.push(descriptor.get_profile());

@@ -122,6 +122,7 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         currencies: vec![euro.clone()],
         validators: Vec::new(),
         members: Vec::new(),
+        epoch: Default::default(),
     };
     genesis.parameters.id_retention_days = IdRetention(options.id_retention_days);
     let transport_keys: Vec<_> = port_blocks.iter().map(|_| SecretKey::generate()).collect();

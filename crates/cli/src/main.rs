@@ -8,6 +8,7 @@ mod client_state;
 mod commands;
 mod describe;
 mod descriptor;
+mod known_changes;
 mod link_rate;
 mod local_network;
 mod node_user;
@@ -77,6 +78,9 @@ enum Command {
     /// Set up a member bank's validator, and maintain the directory of members
     #[command(subcommand)]
     Member(commands::member::Command),
+    /// Change the members, keys, parameters and currencies of a running network
+    #[command(subcommand)]
+    Change(commands::change::Command),
     /// Assemble and show the genesis file
     #[command(subcommand)]
     Genesis(commands::genesis::Command),
@@ -143,6 +147,7 @@ fn run_command(command: Command) -> Result<Exit> {
         Command::Credential(command) => run_async(commands::credential::run_command(command)),
         Command::Key(command) => commands::key::run_command(command),
         Command::Member(command) => commands::member::run_command(command),
+        Command::Change(command) => run_async(commands::change::run_command(command)),
         Command::Genesis(command) => commands::genesis::run_command(command),
         Command::Status(arguments) => commands::status::run_command(arguments),
         Command::Probe(arguments) => commands::probe::run_command(arguments),

@@ -8,7 +8,6 @@ use tokio::sync::OnceCell;
 use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, SubmitError};
 use vatrena_keys::SigningKey;
 use vatrena_ledger::AccountState;
-use vatrena_node::config::read_genesis;
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
     Account, AccountId, AccountProof, BusinessDateError, Claim, Currency, CurrencyCode, Day,
@@ -18,6 +17,7 @@ use vatrena_types::{
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
 use crate::client_state::StateFile;
+use crate::known_changes::{CurrentGenesis, read_current_genesis};
 use crate::output::{UsageError, warn_on_error};
 
 /// A transaction stays valid for this long after its timeout, which allows for clock differences.
@@ -116,7 +116,7 @@ pub enum Resolution {
 }
 
 pub struct Session {
-    pub genesis: Genesis,
+    pub genesis: CurrentGenesis,
     pub chain_id: Digest,
     pub keys: KeyDirectory,
     pub state_file: StateFile,
@@ -132,7 +132,7 @@ pub struct Session {
 impl Session {
     pub fn open_config(arguments: &ConnectionArguments) -> Result<Self> {
         let config = ClientConfig::read_file(&arguments.config)?;
-        let genesis = read_genesis(&config.genesis)?;
+        let genesis = read_current_genesis(&arguments.config, &config)?;
         let find_validator = |name: AccountId| {
             let index = genesis
                 .validators
@@ -165,7 +165,7 @@ impl Session {
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
             keys: KeyDirectory(config.key_directory),
-            genesis,
+            genesis: CurrentGenesis::new(group, &arguments.config),
             chain_id,
             state_file,
             business_date: None,
@@ -235,6 +235,10 @@ impl Session {
             return Ok(directory.members[member].routing_ids.first().cloned());
         }
         Ok(None)
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
     }
 
     /// Fails if the client is connected to followers.

@@ -51,12 +51,14 @@ impl Supervisor {
     /// Waits until every validator accepts transactions and has finalized a new block.
     pub async fn wait_until_ready(&mut self, network: &LocalNetwork) -> Result<()> {
         let config = ClientConfig::read_file(&network.get_client_config_path())?;
-        let group =
-            config.attach_credential(ClientGroup::new(&network.genesis), &network.genesis)?;
+        let mut genesis = network.genesis.clone();
+        for directory in network.iter_node_directories() {
+            vatrena_node::epochs::apply_stored_changes(&directory, &mut genesis)?;
+        }
+        let group = config.attach_credential(ClientGroup::new(&genesis), &genesis)?;
         let client = group.create_client(ClientOptions::default());
-        let waits = group
-            .get_committee()
-            .iter_validators()
+        let waits = (group.get_committee().get_voters().iter())
+            .filter(|&index| usize::from(index) < network.genesis.validators.len())
             .map(|index| wait_for_progress(&client, index));
         tokio::select! {
             _ = join_all(waits) => Ok(()),

@@ -166,7 +166,7 @@ pub async fn send_instruction(
         | Resolution::Repeated(receipt)
         | Resolution::SequenceUsed(receipt) = &resolution
     {
-        warn_on_error(write_receipt(path, receipt));
+        warn_on_error(write_receipt(path, receipt, &session.genesis));
     }
     let mut idempotency_key = IdempotencyKey::new(&ids, sequence);
     if let Some(Deadline { time, .. }) = arguments.deadline {
@@ -259,7 +259,10 @@ pub fn check_writable(path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn write_receipt(path: &Path, receipt: &SettlementReceipt) -> Result<()> {
-    std::fs::write(path, Receipt::Settlement(receipt.clone()).encode_file())
-        .with_context(|| format!("cannot write receipt {}", path.display()))
+pub fn write_receipt(path: &Path, receipt: &SettlementReceipt, genesis: &Genesis) -> Result<()> {
+    std::fs::write(
+        path,
+        Receipt::Settlement(receipt.clone()).encode_file_with_changes(genesis),
+    )
+    .with_context(|| format!("cannot write receipt {}", path.display()))
 }

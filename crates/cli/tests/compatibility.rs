@@ -6,6 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use harness::changes::{prepare_change, submit_change};
 use harness::{Devnet, Output, Signal, run_command, wait_until};
 use tempfile::TempDir;
 use vatrena_client::{ClientGroup, ClientOptions};
@@ -224,6 +225,38 @@ fn assert_network_resumes(version: &str) {
         devnet
             .run_command(&format!("audit --genesis genesis.toml validator-{index}"))
             .assert_exit(0);
+    }
+}
+
+#[test]
+fn network_of_0_1_0_changes_its_committee_and_keeps_its_chain_id() {
+    let mut devnet = Devnet::start_in(extract_network("0.1.0"), VALIDATOR_COUNT);
+    let opening_balance = devnet.read_balance("bob");
+    let generate_key = |path: &str| {
+        let output = devnet
+            .run_command(&format!("key generate {path}"))
+            .assert_exit(0);
+        output.stdout.trim().to_owned()
+    };
+    let options = format!(
+        "--validator-key member-0={} --transport-key member-0={} --set delta_ms=100",
+        generate_key("validator-0/node-2.key"),
+        generate_key("validator-0/transport.key")
+    );
+    let members = ["member-1", "member-2"].map(|member| (member, "client.toml".to_owned()));
+    for options in [options.as_str(), "--remove member-2"] {
+        let submit = prepare_change(devnet.get_directory(), options, &members);
+        submit_change(devnet.get_directory(), &submit);
+    }
+    assert_eq!(devnet.read_balance("bob"), opening_balance);
+    devnet.restart_network();
+    let pay = "pay --from alice --to bob --amount 1 --receipt new.receipt";
+    devnet.run_command(pay).assert_exit(0);
+    devnet.process.stop_with(Signal::TERM);
+    let genesis = get_fixture_directory("0.1.0").join("genesis.toml");
+    for command in ["verify new.receipt", "audit validator-0"] {
+        let command = format!("{command} --genesis {}", genesis.display());
+        devnet.run_command(&command).assert_exit(0);
     }
 }
 

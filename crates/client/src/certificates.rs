@@ -6,11 +6,10 @@ use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use vatrena_types::{
-    Certificate, CommitVote, Committee, Height, ProofError, ResultHeader, StateHeader, Statement,
-    decode,
+    Certificate, CommitVote, Height, ProofError, ResultHeader, StateHeader, Statement, decode,
 };
 
-use crate::{NodeError, proto::KnownCertificates};
+use crate::{NodeError, epochs::KnownEpoch, proto::KnownCertificates};
 
 /// The span of heights kept: at most 1 MB per kind of certificate at 64 validators.
 const MAX_CACHED_HEIGHTS: u64 = 512;
@@ -39,7 +38,7 @@ impl HeightStatement for StateHeader {
 }
 
 pub(crate) struct CertificateCache<T> {
-    committee: Arc<Committee>,
+    epochs: Arc<KnownEpoch>,
     by_height: RwLock<BTreeMap<Height, Arc<Certificate<T>>>>,
     /// Held while verifying, since every validator sends the same certificate at the same time. It
     /// blocks: an async lock would pass through the scheduler once per waiter.
@@ -48,9 +47,9 @@ pub(crate) struct CertificateCache<T> {
 }
 
 impl<T: HeightStatement> CertificateCache<T> {
-    pub fn new(committee: Arc<Committee>) -> Self {
+    pub fn new(epochs: Arc<KnownEpoch>) -> Self {
         Self {
-            committee,
+            epochs,
             by_height: RwLock::default(),
             verification_lock: Mutex::new(()),
             inserted: Notify::new(),
@@ -121,7 +120,7 @@ impl<T: HeightStatement> CertificateCache<T> {
         if let Some(certificate) = self.get_certificate(&candidate.statement) {
             return Ok(certificate);
         }
-        candidate.verify_quorum(&self.committee)?;
+        candidate.verify_quorum(&self.epochs.get_latest().committee)?;
         let mut by_height = self.by_height.write();
         by_height.insert(candidate.statement.get_height(), candidate.clone());
         let highest = by_height

@@ -57,7 +57,7 @@ pub struct Client(Arc<ClientState>);
 struct ClientState {
     group: ClientGroup,
     timeout: Duration,
-    max_answer_age: Duration,
+    max_answer_age: Option<Duration>,
     preferred_validator: NodeIndex,
     high_water_mark: Arc<AtomicU64>,
     /// A client of `group.committee_group`, with the same high-water mark.
@@ -101,7 +101,7 @@ impl Client {
             "preferred_validator is {preferred_validator}, expected {validators:?}"
         );
         Self(Arc::new(ClientState {
-            max_answer_age: (options.max_answer_age).unwrap_or(group.context.max_state_age),
+            max_answer_age: options.max_answer_age,
             group,
             timeout: options.timeout,
             preferred_validator,
@@ -141,21 +141,30 @@ impl Client {
 
     /// Returns what a read that starts now demands of its answer.
     pub(crate) fn get_freshness(&self, minimum_height: u64) -> Freshness {
-        let max_age_ms = self
-            .0
-            .max_answer_age
-            .as_millis()
-            .try_into()
-            .unwrap_or(u64::MAX);
+        let group = self.get_group();
+        let max_age_ms = match self.0.max_answer_age {
+            Some(age) => age.as_millis().try_into().unwrap_or(u64::MAX),
+            None => crate::get_max_state_age_ms(&group.get_genesis().parameters),
+        };
+        // Retired keys can put any timestamp on a block of their epoch.
+        let first_height = group.get_committee().get_first_height();
         Freshness {
-            minimum_height,
+            minimum_height: minimum_height.max(first_height.into()),
             minimum_timestamp_ms: get_unix_time_ms().saturating_sub(max_age_ms),
         }
     }
 
     /// Returns the client that asks the validators, if this one reads from other nodes.
     pub(crate) fn get_committee_client(&self) -> Option<&Self> {
-        self.0.committee_client.as_ref()
+        let client = self.0.committee_client.as_ref()?;
+        let context = &client.get_group().context;
+        let changes =
+            (self.get_group().get_genesis()).list_changes(context.get_genesis().get_epoch());
+        if !changes.is_empty() {
+            // After a conflict, the validators' answers fail verification.
+            _ = context.apply_changes(&changes);
+        }
+        Some(client)
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {

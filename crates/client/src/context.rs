@@ -6,37 +6,38 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::{
     RngExt,
     distr::uniform::{SampleRange, SampleUniform},
 };
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 use vatrena_load_control::FailoverPolicy;
 use vatrena_types::{
-    CommitVote, Committee, Genesis, Operation, Outcome, ResultHeader, SettlementReceipt,
-    StateHeader, Transaction, Validator,
+    CertifiedChange, ChangeError, CommitVote, Committee, Digest, Genesis, Operation, Outcome,
+    PublicKey, ResultHeader, SettlementReceipt, StateHeader, Transaction, ValidatorIndex,
 };
 
 use crate::{
-    NodeError, NodeIndex, backlog::Backlog, certificates::CertificateCache,
-    read_limiter::ReadLimiter, transport::Endpoint,
+    Credential, NodeError, NodeIndex, backlog::Backlog, certificates::CertificateCache,
+    epochs::KnownEpoch, read_limiter::ReadLimiter, transport::Endpoint,
 };
 
 pub(crate) struct GroupContext {
-    pub committee: Arc<Committee>,
+    pub chain_id: Digest,
+    epochs: Arc<KnownEpoch>,
+    /// Changes with the endpoints.
+    pub epoch_number: watch::Sender<u64>,
     /// The account whose record holds the directory of members.
     pub directory_holder: vatrena_types::AccountId,
-    member_names: Vec<vatrena_types::AccountId>,
-    revocation_delay: Duration,
-    pub max_clock_skew: Duration,
-    pub max_state_age: Duration,
     pub checkpoint_window: Duration,
     pub id_retention: vatrena_types::IdRetention,
     pub has_only_checked_ids: bool,
-    pub endpoints: Vec<Endpoint>,
-    /// Whether a node's index is its validator index.
-    are_endpoints_validators: bool,
+    /// The nodes to connect to, by key and API address, if they are not the validators.
+    other_nodes: Option<Vec<(PublicKey, String)>>,
+    pub credential: Option<Credential>,
+    /// `None` for a member that is not active.
+    endpoints: RwLock<Vec<Option<Arc<Endpoint>>>>,
     pub commit_certificates: CertificateCache<CommitVote>,
     pub result_certificates: CertificateCache<ResultHeader>,
     pub state_certificates: CertificateCache<StateHeader>,
@@ -64,43 +65,111 @@ pub(crate) struct Counters {
 }
 
 impl GroupContext {
-    pub fn new(genesis: &Genesis, endpoints: Vec<Endpoint>) -> Self {
-        let committee = Arc::new(genesis.build_committee());
+    pub fn new(genesis: &Genesis, other_nodes: Option<Vec<(PublicKey, String)>>) -> Self {
+        let epochs = Arc::new(KnownEpoch::new(genesis.clone()));
         let policy = FailoverPolicy::new(
-            endpoints.len(),
+            other_nodes
+                .as_ref()
+                .map_or(genesis.validators.len(), Vec::len),
             Duration::from_millis(genesis.parameters.block_interval_ms),
             rand::random(),
         );
-        Self {
-            commit_certificates: CertificateCache::new(committee.clone()),
-            result_certificates: CertificateCache::new(committee.clone()),
-            state_certificates: CertificateCache::new(committee.clone()),
+        let context = Self {
+            commit_certificates: CertificateCache::new(epochs.clone()),
+            result_certificates: CertificateCache::new(epochs.clone()),
+            state_certificates: CertificateCache::new(epochs.clone()),
             policy: Mutex::new(policy),
             created_at: Instant::now(),
             backlog: Backlog::default(),
             backlog_cause: Mutex::default(),
             read_limiter: ReadLimiter::new(),
-            max_clock_skew: Duration::from_millis(genesis.parameters.max_clock_skew_ms),
-            max_state_age: Duration::from_millis(crate::get_max_state_age_ms(&genesis.parameters)),
             checkpoint_window: Duration::from_millis(genesis.get_checkpoint_window_ms()),
             counters: Counters::default(),
             id_retention: genesis.parameters.id_retention_days,
             has_only_checked_ids: genesis.has_only_checked_ids(),
             directory_holder: genesis.validators[0].name,
-            member_names: genesis.validators.iter().map(|entry| entry.name).collect(),
-            revocation_delay: crate::get_revocation_delay(&genesis.parameters),
-            are_endpoints_validators: (endpoints.iter().map(|endpoint| endpoint.key))
-                .eq(genesis.validators.iter().map(Validator::get_transport_key)),
-            committee,
-            endpoints,
+            chain_id: epochs.committee.get_chain_id(),
+            epoch_number: watch::Sender::new(genesis.get_epoch()),
+            epochs,
+            other_nodes,
+            credential: None,
+            endpoints: RwLock::default(),
+        };
+        context.reset_endpoints();
+        context
+    }
+
+    /// Returns the network in the latest epoch that the group has verified.
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.epochs.get_latest().genesis
+    }
+
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.epochs.get_latest().committee
+    }
+
+    /// Verifies `changes`, and moves the group to the validators of the last one.
+    pub fn apply_changes(&self, changes: &[Arc<CertifiedChange>]) -> Result<(), ChangeError> {
+        let mut endpoints = self.endpoints.write();
+        if self.epochs.apply_changes(changes)? {
+            self.replace_endpoints(&mut endpoints);
+            drop(endpoints);
+            (self.epoch_number).send_replace(self.get_genesis().get_epoch());
         }
+        Ok(())
+    }
+
+    pub fn reset_endpoints(&self) {
+        self.replace_endpoints(&mut self.endpoints.write());
+    }
+
+    fn replace_endpoints(&self, endpoints: &mut Vec<Option<Arc<Endpoint>>>) {
+        let genesis = self.get_genesis();
+        let create_endpoint = |key, address: &str| {
+            let mut endpoint = Endpoint::new(key, address);
+            endpoint.credential = self.credential.clone();
+            Arc::new(endpoint)
+        };
+        let create_other = |(key, address): &(PublicKey, String)| {
+            // A validator is named by any transport key that it has had.
+            let member = genesis.iter_epochs().find_map(|epoch| {
+                (epoch.validators.iter()).position(|entry| entry.get_transport_key() == *key)
+            });
+            let key = member.map_or(*key, |member| {
+                genesis.validators[member].get_transport_key()
+            });
+            Some(create_endpoint(key, address))
+        };
+        *endpoints = match &self.other_nodes {
+            Some(nodes) => nodes.iter().map(create_other).collect(),
+            None => (ValidatorIndex::enumerate(&genesis.validators))
+                .map(|(member, validator)| {
+                    (genesis.is_active_member(member)).then(|| {
+                        create_endpoint(validator.get_transport_key(), &validator.api_address)
+                    })
+                })
+                .collect(),
+        };
+        let members: Vec<_> = endpoints.iter().map(Option::is_some).collect();
+        self.policy.lock().reset_validators(&members);
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.endpoints.read().len()
+    }
+
+    /// Fails if the node's member is not active.
+    pub fn get_endpoint(&self, index: NodeIndex) -> Result<Arc<Endpoint>, NodeError> {
+        (self.endpoints.read()[usize::from(index)].clone()).ok_or_else(|| {
+            NodeError::Connection(format!("validator {index} has left the committee"))
+        })
     }
 
     /// Decodes a transaction that a node supplies with a settlement. The proof covers only its id,
     /// so a receipt with an unchecked signature could fail a later offline verification.
     pub fn decode_settled_transaction(&self, encoded: &Bytes) -> Result<Transaction, NodeError> {
         let transaction = Transaction::decode(encoded.clone())?;
-        transaction.verify_signature(self.committee.get_chain_id())?;
+        transaction.verify_signature(self.chain_id)?;
         Ok(transaction)
     }
 
@@ -108,16 +177,18 @@ impl GroupContext {
     pub fn find_revocation_delay(&self, receipt: &SettlementReceipt) -> Option<Duration> {
         let ends_credentials = match &receipt.transaction.get_body().operation {
             Operation::RevokeCredential { .. } => true,
-            Operation::RotateKey { account, .. } => self.member_names.contains(account),
+            Operation::RotateKey { account, .. } => {
+                self.get_genesis().find_member(account).is_some()
+            }
             _ => false,
         };
         (ends_credentials && receipt.proof.outcome == Outcome::Settled)
-            .then_some(self.revocation_delay)
+            .then(|| crate::get_revocation_delay(&self.get_genesis().parameters))
     }
 
     pub fn find_dedicated_leader(&self, view: u64) -> Option<NodeIndex> {
-        let leader = self.committee.get_dedicated_leader(view)?;
-        self.are_endpoints_validators.then_some(leader.0)
+        let leader = self.get_committee().get_dedicated_leader(view)?;
+        self.other_nodes.is_none().then_some(leader.0)
     }
 
     /// Draws from `range` with the group's generator. The caller must not hold the policy's lock.

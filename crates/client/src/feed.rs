@@ -220,7 +220,7 @@ fn verify_ranges(
             },
             signatures: decode(&range.signatures)?,
         };
-        (certificate.verify_witnesses(&context.committee)).map_err(|error| {
+        (certificate.verify_witnesses(context.get_committee())).map_err(|error| {
             NodeError::create_invalid_answer(format!(
                 "the {entry_count} entries of {subject} from {start} to {end} are not certified as complete: {error}"
             ))

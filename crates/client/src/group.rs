@@ -12,7 +12,7 @@ use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey};
 
 use crate::{
     Client, ClientOptions, Credential, Grant, NodeIndex, Scope, ValidatorHealth,
-    connection::Connection, context::GroupContext, transport::Endpoint,
+    connection::Connection, context::GroupContext,
 };
 
 /// A failed shared connection is not replaced until it is this old, which bounds the rate of
@@ -56,17 +56,9 @@ pub struct GroupStatistics {
 impl ClientGroup {
     /// Creates a group for the network of `genesis`, whose `api_address` fields locate the
     /// validators. Those addresses are not trusted, and changing them keeps the chain id.
+    /// The group follows the changes of the committee by their proofs.
     pub fn new(genesis: &Genesis) -> Self {
-        let validators = genesis.validators.iter();
-        let nodes: Vec<_> = validators
-            .map(|validator| {
-                (
-                    validator.get_transport_key(),
-                    validator.api_address.as_str(),
-                )
-            })
-            .collect();
-        Self::create_group(genesis, &nodes)
+        Self::create_group(genesis, None)
     }
 
     /// Creates a group that reads from `nodes`, given by key and API address, such as
@@ -78,25 +70,25 @@ impl ClientGroup {
     ///
     /// Unless there are 1 to [`MAX_VALIDATORS`] nodes.
     pub fn with_nodes(genesis: &Genesis, nodes: &[(PublicKey, &str)]) -> Self {
-        Self {
-            committee_group: Some(Box::new(Self::new(genesis))),
-            ..Self::create_group(genesis, nodes)
-        }
-    }
-
-    fn create_group(genesis: &Genesis, nodes: &[(PublicKey, &str)]) -> Self {
         let node_count = nodes.len();
-        let endpoints = nodes
-            .iter()
-            .map(|(key, address)| Endpoint::new(*key, address));
         assert!(
             (1..=MAX_VALIDATORS).contains(&node_count),
             "{node_count} nodes, expected 1 to {MAX_VALIDATORS}"
         );
+        let nodes = nodes
+            .iter()
+            .map(|&(key, address)| (key, address.to_owned()));
         Self {
-            context: Arc::new(GroupContext::new(genesis, endpoints.collect())),
-            shared_connections: (0..node_count).map(|_| Mutex::new(None)).collect(),
-            read_connections: (0..node_count).map(|_| Mutex::new(None)).collect(),
+            committee_group: Some(Box::new(Self::new(genesis))),
+            ..Self::create_group(genesis, Some(nodes.collect()))
+        }
+    }
+
+    fn create_group(genesis: &Genesis, other_nodes: Option<Vec<(PublicKey, String)>>) -> Self {
+        Self {
+            context: Arc::new(GroupContext::new(genesis, other_nodes)),
+            shared_connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
+            read_connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
             committee_group: None,
         }
     }
@@ -109,9 +101,8 @@ impl ClientGroup {
     /// If the group has a clone or a client.
     pub fn with_credential(mut self, credential: Credential) -> Self {
         let context = Arc::get_mut(&mut self.context).expect("the group has no clone or client");
-        for endpoint in &mut context.endpoints {
-            endpoint.set_credential(credential.clone());
-        }
+        context.credential = Some(credential.clone());
+        context.reset_endpoints();
         self.committee_group =
             (self.committee_group).map(|group| Box::new(group.with_credential(credential)));
         self
@@ -125,7 +116,11 @@ impl ClientGroup {
 
     /// Returns the terms of the group's credential.
     pub fn get_grant(&self) -> Option<&Grant> {
-        Some(self.context.endpoints[0].credential.as_ref()?.get_grant())
+        Some(self.get_credential()?.get_grant())
+    }
+
+    pub fn get_credential(&self) -> Option<&Credential> {
+        self.context.credential.as_ref()
     }
 
     /// A node that serves a group without a credential gives it every scope.
@@ -142,8 +137,15 @@ impl ClientGroup {
         Client::new(self.clone(), options)
     }
 
+    /// Returns the committee of [`Self::get_genesis`]. It also verifies the receipts of earlier epochs.
     pub fn get_committee(&self) -> &Arc<Committee> {
-        &self.context.committee
+        self.context.get_committee()
+    }
+
+    /// Returns the network in the latest epoch that the group has verified. Store its
+    /// [`Genesis::format_toml`] for the next start: the first validators may be gone by then.
+    pub fn get_genesis(&self) -> &Genesis {
+        self.context.get_genesis()
     }
 
     /// Returns the group's judgment of each validator, in committee order.
@@ -175,7 +177,7 @@ impl ClientGroup {
     }
 
     pub(crate) fn iter_nodes(&self) -> std::ops::Range<NodeIndex> {
-        0..self.context.endpoints.len() as NodeIndex
+        0..self.context.get_node_count() as NodeIndex
     }
 
     pub(crate) fn get_shared_connection(

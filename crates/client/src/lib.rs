@@ -26,6 +26,7 @@ mod clock;
 mod connection;
 mod context;
 mod credential;
+mod epochs;
 mod error;
 mod feed;
 mod group;

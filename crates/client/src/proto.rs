@@ -14,6 +14,9 @@ tonic::include_proto!("vatrena.v1");
 /// The encoded `FileDescriptorSet` of `ledger.proto`, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// Metadata key of every response of a node that is past epoch 0.
+pub const EPOCH_KEY: &str = "vatrena-epoch";
+
 /// Metadata key of `Submit` that names the stream's certificate group.
 pub const CERTIFICATE_GROUP_KEY: &str = "certificate-group-bin";
 

@@ -292,7 +292,7 @@ impl Client {
                         absence,
                         predicate,
                         freshness,
-                        &context.committee,
+                        context.get_committee(),
                     );
                 }
             };
@@ -353,7 +353,7 @@ impl Client {
                             absence,
                             predicate,
                             freshness,
-                            &context.committee,
+                            context.get_committee(),
                         );
                     }
                 };

@@ -165,7 +165,7 @@ impl Settings {
     pub fn get_vote_wait(&self, setting: VoteSetting) -> Duration {
         let delta_count = match setting {
             VoteSetting::Wide => 2,
-            VoteSetting::Narrow => 1,
+            VoteSetting::Narrow | VoteSetting::EndOfEpoch { .. } => 1,
         };
         self.get_safety_wait(RemovedRule::CommitWait, delta_count)
     }
@@ -214,7 +214,7 @@ impl Settings {
 /// Returns the setting of the round after `parent_choice`'s block. Rival blocks of round 0 can have
 /// different parents, so its setting is fixed.
 pub(crate) fn select_vote_setting(round: u64, parent_choice: VoteSetting) -> VoteSetting {
-    if round == 0 {
+    if round == 0 || matches!(parent_choice, VoteSetting::EndOfEpoch { .. }) {
         VoteSetting::Narrow
     } else {
         parent_choice

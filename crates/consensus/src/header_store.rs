@@ -32,7 +32,8 @@ impl Entry {
         let height = self.header.height;
         let is_stored =
             height <= stored.contiguous || (self.is_emitted && height <= stored.emitted);
-        self.token.is_some() && (!is_stored || height > finalized_height)
+        self.token.is_some()
+            && (!is_stored || height > finalized_height || self.header.ends_epoch())
     }
 }
 

@@ -63,6 +63,8 @@ pub enum Input {
     /// Searches the own and the peers' write-ahead logs for a header that the block store lacks.
     /// The search ends silently after 5Δ if no one has it.
     RequestHeader(Digest),
+    /// Execution has found the change with this digest approved, so the epoch must end.
+    ChangeApproved(Digest),
 }
 
 /// Whether a message may wait for others to the same peer. Either way, each link stays FIFO.
@@ -174,6 +176,8 @@ pub enum BlameReason {
     Censorship(ValidatorIndex),
     #[error("no leader was elected in time")]
     NoElection,
+    #[error("the leader did not end the epoch in time")]
+    NoBoundary,
 }
 
 /// A message that proves, to its receiver, that the sender is not honest.

@@ -17,7 +17,7 @@ impl Statement for FastVote {
 
 /// Returns E: two sets of this many validators share a correct one.
 pub fn get_fast_quorum(committee: &Committee) -> usize {
-    (committee.get_size() + committee.get_fault_limit()) / 2 + 1
+    (committee.get_voter_count() + committee.get_fault_limit()) / 2 + 1
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,13 +75,13 @@ enum Strength {
     Commit,
 }
 
-/// The view, round and strength of a certificate. The genesis block ranks below all of them.
+/// The view, round and strength of a certificate. An epoch's genesis block ranks below all of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank(Option<(u64, u64, Strength)>);
 
 impl Rank {
     fn new(block: BlockRef, strength: Strength) -> Self {
-        Self((block.height > 0).then_some((block.view, block.round, strength)))
+        Self((block.view > 0).then_some((block.view, block.round, strength)))
     }
 
     pub fn from_committed_block(block: BlockRef) -> Self {

@@ -9,8 +9,8 @@ use vatrena_types::{
 
 use crate::{BlameCertificate, FastVote, SyncToken, VoteCertificate, clock::Clock};
 
-pub const WAL_VERSION: u8 = 3;
-/// Each version only adds kinds of record: 2 [`WalRecord::FastLock`], and 3 those after it.
+pub const WAL_VERSION: u8 = 4;
+/// Each version only adds kinds of record: 2 [`WalRecord::FastLock`], 3 those after it, and 4 [`WalRecord::Epoch`].
 const OLDEST_WAL_VERSION: u8 = 1;
 
 /// Votes are not logged: after a restart, a validator abstains from every round that it could have
@@ -34,9 +34,20 @@ pub enum WalRecord {
     ClockConfirmed {
         time_ms: u64,
     },
+    /// The epoch of the views, locks and headers in this log. Without it, that is epoch 0.
+    Epoch(u64),
 }
 
 impl WalRecord {
+    /// Returns the epoch of the log that consists of `records`.
+    pub fn find_epoch(records: &[Self]) -> u64 {
+        let epochs = records.iter().map(|record| match record {
+            Self::Epoch(epoch) => *epoch,
+            _ => 0,
+        });
+        epochs.max().unwrap_or(0)
+    }
+
     pub(crate) fn from_lock(lock: &VoteCertificate) -> Self {
         match lock.clone() {
             VoteCertificate::Ordinary(certificate) => Self::Lock(certificate),

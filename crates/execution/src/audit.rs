@@ -166,6 +166,18 @@ fn verify_steps(committee: &Committee, steps: Vec<Step<StoredBatch>>) -> Result<
 fn verify_step(committee: &Committee, step: Step<StoredBatch>) -> Result<Step<Batch>> {
     match step {
         Step::Header(block) => {
+            let change = committee
+                .iter_epochs()
+                .filter_map(Committee::get_last_change);
+            let mut boundaries = change.map(|change| &change.boundary);
+            if boundaries
+                .any(|boundary| boundary.height == block.header.height && *boundary != block.header)
+            {
+                bail!(
+                    "block {} is not the boundary block of its change",
+                    block.header.height
+                );
+            }
             if let Some(certificate) = &block.certificate {
                 let describe_error = || {
                     format!(

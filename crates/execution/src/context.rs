@@ -33,6 +33,7 @@ pub struct ExecutionContext {
     pub finalized_height: WatchReader<FinalizedHeight>,
     pub executed_height: WatchWriter<ExecutedHeight>,
     pub metrics: ExecutionMetrics,
+    pub enter_epoch: crate::EnterEpoch,
 }
 
 /// The queue ends of certification.

@@ -6,7 +6,10 @@ use anyhow::Result;
 use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
 use vatrena_ledger::{AccountState, BatchResults, BlockResults, CheckpointSchedule, UsedIds};
-use vatrena_replica::certification::{Input, MAX_BACKLOG_BLOCKS};
+use vatrena_replica::{
+    certification::{Input, MAX_BACKLOG_BLOCKS},
+    routing::ControlInput,
+};
 use vatrena_runtime::{QueueSender, stages::Stage, watch::ExecutedHeight};
 use vatrena_storage::{
     feed_index::BlockPostings,
@@ -16,6 +19,7 @@ use vatrena_types::{Batch, BlockHeader, Outcome};
 
 use super::{
     ExecutionContext, Shared,
+    boundary::EpochEnd,
     reader::{Chunk, IdCheck},
     receive_item,
     state::StateInput,
@@ -69,7 +73,14 @@ pub fn start_thread(
     chunks: Receiver<Chunk>,
     certifier: QueueSender<Input>,
     state_hasher: QueueSender<StateInput>,
+    control: QueueSender<ControlInput>,
 ) -> Result<()> {
+    let epoch_end = EpochEnd {
+        context: context.clone(),
+        shared: shared.clone(),
+        control,
+        log_approval: std::sync::Once::new(),
+    };
     let mut executor = Executor {
         context: context.clone(),
         shared: shared.clone(),
@@ -98,7 +109,13 @@ pub fn start_thread(
                 executor.execute_batch(&chunk.block, batch, outcomes);
             }
             if chunk.ends_block {
-                executor.finish_block(chunk.block)?;
+                if !epoch_end.prepare_signature(&chunk.block)? {
+                    break;
+                }
+                executor.finish_block(chunk.block.clone())?;
+                if chunk.block.ends_epoch() {
+                    epoch_end.cross_boundary(&chunk.block)?;
+                }
                 executor.wait_for_capacity();
             }
         }
@@ -224,6 +241,7 @@ impl Executor {
                     block,
                     changes,
                     transaction_count: self.total_transaction_count,
+                    has_approved_change: self.shared.ledger.read().get_approved_change().is_some(),
                 },
                 0,
             )?;

@@ -17,6 +17,7 @@
 
 mod assertions;
 pub mod audit;
+mod boundary;
 mod certification;
 mod context;
 mod executor;
@@ -49,6 +50,7 @@ use vatrena_types::{Day, Genesis, Height};
 
 pub use self::{
     assertions::{AssertionInput, AssertionQueue},
+    boundary::EnterEpoch,
     certification::{StoredLog, StoredRecords, is_divergence},
     context::{ExecutionContext, ExecutionMetrics, ExecutionQueues},
     feeds::BatchEntries,
@@ -111,13 +113,13 @@ pub fn start_threads(
             (ledger, accounts, tree, None)
         }
     };
-    ledger.set_id_retention(context.genesis.parameters.id_retention_days);
     let (height, timestamp_ms) = certificate.as_ref().map_or((Height(0), 0), |certificate| {
         (
             certificate.statement.height,
             certificate.statement.timestamp_ms,
         )
     });
+    ledger.set_network(context.genesis.find_epoch(height));
     tracing::info!(
         height = height.0,
         account_count = ledger.get_accounts().len(),
@@ -172,6 +174,7 @@ pub fn start_threads(
         certifier_sender.clone(),
         snapshots,
     )?;
+    let control = queues.control.clone();
     certification::start_threads(
         context,
         &shared,
@@ -186,6 +189,7 @@ pub fn start_threads(
         chunks,
         certifier_sender,
         state_sender,
+        control,
     )?;
     Ok(settlements)
 }

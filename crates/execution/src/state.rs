@@ -22,6 +22,8 @@ pub enum StateInput {
         changes: Changes,
         /// The transactions from the start of the process up to `block`.
         transaction_count: u64,
+        /// The accounts do not record it, so execution cannot resume from this checkpoint.
+        has_approved_change: bool,
     },
     /// The oldest hashed checkpoint is complete.
     Complete(Arc<StateCertificate>),
@@ -118,16 +120,23 @@ pub fn start_thread(
                     block,
                     changes,
                     transaction_count,
+                    has_approved_change,
                 } => {
                     let update = working_tree.update_accounts(&changes);
                     let header = create_state_header(&block, working_tree.get_root());
                     certifier.try_push(Input::StateHashed(header), 0)?;
-                    incomplete_checkpoints.push_back((changes, update, transaction_count));
+                    incomplete_checkpoints.push_back((
+                        changes,
+                        update,
+                        transaction_count,
+                        has_approved_change,
+                    ));
                 }
                 StateInput::Complete(certificate) => {
-                    let (mut changes, update, transaction_count) = incomplete_checkpoints
-                        .pop_front()
-                        .expect("a checkpoint is hashed before it is complete");
+                    let (mut changes, update, transaction_count, has_approved_change) =
+                        incomplete_checkpoints
+                            .pop_front()
+                            .expect("a checkpoint is hashed before it is complete");
                     shared.certified_state.write().apply_checkpoint(
                         &mut changes,
                         &update,
@@ -136,6 +145,9 @@ pub fn start_thread(
                     shared
                         .certified_state_height
                         .send_replace(certificate.statement.height);
+                    if has_approved_change {
+                        continue;
+                    }
                     let state = shared.certified_state.read();
                     snapshots.offer_state(
                         context,

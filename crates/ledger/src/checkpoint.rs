@@ -26,6 +26,10 @@ impl CheckpointSchedule {
 
     /// Records the next block and returns whether it is a checkpoint.
     pub fn record_block(&mut self, block: &BlockFields, transaction_count: u64) -> bool {
+        // The certificate of its results ends the epoch, so no one would sign its state.
+        if block.ends_epoch() {
+            return false;
+        }
         self.transaction_count += transaction_count;
         let is_checkpoint = (1..=MAX_EAGER_TRANSACTIONS).contains(&self.transaction_count)
             || block.timestamp_ms / self.window_ms > self.checkpoint_timestamp_ms / self.window_ms;

@@ -12,6 +12,7 @@ use vatrena_types::{
 };
 
 use crate::accounts_file::{self, AccountsFileError};
+use crate::changes::Network;
 use crate::members::{self, Members};
 use crate::second_key::{ApprovalCounts, check_approval};
 use crate::{AccountIndex, AccountState, operations};
@@ -63,6 +64,7 @@ pub struct Ledger {
     hasher: RandomState,
     issuers: BTreeMap<CurrencyCode, AccountIndex>,
     pub(crate) members: Members,
+    pub(crate) network: Network,
     id_retention: IdRetention,
     /// One bit per account, set if it changed since the last [`Self::take_changes`].
     changed_bitmap: Vec<u64>,
@@ -84,6 +86,7 @@ impl Ledger {
         genesis: &Genesis,
         accounts_file: Option<impl std::io::Read + std::io::Seek>,
     ) -> Result<Self, AccountsFileError> {
+        let genesis = genesis.find_epoch(vatrena_types::Height(0));
         let members = genesis
             .validators
             .iter()
@@ -107,7 +110,7 @@ impl Ledger {
             )
         });
         let mut ledger = Self::from_accounts(members.chain(issuers).collect())?;
-        ledger.set_id_retention(genesis.parameters.id_retention_days);
+        ledger.set_network(genesis);
         if let Some(directory) = genesis.get_directory() {
             members::adopt_directory(&mut ledger, &directory);
         }
@@ -116,7 +119,7 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Restores a ledger from the result of [`Self::get_accounts`]. It needs [`Self::set_id_retention`].
+    /// Restores a ledger from the result of [`Self::get_accounts`]. It needs [`Self::set_network`].
     pub fn from_accounts(accounts: Vec<AccountState>) -> Result<Self, LedgerError> {
         let mut ledger = Self {
             indexes: HashTable::with_capacity(accounts.len()),
@@ -438,7 +441,7 @@ impl Ledger {
         if let Role::Issuer { currency } = account.role {
             self.issuers.insert(currency, index);
         }
-        self.members.add_account(account);
+        self.members.add_account(index, account);
         Ok(index)
     }
 }

@@ -10,6 +10,7 @@
 mod account_state;
 pub mod accounts_file;
 mod block_results;
+mod changes;
 mod checkpoint;
 mod ledger;
 mod members;

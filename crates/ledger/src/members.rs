@@ -1,17 +1,17 @@
 //! The directory in force, and the limits on each member's share of the state.
 //!
 //! A network without a directory has no limits and no reserved names, so a log that predates
-//! directories replays unchanged. A member's account has the member's index in the ledger.
+//! directories replays unchanged.
 
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Directory, MemberRecord, Operation, Outcome,
-    Role, RoutingId, Transaction, ValidatorIndex, decode,
+    AccountId, AccountStatus, DEFAULT_MAX_ACCOUNTS, Digest, Directory, MemberRecord, Operation,
+    Outcome, Role, RoutingId, Transaction, ValidatorIndex, decode,
 };
 
 use crate::operations::{OperationResult, check_condition};
-use crate::{AccountState, Ledger};
+use crate::{AccountIndex, AccountState, Ledger};
 
 /// Every account may have this many sequence ranges. Its member has a pool of as many again for each
 /// of its `max_accounts`, from which any of its accounts takes further ones.
@@ -31,6 +31,7 @@ struct Usage {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Members {
     names: Vec<AccountId>,
+    account_indexes: Vec<AccountIndex>,
     usages: Vec<Usage>,
     directory: Option<Directory>,
 }
@@ -45,11 +46,12 @@ impl Members {
             .is_some_and(|directory| directory.members[member].is_agent(agent))
     }
 
-    /// Records an account. The members' accounts come first.
-    pub fn add_account(&mut self, account: &AccountState) {
+    /// Records an account. Those of the members come in their order, and before their customers'.
+    pub fn add_account(&mut self, index: AccountIndex, account: &AccountState) {
         match account.role {
             Role::Member { member } => {
                 self.names.push(account.id);
+                self.account_indexes.push(index);
                 self.usages.push(Usage::default());
                 if member == DIRECTORY_HOLDER {
                     let record = account.status.get_member_record();
@@ -141,26 +143,41 @@ pub(crate) fn approve_directory(
     encoding: &[u8],
 ) -> OperationResult {
     let directory: Directory = decode(encoding).map_err(|_| Outcome::InvalidDirectory)?;
-    let approval = Some(directory.compute_digest());
-    let member_count = ledger.members.names.len();
-    let members = ValidatorIndex::iter_below(member_count);
-    let get_approval = |ledger: &Ledger, member| find_record(ledger, member)?.approval;
-    let approvers = (members.clone())
-        .filter(|&other| other == member || get_approval(ledger, other) == approval);
-    if approvers.count() <= member_count / 2 {
-        edit_record(ledger, member).approval = approval;
+    if !record_approval(ledger, member, directory.compute_digest()) {
         return Ok(());
     }
     // This takes quadratic time, so a single member must not be able to cause it.
     let is_valid = directory.validate_profiles(&ledger.members.names).is_ok();
     check_condition(is_valid, Outcome::InvalidDirectory)?;
-    for member in members {
+    clear_approvals(ledger);
+    adopt_directory(ledger, &directory);
+    Ok(())
+}
+
+/// Returns true, and changes nothing, if `member` completes a majority of the active members for
+/// `digest`. Otherwise `digest` replaces the member's earlier approval.
+pub(crate) fn record_approval(ledger: &mut Ledger, member: ValidatorIndex, digest: Digest) -> bool {
+    let members = ValidatorIndex::iter_below(ledger.members.names.len())
+        .filter(|&member| ledger.network.is_active_member(member));
+    let approvers = (members.clone())
+        .filter(|&other| other == member || get_approval(ledger, other) == Some(digest));
+    let has_majority = approvers.count() > members.count() / 2;
+    if !has_majority {
+        edit_record(ledger, member).approval = Some(digest);
+    }
+    has_majority
+}
+
+pub(crate) fn clear_approvals(ledger: &mut Ledger) {
+    for member in ValidatorIndex::iter_below(ledger.members.names.len()) {
         if get_approval(ledger, member).is_some() {
             edit_record(ledger, member).approval = None;
         }
     }
-    adopt_directory(ledger, &directory);
-    Ok(())
+}
+
+fn get_approval(ledger: &Ledger, member: ValidatorIndex) -> Option<Digest> {
+    find_record(ledger, member)?.approval
 }
 
 /// Puts a valid directory in force.
@@ -184,12 +201,14 @@ pub(crate) fn revoke_credential(
 }
 
 pub(crate) fn find_record(ledger: &Ledger, member: ValidatorIndex) -> Option<&MemberRecord> {
-    let account = ledger.get_accounts().get(usize::from(member))?;
-    account.status.get_member_record()
+    let index = ledger.members.account_indexes.get(usize::from(member))?;
+    ledger.get_account(*index).status.get_member_record()
 }
 
 fn edit_record(ledger: &mut Ledger, member: ValidatorIndex) -> &mut MemberRecord {
-    let status = &mut ledger.edit_account(member.into()).status;
+    let status = &mut ledger
+        .edit_account(ledger.members.account_indexes[member])
+        .status;
     if status.get_member_record().is_none() {
         *status = AccountStatus::Member(Arc::default());
     }

@@ -5,7 +5,7 @@ use vatrena_types::{
     Transaction, ValidatorIndex,
 };
 
-use crate::{AccountIndex, AccountState, Ledger, members, salts};
+use crate::{AccountIndex, AccountState, Ledger, changes, members, salts};
 
 /// The error is the reason for the rejection.
 pub(crate) type OperationResult<T = ()> = Result<T, Outcome>;
@@ -16,8 +16,11 @@ pub(crate) fn apply_operation(
     signer: AccountIndex,
     transaction: &Transaction,
 ) -> OperationResult {
+    let account = ledger.get_account(signer);
+    let is_suspended =
+        matches!(account.role, Role::Member { member } if !ledger.network.is_active_member(member));
     check_condition(
-        !ledger.get_account(signer).status.is_frozen(),
+        !account.status.is_frozen() && !is_suspended,
         Outcome::PayerFrozen,
     )?;
     let body = transaction.get_body();
@@ -52,7 +55,8 @@ pub(crate) fn apply_operation(
                 .ok_or(Outcome::UnknownCurrency)?;
             check_key(&key)?;
             check_condition(
-                ledger.find_account(&account).is_none(),
+                ledger.find_account(&account).is_none()
+                    && !ledger.network.reserves_account(account),
                 Outcome::AccountExists,
             )?;
             ledger.members.check_opening(member, account)?;
@@ -103,6 +107,10 @@ pub(crate) fn apply_operation(
                 salts::salt_existing_accounts(ledger, transaction);
             }
             Ok(())
+        }
+        Operation::ApproveChange => {
+            let member = get_signing_member(ledger, signer)?;
+            changes::approve_change(ledger, member, transaction)
         }
         // Authorization has checked the signer's role, and has consumed the ids.
         Operation::ReserveId => Ok(()),

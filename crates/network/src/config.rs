@@ -62,7 +62,7 @@ pub struct MeshConfig {
     pub identity: Identity,
     /// `None` for a node that only dials.
     pub listen_address: Option<SocketAddr>,
-    /// An entry with the node's own key is allowed and never connects.
+    /// Entries with the node's own key are allowed, and never connect.
     pub peers: Vec<PeerConfig>,
     /// Largest frame in either direction. Reassembly holds at most three frames per peer.
     pub max_frame_bytes: usize,

@@ -25,7 +25,7 @@ pub(crate) enum Refusal {
     WrongVersion = 2,
     #[error("the control and bulk addresses are swapped")]
     WrongPlane = 3,
-    #[error("the chain ids differ, so the genesis files differ")]
+    #[error("the chain ids differ, so the genesis files differ or one side is in another epoch")]
     WrongChain = 4,
     #[error("the dialer's key is not among the peers that may dial the acceptor")]
     UnknownKey = 5,

@@ -4,8 +4,10 @@
 
 mod bulk;
 mod chain;
+mod change_poller;
 pub mod config;
 pub mod control;
+pub mod epochs;
 mod finality;
 pub mod fork;
 mod hooks;

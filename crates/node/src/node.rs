@@ -1,6 +1,10 @@
 //! Start-up and shutdown of a node.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,8 +18,10 @@ use vatrena_types::Digest;
 use crate::{
     Hooks,
     config::NodeDirectory,
+    epochs::{Restart, store_boundary_blocks, store_changes},
     fork::ensure_no_fork,
     identity::Identity,
+    setup::confirm_first_start,
     signals::StopSignals,
     status::Status,
     wiring::{Stores, start_subsystems},
@@ -27,6 +33,9 @@ pub(crate) const CHAIN_ID_FILE_VERSION: u32 = 1;
 pub struct Node {
     supervisor: Supervisor,
     status: Arc<Status>,
+    identity: Identity,
+    restart: Restart,
+    log: Weak<FinalizedLog>,
 }
 
 impl Node {
@@ -39,17 +48,23 @@ impl Node {
             identity.peers.len(),
         )?;
         let stores = open_stores(&identity)?;
+        let supervisor = Supervisor::default();
         let node = Self {
-            supervisor: Supervisor::default(),
             status: Arc::new(Status::new(identity.committee.get_size())),
+            restart: Restart::new(supervisor.clone()),
+            log: Arc::downgrade(&stores.log),
+            supervisor,
+            identity,
         };
+        let identity = &node.identity;
         if let Err(error) = start_subsystems(
             &node.supervisor,
             &node.status,
-            &identity,
+            identity,
             stores,
             socket_budget,
             hooks,
+            &node.restart,
         ) {
             node.stop_threads()?;
             return Err(error);
@@ -57,6 +72,7 @@ impl Node {
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             chain_id = %identity.committee.get_chain_id(),
+            epoch = identity.committee.get_epoch(),
             api_address = %identity.config.api_listen,
             status_page = %format_args!("http://{}/", identity.config.operator_listen),
             "the node has started"
@@ -75,8 +91,32 @@ impl Node {
 
     /// Stops every thread, and returns the failure that stopped the node earlier, if any.
     pub fn stop_threads(self) -> Result<()> {
+        self.finish_run().map(drop)
+    }
+
+    /// Like [`Self::stop_threads`]. Returns whether the threads stopped in order to start again.
+    fn finish_run(self) -> Result<bool> {
         self.request_stop();
-        self.supervisor.join_threads()
+        self.supervisor.join_threads()?;
+        let Some(genesis) = self.restart.take_request() else {
+            return Ok(false);
+        };
+        let Identity {
+            directory, member, ..
+        } = &self.identity;
+        let was_suspended = |member| !self.identity.genesis.is_active_member(member);
+        if member.is_some_and(|member| was_suspended(member) && genesis.is_active_member(member))
+            && !directory.get_wal_directory().exists()
+        {
+            confirm_first_start(directory)?;
+        }
+        store_changes(directory, &genesis)?;
+        tracing::info!(epoch = genesis.get_epoch(), "entering an epoch");
+        // A read of the operator's thread, which nothing joins, may still lock the stores.
+        while self.log.strong_count() > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(true)
     }
 }
 
@@ -94,6 +134,11 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
     )?;
     // The block store's lock keeps a second process from writing the file.
     bind_data_directory(directory, committee.get_chain_id())?;
+    if committee.get_epoch() > 0 {
+        // The genesis file may have later changes, and an audit reads only the data directory.
+        store_changes(directory, &identity.genesis)?;
+        store_boundary_blocks(&blocks, committee)?;
+    }
     let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(
         &directory.get_batches_directory(),
         committee.get_size(),
@@ -137,25 +182,35 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
 
 /// Runs the node in `directory` until SIGINT, SIGTERM, [`Node::request_stop`] or a failure.
 /// `handle_start` is called once all threads run. A signal during start-up takes effect after it.
+///
+/// All threads start again in each epoch, without `hooks`.
 pub fn run_node(directory: &Path, hooks: Hooks, handle_start: impl FnOnce(&Node)) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
-    let node = Node::start_threads(directory, hooks)?;
+    let mut node = Node::start_threads(directory, hooks)?;
     handle_start(&node);
-    runtime.block_on(async {
-        let ignore_hangups = async {
-            while hangups.recv().await.is_some() {
-                tracing::info!("ignoring SIGHUP; a change to node.toml needs a restart");
+    loop {
+        let is_signaled = runtime.block_on(async {
+            let ignore_hangups = async {
+                while hangups.recv().await.is_some() {
+                    tracing::info!("ignoring SIGHUP; a change to node.toml needs a restart");
+                }
+            };
+            tokio::select! {
+                () = ignore_hangups => false,
+                () = signals.wait_for_signal() => {
+                    tracing::info!("stopping on a signal");
+                    true
+                }
+                () = node.supervisor.wait_for_stop() => false,
             }
-        };
-        tokio::select! {
-            () = ignore_hangups => {}
-            () = signals.wait_for_signal() => tracing::info!("stopping on a signal"),
-            () = node.supervisor.wait_for_stop() => {}
+        });
+        if !node.finish_run()? || is_signaled {
+            return Ok(());
         }
-    });
-    node.stop_threads()
+        node = Node::start_threads(directory, Hooks::default())?;
+    }
 }

@@ -36,6 +36,11 @@ impl PortBlock {
         })
     }
 
+    /// Returns the control, bulk and API addresses at these ports of `host`.
+    pub fn list_addresses(self, host: &str) -> [String; 3] {
+        [0, 1, 2].map(|offset| format!("{host}:{}", self.first_port + offset))
+    }
+
     /// Returns the genesis entry of a validator that is reachable at these ports of `host`.
     pub fn describe_validator(
         self,
@@ -44,8 +49,7 @@ impl PortBlock {
         key: PublicKey,
         admin_key: PublicKey,
     ) -> Validator {
-        let [control_address, bulk_address, api_address] =
-            [0, 1, 2].map(|offset| format!("{host}:{}", self.first_port + offset));
+        let [control_address, bulk_address, api_address] = self.list_addresses(host);
         Validator {
             name,
             key,

@@ -15,7 +15,9 @@ use crate::{
     Hooks,
     bulk::{self, BulkContext, BulkQueues, BulkWatches},
     chain::{self, ChainContext, ChainQueues},
+    change_poller,
     control::{self, ControlContext, ControlQueues},
+    epochs::Restart,
     finality::FinalityPublisher,
     identity::Identity,
     operator::{self, OperatorContext},
@@ -39,6 +41,7 @@ pub(crate) fn start_subsystems(
     stores: Stores,
     socket_budget: SocketBudget,
     hooks: Hooks,
+    restart: &Restart,
 ) -> Result<()> {
     let Identity {
         directory,
@@ -48,6 +51,7 @@ pub(crate) fn start_subsystems(
         transport_key,
         role,
         peers,
+        ..
     } = identity;
     let log = &stores.log;
 
@@ -128,6 +132,8 @@ pub(crate) fn start_subsystems(
             directory: directory.clone(),
             config: config.clone(),
             committee: committee.clone(),
+            genesis: genesis.clone(),
+            restart: restart.clone(),
             delta: Duration::from_millis(genesis.parameters.delta_ms),
             transport_key: transport_key.clone(),
             role: role.clone(),
@@ -171,6 +177,10 @@ pub(crate) fn start_subsystems(
         log: log.clone(),
         finalized_height: finalized_height.clone(),
         executed_height: executed_height_writer,
+        enter_epoch: Arc::new({
+            let restart = restart.clone();
+            move |genesis| restart.request_restart(genesis)
+        }),
         metrics: ExecutionMetrics {
             executed_height: status.executed_height.create_writer(),
             executed_timestamp_ms: status.executed_timestamp_ms.create_writer(),
@@ -192,6 +202,12 @@ pub(crate) fn start_subsystems(
         receiver: assertion_inputs,
     };
     let (scan_config, scan_status) = (config.clone(), status.clone());
+    change_poller::start_thread(
+        supervisor,
+        identity,
+        connected_count.clone(),
+        restart.clone(),
+    )?;
     let api_context = ApiContext {
         supervisor: supervisor.clone(),
         config: ApiConfig {
@@ -221,9 +237,13 @@ pub(crate) fn start_subsystems(
         metrics: status.api.clone(),
     };
     let scan_directory = directory.clone();
+    let handover = identity.lacks_previous_epoch.then(|| restart.clone());
     let start_execution = move || {
         let settlements =
             vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;
+        if let Some(restart) = handover {
+            restart.wait_for_previous_epoch(api_context.genesis.clone(), settlements.clone())?;
+        }
         scan::start_threads(ScanContext {
             supervisor: api_context.supervisor.clone(),
             directory: scan_directory,

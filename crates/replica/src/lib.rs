@@ -12,6 +12,7 @@
 pub mod assertions;
 pub mod bulk_plane;
 pub mod certification;
+pub mod change_sync;
 pub mod control_plane;
 pub mod fork_evidence;
 pub mod header_sync;

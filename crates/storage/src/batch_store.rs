@@ -202,7 +202,8 @@ impl Shared {
         let mut checkpoint =
             read_checkpoint(&path, CHECKPOINT_VERSION)?.unwrap_or_else(create_empty);
         let found = checkpoint.lane_heights.len();
-        if found != lane_count {
+        // A change can add lanes.
+        if found > lane_count {
             return Err(StorageError::LaneCountMismatch {
                 path,
                 found,
@@ -210,6 +211,7 @@ impl Shared {
             });
         }
         let gap = LogGap::read_file(directory)?;
+        checkpoint.lane_heights.resize(lane_count, 0);
         for lane in 0..lane_count {
             let is_in_gap = |height| gap.contains_batch(lane, height);
             if !index.is_plausible(lane, checkpoint.lane_heights[lane], is_in_gap)? {
@@ -336,16 +338,18 @@ impl BatchWriter {
         lane_heights: &[u64],
     ) -> Result<()> {
         self.sync_batches()?;
-        self.shared
-            .assembled_lane_heights
-            .lock()
-            .copy_from_slice(lane_heights);
+        let lane_heights = {
+            let mut all_heights = self.shared.assembled_lane_heights.lock();
+            // A block of an earlier epoch may have fewer lanes.
+            all_heights[..lane_heights.len()].copy_from_slice(lane_heights);
+            all_heights.clone()
+        };
         self.pending
             .retain(|batch| batch.height > lane_heights[batch.lane]);
         self.checkpointer.submit_checkpoint(Checkpoint {
             replay_from: self.synced_end,
             assembled_height,
-            lane_heights: lane_heights.to_vec(),
+            lane_heights,
             pending: self.pending.clone(),
         });
         Ok(())

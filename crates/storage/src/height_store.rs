@@ -225,6 +225,11 @@ impl HeightStore {
         self.heights.lock().get_contiguous_height_above(base_height)
     }
 
+    /// Returns whether all heights from 1 to `height` are stored, whatever the base height.
+    pub fn contains_prefix(&self, height: Height) -> bool {
+        self.heights.lock().get_contiguous_height() >= height
+    }
+
     pub fn get_base_height(&self) -> Option<Height> {
         *self.base_height.lock()
     }

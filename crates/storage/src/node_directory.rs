@@ -36,6 +36,11 @@ impl NodeDirectory {
         self.get_data_directory().join("chain-id")
     }
 
+    /// The file with the certified changes that the node knows.
+    pub fn get_changes_path(&self) -> PathBuf {
+        self.get_data_directory().join("changes")
+    }
+
     pub fn get_batches_directory(&self) -> PathBuf {
         self.get_data_directory().join("batches")
     }

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Committee, DecodeError, Digest, Signature, Signer, Statement, Transaction, TransactionError,
-    ValidatorIndex,
+    Committee, DecodeError, Digest, Signature, Signer, Statement, StatementScope, Transaction,
+    TransactionError, ValidatorIndex,
     merkle::{self, MerkleTree},
 };
 
@@ -56,6 +56,10 @@ pub struct BatchHeader {
 
 impl Statement for BatchHeader {
     const DOMAIN: &'static str = "vatrena/1/batch";
+
+    fn get_scope(&self) -> StatementScope {
+        StatementScope::Lane(self.lane, self.height)
+    }
 }
 
 impl BatchHeader {

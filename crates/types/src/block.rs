@@ -12,8 +12,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchId, Certificate, Committee, Digest, Height, MAX_VALIDATORS, Statement, ValidatorIndex,
-    encode,
+    BatchId, Certificate, Committee, Digest, Height, MAX_VALIDATORS, Statement, StatementScope,
+    ValidatorIndex, encode,
     encoding::to_io_error,
     merkle::{self, MerkleTree},
 };
@@ -25,6 +25,16 @@ pub enum VoteSetting {
     Wide,
     /// n + f - q + 1 echoes, or Δ.
     Narrow,
+    /// The epoch ends with the empty block at `height`, its *boundary block*. That block's descendants
+    /// in the same epoch are *padding*: they repeat this value, are voted for as with
+    /// [`Self::Narrow`], serve only to commit the boundary block, and are no part of the log.
+    EndOfEpoch { height: Height, change: Digest },
+}
+
+impl VoteSetting {
+    fn marks_padding(self, block_height: Height) -> bool {
+        matches!(self, Self::EndOfEpoch { height, .. } if height != block_height)
+    }
 }
 
 /// The state of one lane after a block.
@@ -94,11 +104,34 @@ pub struct BlockFields {
     /// Unix time; strictly increasing along the chain.
     pub timestamp_ms: u64,
     pub child_setting: VoteSetting,
-    /// One entry per validator.
+    /// One entry per member that the network has had up to this block.
     pub lanes: Vec<LaneEntry>,
 }
 
 impl BlockFields {
+    /// Returns the entry of `lane`, which is empty if its member was added after this block.
+    #[inline]
+    pub fn get_lane_entry(&self, lane: ValidatorIndex) -> LaneEntry {
+        (self.lanes.get(usize::from(lane)).copied()).unwrap_or_default()
+    }
+
+    /// Returns whether this is a boundary block or padding.
+    pub fn ends_epoch(&self) -> bool {
+        matches!(self.child_setting, VoteSetting::EndOfEpoch { .. })
+    }
+
+    pub fn is_padding(&self) -> bool {
+        self.child_setting.marks_padding(self.height)
+    }
+
+    /// Returns the digest of the change that follows this block, if it is a boundary block.
+    pub fn get_boundary_change(&self) -> Option<Digest> {
+        match self.child_setting {
+            VoteSetting::EndOfEpoch { height, change } if height == self.height => Some(change),
+            _ => None,
+        }
+    }
+
     /// Builds the tree from which commit proofs take their lane paths.
     pub fn build_lane_tree(&self) -> MerkleTree {
         MerkleTree::new(self.lanes.iter().map(LaneEntry::hash_leaf))
@@ -138,6 +171,10 @@ pub struct BlockSummary {
 }
 
 impl BlockSummary {
+    pub fn is_padding(&self) -> bool {
+        self.child_setting.marks_padding(self.height)
+    }
+
     pub fn compute_ref(&self) -> BlockRef {
         let hash = Digest::hash_value("vatrena/1/block", self);
         BlockRef {
@@ -212,8 +249,12 @@ impl BlockHeader {
         self.0.hashes.get().is_some()
     }
 
-    /// Returns the block at height 0, which is final without a certificate.
+    /// Returns the first block of the committee's epoch, which is empty, and final without a
+    /// certificate. No other block has view 0.
     pub fn create_genesis(committee: &Committee) -> Self {
+        if let Some(change) = committee.get_last_change() {
+            return change.boundary.create_next_genesis(committee.get_size());
+        }
         Self::new(BlockFields {
             view: 0,
             round: 0,
@@ -222,6 +263,19 @@ impl BlockHeader {
             timestamp_ms: 0,
             child_setting: VoteSetting::Wide,
             lanes: vec![LaneEntry::default(); committee.get_size()],
+        })
+    }
+
+    fn create_next_genesis(&self, lane_count: usize) -> Self {
+        let lanes = ValidatorIndex::iter_below(lane_count.max(self.lanes.len()));
+        Self::new(BlockFields {
+            view: 0,
+            round: 0,
+            height: self.height.saturating_add(1),
+            parent: self.get_hash(),
+            timestamp_ms: self.timestamp_ms.saturating_add(1),
+            child_setting: VoteSetting::Wide,
+            lanes: (lanes.map(|lane| self.get_lane_entry(lane).repeat_tip())).collect(),
         })
     }
 
@@ -237,9 +291,24 @@ impl BlockHeader {
         self.get_hashes().1
     }
 
-    /// Returns whether the hash link, height, timestamp and lane ranges continue `parent`.
+    /// Returns whether this block can follow `parent` in the log.
     pub fn extends_header(&self, parent: &Self) -> bool {
-        self.parent == parent.get_hash()
+        if parent.ends_epoch() {
+            return !parent.is_padding() && *self == parent.create_next_genesis(self.lanes.len());
+        }
+        self.extends_in_epoch(parent)
+    }
+
+    /// Returns whether the hash link, height, timestamp and lane ranges continue `parent` within one
+    /// epoch, where only padding follows the boundary block.
+    pub fn extends_in_epoch(&self, parent: &Self) -> bool {
+        let has_valid_end = match parent.ends_epoch() {
+            true => self.child_setting == parent.child_setting,
+            false => !self.is_padding(),
+        };
+        has_valid_end
+            && !(self.ends_epoch() && self.iter_advanced_lanes().next().is_some())
+            && self.parent == parent.get_hash()
             && parent.height.checked_add(1) == Some(self.height)
             && self.timestamp_ms > parent.timestamp_ms
             && self.lanes.len() == parent.lanes.len()
@@ -279,28 +348,32 @@ impl BorshDeserialize for BlockHeader {
 }
 
 macro_rules! define_block_statement {
-    ($(#[$attribute:meta])* $name:ident, $domain:literal) => {
+    ($(#[$attribute:meta])* $name:ident, $domain:literal, $get_scope:expr) => {
         $(#[$attribute])*
         #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
         pub struct $name(pub BlockRef);
 
         impl Statement for $name {
             const DOMAIN: &'static str = $domain;
+
+            fn get_scope(&self) -> StatementScope {
+                $get_scope(self.0.height)
+            }
         }
     };
 }
 
 define_block_statement!(
     /// The leader proposes the block.
-    Proposal, "vatrena/1/proposal"
+    Proposal, "vatrena/1/proposal", |_| StatementScope::Current
 );
 define_block_statement!(
     /// The signer accepted the block and saw no rival.
-    Vote, "vatrena/1/vote"
+    Vote, "vatrena/1/vote", |_| StatementScope::Current
 );
 define_block_statement!(
     /// The signer durably locked the block while its view was active.
-    CommitVote, "vatrena/1/commit-vote"
+    CommitVote, "vatrena/1/commit-vote", StatementScope::Block
 );
 
 pub type QuorumCertificate = Certificate<Vote>;

@@ -25,6 +25,7 @@ pub struct Certificate<T> {
 impl<T: Statement> Certificate<T> {
     /// Checks that exactly q distinct validators signed the statement.
     pub fn verify_quorum(&self, committee: &Committee) -> Result<(), CertificateError> {
+        let committee = committee.select_epoch(self.statement.get_scope());
         self.verify_signers(committee, committee.get_quorum())
     }
 
@@ -118,6 +119,7 @@ impl<T: Statement + Clone> SignatureCollector<T> {
         sender: ValidatorIndex,
         signature: Signature,
     ) -> Collection<T> {
+        let committee = committee.select_epoch(self.statement.get_scope());
         let threshold = self.threshold.unwrap_or(committee.get_quorum());
         let mut collection = Collection {
             certificate: None,

@@ -5,27 +5,43 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    Digest, PublicKey, SecretKey, Signature, SignatureCheck, ValidatorIndex, encode,
-    find_invalid_signatures, verify_signatures,
+    CertifiedChange, Digest, Height, PublicKey, SecretKey, Signature, SignatureCheck,
+    ValidatorIndex, ValidatorSet, encode, find_invalid_signatures, verify_signatures,
 };
 
 pub const MAX_VALIDATORS: usize = 256;
 const MIN_SIZE_FOR_DEDICATED_LEADER: usize = 32;
 
-/// The committee is fixed by the genesis file, so every signature is made in epoch 0.
-const COMMITTEE_EPOCH: u64 = 0;
+/// Selects the epoch whose validators sign a statement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StatementScope {
+    Current,
+    /// The epoch of the block at this height.
+    Block(Height),
+    /// The epoch that orders this height of this lane. The signature states epoch 0, so that an
+    /// unordered batch stays valid in the next epoch unless its owner's key is replaced.
+    Lane(ValidatorIndex, u64),
+}
 
 /// A value that validators sign. The signature covers `DOMAIN`, the chain id and the committee epoch.
 pub trait Statement: BorshSerialize {
     /// Unique per type, of the form `vatrena/1/NAME`.
     const DOMAIN: &'static str;
+
+    fn get_scope(&self) -> StatementScope {
+        StatementScope::Current
+    }
 }
 
-/// The validators of one network.
+/// The validators of one epoch of a network. It also verifies the statements of earlier epochs.
 #[derive(Debug, Clone)]
 pub struct Committee {
     chain_id: Digest,
-    keys: Vec<PublicKey>,
+    /// The change that began this epoch, and the committee that certified it.
+    origin: Option<(Arc<CertifiedChange>, Arc<Self>)>,
+    /// One entry per member that the network has ever had. Only an active member has a key.
+    keys: Vec<Option<PublicKey>>,
+    /// Has each voter once.
     leader_schedule: Vec<ValidatorIndex>,
     #[cfg(feature = "simulation")]
     simulates_signatures: bool,
@@ -34,16 +50,38 @@ pub struct Committee {
 impl Committee {
     /// Creates a committee of 1 to [`MAX_VALIDATORS`] keys.
     pub fn new(chain_id: Digest, keys: Vec<PublicKey>) -> Self {
+        Self::from_members(chain_id, keys.into_iter().map(Some).collect())
+    }
+
+    /// Returns the committee of the epoch that `change` begins. It does not verify `change`.
+    #[must_use]
+    pub fn create_successor(
+        self: &Arc<Self>,
+        change: Arc<CertifiedChange>,
+        keys: Vec<Option<PublicKey>>,
+    ) -> Self {
+        Self {
+            origin: Some((change, self.clone())),
+            #[cfg(feature = "simulation")]
+            simulates_signatures: self.simulates_signatures,
+            ..Self::from_members(self.chain_id, keys)
+        }
+    }
+
+    fn from_members(chain_id: Digest, keys: Vec<Option<PublicKey>>) -> Self {
         assert!(
             (1..=MAX_VALIDATORS).contains(&keys.len()),
             "invalid committee size {}",
             keys.len()
         );
-        let mut leader_schedule: Vec<_> = ValidatorIndex::iter_below(keys.len()).collect();
+        let mut leader_schedule: Vec<_> = ValidatorIndex::iter_below(keys.len())
+            .filter(|&index| keys[index].is_some())
+            .collect();
         leader_schedule
             .sort_by_cached_key(|index| Digest::hash_value("vatrena/1/leader", &(chain_id, index)));
         Self {
             chain_id,
+            origin: None,
             keys,
             leader_schedule,
             #[cfg(feature = "simulation")]
@@ -70,38 +108,96 @@ impl Committee {
         self.chain_id
     }
 
-    /// Returns n.
+    pub fn get_epoch(&self) -> u64 {
+        (self.get_last_change()).map_or(0, |certified| certified.change.epoch)
+    }
+
+    /// Returns the change that began this epoch.
+    pub fn get_last_change(&self) -> Option<&Arc<CertifiedChange>> {
+        self.origin.as_ref().map(|(change, _)| change)
+    }
+
+    /// Returns the height of the epoch's genesis block.
+    pub fn get_first_height(&self) -> Height {
+        (self.get_last_change()).map_or(Height(0), |change| change.boundary.height + 1)
+    }
+
+    /// Returns the chain id in epoch 0, and later a value that no other epoch has.
+    pub fn get_epoch_id(&self) -> Digest {
+        (self.get_last_change()).map_or(self.chain_id, |change| change.boundary.get_hash())
+    }
+
+    /// Iterates from this committee back to that of epoch 0.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |committee| {
+            committee.origin.as_ref().map(|(_, previous)| &**previous)
+        })
+    }
+
+    /// Returns the committee that signs the statements of `scope`.
+    #[inline]
+    pub fn select_epoch(&self, scope: StatementScope) -> &Self {
+        let mut committee = self;
+        while let Some((change, previous)) = &committee.origin
+            && match scope {
+                StatementScope::Current => false,
+                StatementScope::Block(height) => height <= change.boundary.height,
+                StatementScope::Lane(lane, height) => {
+                    height <= change.boundary.get_lane_entry(lane).height
+                }
+            }
+        {
+            committee = previous;
+        }
+        committee
+    }
+
+    /// Returns the number of lanes: one per member, the suspended and removed ones included.
     pub fn get_size(&self) -> usize {
         self.keys.len()
     }
 
+    /// Returns n.
+    pub fn get_voter_count(&self) -> usize {
+        self.leader_schedule.len()
+    }
+
+    /// Returns the position of `member` among the voters.
+    pub fn count_voters_below(&self, member: ValidatorIndex) -> usize {
+        self.keys[..usize::from(member)].iter().flatten().count()
+    }
+
+    pub fn get_voters(&self) -> ValidatorSet {
+        self.leader_schedule.iter().copied().collect()
+    }
+
     /// Returns f, the largest tolerated number of faulty validators.
     pub fn get_fault_limit(&self) -> usize {
-        (self.get_size() - 1) / 2
+        (self.get_voter_count() - 1) / 2
     }
 
     /// Returns q, the number of signatures in a certificate.
     pub fn get_quorum(&self) -> usize {
-        self.get_size() / 2 + 1
+        self.get_voter_count() / 2 + 1
     }
 
     pub fn get_leader(&self, view: u64) -> ValidatorIndex {
-        self.leader_schedule[(view % self.get_size() as u64) as usize]
+        self.leader_schedule[(view % self.get_voter_count() as u64) as usize]
     }
 
     /// Returns the leader of `view` if the committee is so large that it should neither serve clients
     /// nor relay batches. Its messages grow with n, while the capacity that it withholds is 1/n.
     pub fn get_dedicated_leader(&self, view: u64) -> Option<ValidatorIndex> {
-        (self.get_size() >= MIN_SIZE_FOR_DEDICATED_LEADER).then(|| self.get_leader(view))
+        (self.get_voter_count() >= MIN_SIZE_FOR_DEDICATED_LEADER).then(|| self.get_leader(view))
     }
 
     /// Returns the term of `view`. A term is an election view, and then one view per validator.
     pub fn get_term(&self, view: u64) -> u64 {
-        view / (self.get_size() as u64 + 1)
+        view / (self.get_voter_count() as u64 + 1)
     }
 
     pub fn get_election_view(&self, term: u64) -> u64 {
-        term * (self.get_size() as u64 + 1)
+        term * (self.get_voter_count() as u64 + 1)
     }
 
     /// Returns whether `view` only selects a later one. No block is proposed in it.
@@ -125,8 +221,9 @@ impl Committee {
             .expect("every validator leads one view of a term")
     }
 
+    /// Returns `None` unless `validator` votes in this epoch.
     pub fn get_key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
-        self.keys.get(usize::from(validator))
+        self.keys.get(usize::from(validator))?.as_ref()
     }
 
     pub fn find_validator(&self, key: &PublicKey) -> Option<ValidatorIndex> {
@@ -134,6 +231,7 @@ impl Committee {
             .find(|&validator| self.get_key(validator) == Some(key))
     }
 
+    /// Iterates over the owners of all lanes, whether or not they vote.
     pub fn iter_validators(
         &self,
     ) -> impl DoubleEndedIterator<Item = ValidatorIndex> + ExactSizeIterator + Clone + use<> {
@@ -142,7 +240,11 @@ impl Committee {
 
     /// Returns the message that is signed, under `T::DOMAIN`, for `statement`.
     pub fn encode_statement<T: Statement>(&self, statement: &T) -> Vec<u8> {
-        encode(&(self.chain_id, COMMITTEE_EPOCH, statement))
+        let epoch = match statement.get_scope() {
+            StatementScope::Lane(..) => 0,
+            scope => self.select_epoch(scope).get_epoch(),
+        };
+        encode(&(self.chain_id, epoch, statement))
     }
 
     /// Returns whether `validator` exists and signed `statement`.
@@ -168,7 +270,7 @@ impl Committee {
         let entries = signatures
             .iter()
             .map(|(signer, signature)| (*signer, &message[..], signature));
-        self.verify_entries(T::DOMAIN, entries)
+        (self.select_epoch(statement.get_scope())).verify_entries(T::DOMAIN, entries)
     }
 
     /// Batch-verifies signatures on one statement and returns the signers of the invalid ones.
@@ -181,10 +283,10 @@ impl Committee {
         let entries = signatures
             .iter()
             .map(|(signer, signature)| (*signer, &message[..], signature));
-        self.find_invalid_entries(T::DOMAIN, entries)
+        (self.select_epoch(statement.get_scope())).find_invalid_entries(T::DOMAIN, entries)
     }
 
-    /// Batch-verifies signatures on different statements and returns the signers of the invalid ones.
+    /// Batch-verifies signatures on different statements of this epoch, and returns the signers of the invalid ones.
     pub fn find_invalid_statements<T: Statement>(
         &self,
         signed_statements: &[(ValidatorIndex, T, Signature)],
@@ -193,7 +295,7 @@ impl Committee {
         self.find_invalid_entries(T::DOMAIN, zip_entries(signed_statements, &messages))
     }
 
-    /// Like [`Self::verify_signatures`], for signatures on different statements.
+    /// Like [`Self::verify_signatures`], for signatures on different statements of this epoch.
     #[must_use]
     pub fn verify_statements<T: Statement>(
         &self,

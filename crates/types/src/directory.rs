@@ -267,7 +267,7 @@ impl Directory {
 pub struct MemberRecord {
     /// In the first member's account only: the directory in force, with one profile per validator.
     pub directory: Option<Directory>,
-    /// The digest of the directory that this member has approved since the last adoption.
+    /// The digest of the directory or change that this member has approved since the last adoption.
     pub approval: Option<Digest>,
     /// The serial numbers of the API credentials that this member has revoked.
     pub revoked_credentials: BTreeSet<u64>,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Digest, Height, Statement, merkle};
+use crate::{Certificate, Digest, Height, Statement, StatementScope, merkle};
 
 /// What executing one transaction did.
 ///
@@ -58,6 +58,8 @@ pub enum Outcome {
     InvalidDirectory = 15,
     /// The remittance is not a valid [`Approval`](crate::Approval) by the issuer's second key.
     NotApproved = 16,
+    /// The change is malformed, is not valid for the next epoch, or follows one that is approved.
+    InvalidChange = 17,
     /// An earlier transaction, possibly the same one, consumed the sequence.
     SequenceUsed = 128,
     /// The payer's account does not exist.
@@ -120,6 +122,10 @@ pub struct ResultHeader {
 
 impl Statement for ResultHeader {
     const DOMAIN: &'static str = "vatrena/1/results";
+
+    fn get_scope(&self) -> StatementScope {
+        StatementScope::Block(self.height)
+    }
 }
 
 /// The accounts after one block.
@@ -134,6 +140,10 @@ pub struct StateHeader {
 
 impl Statement for StateHeader {
     const DOMAIN: &'static str = "vatrena/1/state";
+
+    fn get_scope(&self) -> StatementScope {
+        StatementScope::Block(self.height)
+    }
 }
 
 pub type ResultCertificate = Certificate<ResultHeader>;

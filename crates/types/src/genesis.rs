@@ -11,8 +11,8 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Committee, CurrencyCode, Digest, Directory, DirectoryError, IdRetention,
-    MAX_VALIDATORS, MemberProfile, PublicKey, Role, ValidatorIndex, encode,
+    AccountId, ChangeError, Committee, CurrencyCode, Digest, Directory, DirectoryError, Epoch,
+    IdRetention, MAX_VALIDATORS, MemberProfile, PublicKey, Role, ValidatorIndex, encode,
 };
 
 /// Version 1 has `commit_rule`, and no directory of members. Version 2 has the fields of version 3; see
@@ -59,6 +59,8 @@ pub enum GenesisError {
     TransportKey(u32),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
+    #[error("the genesis file has an invalid [[change]]: {0}")]
+    Change(#[from] ChangeError),
 }
 
 /// A parameter of genesis version 1 that is part of the chain id and has no other effect.
@@ -162,6 +164,17 @@ impl Validator {
     pub fn get_addresses(&self) -> [&str; 3] {
         [&self.control_address, &self.bulk_address, &self.api_address]
     }
+
+    pub(crate) fn check_addresses(&self) -> Result<(), GenesisError> {
+        let mut addresses = self.get_addresses().into_iter();
+        match addresses.find(|address| !is_valid_address(address)) {
+            Some(address) => Err(GenesisError::InvalidAddress {
+                validator: self.name,
+                address: address.to_owned(),
+            }),
+            None => Ok(()),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
@@ -176,6 +189,7 @@ pub struct Currency {
     pub issuer_key: PublicKey,
 }
 
+/// A network as its genesis file describes it, and as the certified changes since have left it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
@@ -192,18 +206,29 @@ pub struct Genesis {
     #[serde(rename = "member", default, skip_serializing_if = "Vec::is_empty")]
     #[borsh(skip)]
     pub members: Vec<MemberProfile>,
+    #[serde(
+        rename = "change",
+        default,
+        skip_serializing,
+        deserialize_with = "Epoch::skip_tables"
+    )]
+    #[borsh(skip)]
+    pub epoch: Epoch,
 }
 
 impl Genesis {
     /// Parses a genesis file and validates what its chain id covers; see also [`Self::check_addresses`].
     pub fn parse_toml(text: &str) -> Result<Self, GenesisError> {
-        let genesis: Self = toml::from_str(text).map_err(GenesisError::Syntax)?;
+        let mut genesis: Self = toml::from_str(text).map_err(GenesisError::Syntax)?;
         genesis.validate_fields()?;
+        genesis.apply_change_tables(text)?;
         Ok(genesis)
     }
 
+    /// Returns the first genesis file, followed by the certified changes.
     pub fn format_toml(&self) -> String {
-        toml::to_string(self).expect("validated fields are representable in TOML")
+        let text = toml::to_string(self.find_epoch(crate::Height(0)));
+        text.expect("validated fields are representable in TOML") + &self.format_change_tables()
     }
 
     pub fn validate_fields(&self) -> Result<(), GenesisError> {
@@ -268,7 +293,8 @@ impl Genesis {
         let (validators, currencies) = (self.validators.iter(), self.currencies.iter());
         check_distinct("currency", currencies.clone().map(|currency| currency.code))?;
         let transport_keys = (validators.clone()).filter_map(|validator| validator.transport_key);
-        if self.version < 4 && transport_keys.clone().next().is_some() {
+        // The chain id of an older file would not cover them, but a change does.
+        if self.version < 4 && self.get_epoch() == 0 && transport_keys.clone().next().is_some() {
             return Err(GenesisError::TransportKey(self.version));
         }
         let voting_keys = validators.clone().map(|validator| validator.key);
@@ -299,16 +325,7 @@ impl Genesis {
 
     /// Checks that every address is a DNS name or an IP address, with a port.
     pub fn check_addresses(&self) -> Result<(), GenesisError> {
-        for validator in &self.validators {
-            let mut addresses = validator.get_addresses().into_iter();
-            if let Some(address) = addresses.find(|address| !is_valid_address(address)) {
-                return Err(GenesisError::InvalidAddress {
-                    validator: validator.name,
-                    address: address.to_owned(),
-                });
-            }
-        }
-        Ok(())
+        (self.validators.iter()).try_for_each(Validator::check_addresses)
     }
 
     /// Returns the initial directory, which a network of version 1 does not have.
@@ -347,8 +364,11 @@ impl Genesis {
         index.map(ValidatorIndex::from_usize)
     }
 
-    /// Hashes everything but the addresses. Members compare this value before they launch.
+    /// Hashes everything but the addresses and the changes. Members compare this value before they launch.
     pub fn compute_chain_id(&self) -> Digest {
+        if let Some(chain_id) = self.epoch.get_chain_id() {
+            return chain_id;
+        }
         let mut bytes = encode(self);
         bytes.extend(self.get_directory().iter().flat_map(encode));
         if self.version >= 4 {
@@ -360,6 +380,9 @@ impl Genesis {
     }
 
     pub fn build_committee(&self) -> Committee {
+        if let Some(committee) = self.epoch.get_committee() {
+            return Committee::clone(committee);
+        }
         Committee::new(
             self.compute_chain_id(),
             self.validators

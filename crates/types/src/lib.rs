@@ -12,11 +12,13 @@ mod assertion;
 mod batch;
 mod block;
 mod certificate;
+mod change;
 mod committee;
 mod crypto;
 mod day;
 mod directory;
 mod encoding;
+mod epoch;
 mod execution;
 mod feed;
 mod genesis;
@@ -51,7 +53,10 @@ pub use block::{
     FinalizedBlock, LaneEntry, Proposal, QuorumCertificate, Vote, VoteSetting,
 };
 pub use certificate::{Certificate, CertificateError, Collection, SignatureCollector};
-pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement};
+pub use change::{
+    CertifiedChange, Change, ChangeAction, MAX_CHANGE_BYTES, MemberStatus, ParameterName,
+};
+pub use committee::{Committee, MAX_VALIDATORS, Signer, Statement, StatementScope};
 pub use crypto::{Digest, MessageSigner, PublicKey, SecretKey, Signature, SigningError};
 pub use day::{Day, DayError};
 pub use directory::{
@@ -59,6 +64,7 @@ pub use directory::{
     MemberProfile, MemberRecord, OwnershipError, RoutingId, derive_settlement_account,
 };
 pub use encoding::{DecodeError, decode, encode};
+pub use epoch::{ChangeError, Epoch};
 pub use execution::{
     Outcome, ResultCertificate, ResultHeader, StateCertificate, StateHeader, hash_batch_results,
     hash_result, hash_results,

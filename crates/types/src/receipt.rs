@@ -8,10 +8,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Account, BatchHeader, BlockSummary, Certificate, CertificateError, CommitCertificate,
-    CommitVote, Committee, DecodeError, Digest, LaneEntry, Outcome, ResultCertificate,
-    ResultHeader, SequenceSet, StateCertificate, Statement, Transaction, TransactionError,
-    ValidatorIndex, decode, encode, hash_batch_results, hash_result, merkle::MerklePath,
+    Account, BatchHeader, BlockSummary, Certificate, CertificateError, CertifiedChange,
+    CommitCertificate, CommitVote, Committee, DecodeError, Digest, Genesis, LaneEntry, Outcome,
+    ResultCertificate, ResultHeader, SequenceSet, StateCertificate, Statement, Transaction,
+    TransactionError, ValidatorIndex, decode, encode, hash_batch_results, hash_result,
+    merkle::MerklePath,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -110,7 +111,8 @@ impl CommitProof {
 
         let mut certified = block.compute_ref();
         for child in later_blocks {
-            if child.parent != certified.hash {
+            // The next epoch has other blocks at the heights of padding.
+            if child.parent != certified.hash || child.is_padding() {
                 return Err(ProofError::HashChain("block"));
             }
             certified = child.compute_ref();
@@ -248,18 +250,39 @@ pub enum Receipt {
 impl Receipt {
     /// The magic bytes and format version.
     const FILE_PREFIX: &[u8] = b"VATRENA-RECEIPT\x01";
+    const CHANGES_FILE_PREFIX: &[u8] = b"VATRENA-RECEIPT\x02";
 
     pub fn encode_file(&self) -> Vec<u8> {
         [Self::FILE_PREFIX, &encode(self)].concat()
     }
 
+    /// Adds the changes of `genesis` that precede the receipt, so that the first genesis file verifies it.
+    pub fn encode_file_with_changes(&self, genesis: &Genesis) -> Vec<u8> {
+        let height = match self {
+            Self::Commit(receipt) => receipt.certificate.statement.0.height,
+            Self::Settlement(receipt) => receipt.certificate.statement.height,
+        };
+        match &genesis.find_epoch(height).list_changes(0)[..] {
+            [] => self.encode_file(),
+            changes => [Self::CHANGES_FILE_PREFIX, &encode(&(self, changes))].concat(),
+        }
+    }
+
     pub fn decode_file(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let content = bytes.strip_prefix(Self::FILE_PREFIX);
-        decode(
-            content.ok_or_else(|| {
-                DecodeError::new::<Self>("not a receipt file of format version 1")
-            })?,
-        )
+        Ok(Self::decode_file_with_changes(bytes)?.0)
+    }
+
+    /// Also returns the changes to pass to [`Genesis::apply_changes`] before the verification.
+    pub fn decode_file_with_changes(
+        bytes: &[u8],
+    ) -> Result<(Self, Vec<Arc<CertifiedChange>>), DecodeError> {
+        if let Some(content) = bytes.strip_prefix(Self::CHANGES_FILE_PREFIX) {
+            return decode(content);
+        }
+        let content = (bytes.strip_prefix(Self::FILE_PREFIX)).ok_or_else(|| {
+            DecodeError::new::<Self>("not a receipt file of format version 1 or 2")
+        })?;
+        Ok((decode(content)?, Vec::new()))
     }
 
     pub fn verify_receipt(&self, committee: &Committee) -> Result<(), ProofError> {

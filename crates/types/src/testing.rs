@@ -68,6 +68,7 @@ impl TestNetwork {
             }],
             validators: validators.collect(),
             members: Vec::new(),
+            epoch: Default::default(),
         };
         let committee = Arc::new(genesis.build_committee());
         let signers = keys

@@ -123,6 +123,9 @@ pub enum Operation {
     /// Signed by an issuer. While it has a second key, each of its transactions needs an
     /// [`Approval`](crate::Approval), this one included. The first second key approves its own addition.
     SetSecondKey { key: Option<PublicKey> },
+    /// Signed by a member bank. The remittance is an encoded [`Change`](crate::Change), which ends
+    /// the epoch when a quorum of members has approved it.
+    ApproveChange,
 }
 
 impl Operation {
@@ -138,6 +141,7 @@ impl Operation {
             | Self::Issue { account, .. }
             | Self::Redeem { account, .. } => Some(account),
             Self::ApproveDirectory
+            | Self::ApproveChange
             | Self::ReserveId
             | Self::RevokeCredential { .. }
             | Self::SetSecondKey { .. } => None,

@@ -31,6 +31,7 @@ from .receipt import (
     verify_receipt_file,
 )
 from .transaction import (
+    ApproveChange,
     ApproveDirectory,
     Issue,
     OpenAccount,
@@ -51,6 +52,7 @@ __all__ = [
     "AccessDeniedError",
     "Account",
     "AccountProof",
+    "ApproveChange",
     "ApproveDirectory",
     "Attribute",
     "Block",

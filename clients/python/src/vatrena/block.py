@@ -2,9 +2,9 @@
 
 import enum
 from dataclasses import dataclass
-from typing import Self
+from typing import Annotated, Self
 
-from ._borsh import U16, U32, U64, Bytes32, Bytes64, Reader, encode_value
+from ._borsh import U8, U16, U32, U64, Bytes32, Bytes64, Codec, Reader, decode_value, encode_value
 from .certificate import BlockRef, CommitCertificate
 from .crypto import hash_message
 from .errors import VerificationError
@@ -84,13 +84,43 @@ class VoteSetting(enum.IntEnum):
 
 
 @dataclass(frozen=True)
+class EndOfEpoch:
+    """The epoch ends at `height`. A later block with this marker is padding, and not in the log."""
+
+    height: U64
+    change: Bytes32
+
+
+_END_OF_EPOCH_TAG = b"\x02"
+
+
+def _read_child_setting(reader: Reader) -> VoteSetting | EndOfEpoch:
+    tag = reader.read_bytes(1)
+    if tag == _END_OF_EPOCH_TAG:
+        return reader.read_value(EndOfEpoch)
+    return decode_value(VoteSetting, tag)
+
+
+def _write_child_setting(value: VoteSetting | EndOfEpoch) -> bytes:
+    if isinstance(value, EndOfEpoch):
+        return _END_OF_EPOCH_TAG + encode_value(value)
+    return encode_value(int(value), U8)
+
+
+@dataclass(frozen=True)
 class _BlockFields:
     view: U64
     round: U64
     height: U64
     parent: Bytes32
     timestamp_ms: U64
-    child_setting: VoteSetting
+    child_setting: Annotated[
+        VoteSetting | EndOfEpoch, Codec(_read_child_setting, _write_child_setting)
+    ]
+
+    def is_padding(self) -> bool:
+        setting = self.child_setting
+        return isinstance(setting, EndOfEpoch) and setting.height != self.height
 
     def _hash_with_lanes(self, lanes_root: bytes) -> BlockRef:
         digest = hash_message("vatrena/1/block", encode_value(self, _BlockFields) + lanes_root)

@@ -12,7 +12,6 @@ from .errors import VerificationError
 from .genesis import Genesis
 from .v1 import ledger_pb2
 
-_COMMITTEE_EPOCH = bytes(8)
 # All receipts of one block share a certificate, so recent verdicts are kept.
 _VERIFIED_CERTIFICATE_COUNT = 256
 
@@ -99,6 +98,9 @@ def verify_certificate(certificate: Certificate, expected: object, genesis: Gene
     """Check that exactly a quorum of distinct validators signed the statement `expected`."""
     if certificate.statement != expected:
         raise VerificationError("the certificate is for a different statement than the proof")
+    # Only the present validators vouch for an assertion, whichever block it names.
+    if not isinstance(certificate, AssertionCertificate):
+        genesis = genesis.find_epoch(certificate.statement.height)
     _verify_signatures(certificate, genesis)
 
 
@@ -106,14 +108,15 @@ def verify_certificate(certificate: Certificate, expected: object, genesis: Gene
 def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
     signatures, quorum = certificate.signatures, genesis.get_quorum()
     if isinstance(certificate, AssertionCertificate):
-        quorum = (len(genesis.validators) + 1) // 2
+        quorum = genesis.get_fault_limit() + 1
     if len(signatures) != quorum:
         raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
     if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):
         raise VerificationError("certificate signers are not distinct and ascending")
-    message = genesis.chain_id + _COMMITTEE_EPOCH + encode_value(certificate.statement)
+    epoch, members = encode_value(genesis.epoch, U64), genesis.list_active_members()
+    message = genesis.chain_id + epoch + encode_value(certificate.statement)
     for entry in signatures:
-        if entry.signer >= len(genesis.validators) or not is_signed_by(
+        if entry.signer not in members or not is_signed_by(
             genesis.validators[entry.signer].key, certificate.DOMAIN, message, entry.signature
         ):
             raise VerificationError(

@@ -43,6 +43,7 @@ from .certificate import (
     verify_assertion,
     verify_certificate,
 )
+from .change import apply_changes
 from .crypto import SigningKey
 from .directory import Directory, MemberRecord
 from .errors import (
@@ -190,6 +191,8 @@ class Client:
     that value and pass it to the next client to keep the guarantee across restarts. It first asks
     the validator named `preferred_validator`, or a random one. An instance is not thread-safe.
 
+    It follows the changes of the committee by their proofs; `genesis` is in the latest known epoch.
+
     A balance or an absence is accepted only from a block that is at most `max_answer_age_s` old by
     this machine's clock; by default, the age up to which a node serves its state.
 
@@ -210,24 +213,33 @@ class Client:
         self.genesis = genesis if isinstance(genesis, Genesis) else Genesis.load_file(genesis)
         self.timeout_s = timeout_s
         self.high_water_mark = high_water_mark
-        if max_answer_age_s is None:
-            max_answer_age_s = self.genesis.parameters.compute_max_state_age_ms() / 1000
-        self.max_answer_age_s = max_answer_age_s
-        validator_count = len(self.genesis.validators)
+        self._has_default_answer_age = max_answer_age_s is None
+        self.max_answer_age_s = max_answer_age_s or 0.0
         # The first validator of the queue is in use.
-        self._queue = collections.deque(random.sample(range(validator_count), validator_count))
+        self._queue = collections.deque[int]()
         if preferred_validator is not None:
-            index = self.genesis.get_validator_index(preferred_validator)
-            self._queue.rotate(-self._queue.index(index))
+            self._queue.append(self.genesis.get_validator_index(preferred_validator))
         self._credential = None if credential is None else load_credential(Path(credential))
         # The validators that have denied access to the current call.
         self._denials: set[int] = set()
         self._connections: dict[int, Connection] = {}
-        self._fault_limit = (validator_count - 1) // 2
-        self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, self.genesis.parameters.delta_ms / 50)
         self._last_error = "no validator was asked"
         # Whether the current attempt follows a failed one, and has only the rest of the timeout.
         self._is_partial_retry = False
+        self._enter_epoch()
+
+    def _enter_epoch(self) -> None:
+        """Derive what depends on the epoch of `genesis`. An active validator in use stays so."""
+        genesis, members = self.genesis, self.genesis.list_active_members()
+        first = [index for index in list(self._queue)[:1] if index in members]
+        others = [index for index in random.sample(members, len(members)) if index not in first]
+        self._queue = collections.deque(first + others)
+        self._fault_limit = genesis.get_fault_limit()
+        self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, genesis.parameters.delta_ms / 50)
+        if self._has_default_answer_age:
+            self.max_answer_age_s = genesis.parameters.compute_max_state_age_ms() / 1000
+        # Retired keys can put any timestamp on a block of their epoch.
+        self._raise_high_water_mark(genesis.first_height)
 
     def __enter__(self) -> Self:
         return self
@@ -811,7 +823,21 @@ class Client:
             address, key = self.genesis.api_addresses[index], self.genesis.get_transport_key(index)
             timeout_s = min(self._attempt_timeout_s, self.timeout_s)
             self._connections[index] = Connection(address, key, timeout_s, self._credential)
+            self._follow_changes(self._connections[index], timeout_s)
         return self._connections[index]
+
+    def _follow_changes(self, connection: Connection, timeout_s: float) -> None:
+        """A node closes its connections when it enters an epoch, so each is asked only once."""
+        request = ledger_pb2.GetChangesRequest(after_epoch=self.genesis.epoch)
+        response_type = ledger_pb2.GetChangesResponse
+        response = connection.call_method("GetChanges", request, response_type, timeout_s)
+        genesis = apply_changes(self.genesis, response.changes)
+        if genesis.epoch > self.genesis.epoch:
+            self.genesis = genesis
+            self._enter_epoch()
+            # Any of them, this one included, may be to a retired key.
+            self.close()
+            raise ConnectionError(f"the network has entered epoch {genesis.epoch}")
 
     def _get_minimum_timestamp_ms(self) -> int:
         return int(max(time.time() - self.max_answer_age_s, 0) * 1000)

@@ -4,7 +4,7 @@ import functools
 import os
 import re
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Self
@@ -94,19 +94,33 @@ class Genesis(_LeadingFields):
     """If present, ids are forgotten after this many days, and older payments are refused."""
     transport_keys: tuple[bytes | None, ...] = ()
     """By validator; see `get_transport_key`."""
+    epoch: int = 0
+    """The number of certified changes that the other fields include."""
+    first_height: int = 0
+    inactive_members: frozenset[int] = frozenset()
+    """The indexes of the suspended and the removed members."""
+    change_proof: bytes = field(default=b"", repr=False)
+    """The encoded `CertifiedChange` that began the epoch."""
+    previous: "Genesis | None" = field(default=None, compare=False, repr=False)
 
     @classmethod
-    def load_file(cls, path: str | os.PathLike[str]) -> Self:
+    def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
         return cls.parse_toml(Path(path).read_text(encoding="utf-8"))
 
     @classmethod
-    def parse_toml(cls, text: str) -> Self:
+    def parse_toml(cls, text: str) -> "Genesis":
+        """Parse a genesis file, and verify and apply its `[[change]]` tables."""
+        # Verifying a change takes a `Genesis`, so that module imports this one.
+        from .change import apply_changes
+
         try:
-            genesis = cls._convert_table(tomllib.loads(text))
+            table = tomllib.loads(text)
+            genesis = cls._convert_table(table)
             genesis._encode_fields()
+            proofs = [bytes.fromhex(entry["proof"]) for entry in table.get("change", ())]
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise FormatError(f"malformed genesis file: {error!r}") from error
-        return genesis
+        return apply_changes(genesis, proofs)
 
     @classmethod
     def _convert_table(cls, table: dict[str, Any]) -> Self:
@@ -153,6 +167,8 @@ class Genesis(_LeadingFields):
 
     @functools.cached_property
     def chain_id(self) -> bytes:
+        if self.previous:
+            return self.previous.chain_id
         return hash_message("vatrena/1/genesis", self._encode_fields())
 
     def _encode_fields(self) -> bytes:
@@ -171,8 +187,30 @@ class Genesis(_LeadingFields):
         """Return the key that authenticates connections to validator `index`."""
         return (self.transport_keys and self.transport_keys[index]) or self.validators[index].key
 
+    def list_active_members(self) -> list[int]:
+        """Return the indexes of the validators that form the committee."""
+        return sorted(set(range(len(self.validators))) - self.inactive_members)
+
     def get_quorum(self) -> int:
-        return len(self.validators) // 2 + 1
+        return len(self.list_active_members()) // 2 + 1
+
+    def get_fault_limit(self) -> int:
+        return (len(self.list_active_members()) - 1) // 2
+
+    def find_epoch(self, height: int) -> "Genesis":
+        """Return the network as it was in the block at `height`."""
+        genesis = self
+        while genesis.previous and height < genesis.first_height:
+            genesis = genesis.previous
+        return genesis
+
+    def list_change_proofs(self) -> list[bytes]:
+        """Return the encoded `CertifiedChange` of each epoch, oldest first."""
+        genesis, proofs = self, []
+        while genesis.previous:
+            proofs.append(genesis.change_proof)
+            genesis = genesis.previous
+        return proofs[::-1]
 
     def get_validator_index(self, name: str) -> int:
         for index, validator in enumerate(self.validators):

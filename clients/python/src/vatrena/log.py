@@ -84,7 +84,8 @@ def _read_certified_headers(
     for height in range(from_height, from_height + _MAX_UNCERTIFIED_HEADERS):
         block = decode_value(FinalizedBlock, _read_item(responses, "block").block)
         header = block.header
-        if header.height != height or len(header.lanes) != len(genesis.validators):
+        lane_count = len(genesis.find_epoch(height).validators)
+        if header.height != height or len(header.lanes) != lane_count or header.is_padding():
             raise VerificationError(f"expected a block at height {height}, got {header.height}")
         if headers and header.parent != headers[-1].compute_ref().hash:
             raise VerificationError(f"block {height} does not extend its predecessor")

@@ -7,12 +7,14 @@ from dataclasses import dataclass
 from ._borsh import decode_value, encode_value
 from .block import BatchHeader, BlockSummary, LaneEntry
 from .certificate import CommitCertificate, ResultCertificate, ResultHeader, verify_certificate
+from .change import CertifiedChange, apply_changes
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
 from .merkle import MerklePath, hash_leaf
 from .transaction import EmbeddedTransaction
 
 _FILE_PREFIX = b"VATRENA-RECEIPT\x01"
+_CHANGES_FILE_PREFIX = b"VATRENA-RECEIPT\x02"
 _FIRST_NON_CONSUMING_CODE = 128
 
 
@@ -36,6 +38,7 @@ class Outcome(enum.IntEnum):
     MEMBER_LIMIT = 14
     INVALID_DIRECTORY = 15
     NOT_APPROVED = 16
+    INVALID_CHANGE = 17
     SEQUENCE_USED = 128
     UNKNOWN_PAYER = 129
     WRONG_KEY = 130
@@ -82,7 +85,7 @@ class CommitReceipt:
         proof.lane_entry.verify_batches(proof.lane_path.index, batches)
         proof.lane_path.verify_leaf(proof.lane_entry.hash_leaf(), blocks[0].lanes_root, "lane")
         for parent, child in itertools.pairwise(blocks):
-            if child.parent != parent.compute_ref().hash:
+            if child.parent != parent.compute_ref().hash or child.is_padding():
                 raise VerificationError("the block headers do not form a hash chain")
         verify_certificate(self.certificate, blocks[-1].compute_ref(), genesis)
 
@@ -124,15 +127,31 @@ class _ReceiptFile:
     receipt: Receipt
 
 
-def encode_receipt_file(receipt: Receipt) -> bytes:
-    """Return the content of a file that `vatrena verify` accepts."""
+@dataclass(frozen=True)
+class _ReceiptFileWithChanges(_ReceiptFile):
+    changes: tuple[CertifiedChange, ...]
+
+
+def encode_receipt_file(receipt: Receipt, genesis: Genesis | None = None) -> bytes:
+    """Return the content of a file that `vatrena verify` accepts.
+
+    With `Client.genesis`, the file has the changes that let the first genesis file verify it.
+    """
+    height = receipt.certificate.statement.height
+    if genesis and (proofs := genesis.find_epoch(height).list_change_proofs()):
+        changes = tuple(decode_value(CertifiedChange, proof) for proof in proofs)
+        return _CHANGES_FILE_PREFIX + encode_value(_ReceiptFileWithChanges(receipt, changes))
     return _FILE_PREFIX + encode_value(_ReceiptFile(receipt))
 
 
 def verify_receipt_file(content: bytes, genesis: Genesis) -> Receipt:
     """Decode and verify the content of a receipt file."""
-    if not content.startswith(_FILE_PREFIX):
-        raise FormatError("not a receipt file of format version 1")
-    receipt = decode_value(_ReceiptFile, content.removeprefix(_FILE_PREFIX)).receipt
+    if content.startswith(_CHANGES_FILE_PREFIX):
+        file = decode_value(_ReceiptFileWithChanges, content.removeprefix(_CHANGES_FILE_PREFIX))
+        receipt, genesis = file.receipt, apply_changes(genesis, map(encode_value, file.changes))
+    elif content.startswith(_FILE_PREFIX):
+        receipt = decode_value(_ReceiptFile, content.removeprefix(_FILE_PREFIX)).receipt
+    else:
+        raise FormatError("not a receipt file of format version 1 or 2")
     receipt.verify_receipt(genesis)
     return receipt

@@ -115,6 +115,11 @@ class SetSecondKey:
     key: Bytes32 | None
 
 
+@dataclass(frozen=True)
+class ApproveChange:
+    """Signed by a member bank. The remittance is an encoded `Change`."""
+
+
 # The order of the members defines the encoded tags.
 Operation = (
     Pay
@@ -128,6 +133,7 @@ Operation = (
     | ReserveId
     | RevokeCredential
     | SetSecondKey
+    | ApproveChange
 )
 
 

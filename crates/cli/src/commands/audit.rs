@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use vatrena_execution::audit::audit_log;
 use vatrena_node::config::{NodeDirectory, read_genesis};
+use vatrena_node::epochs::apply_stored_changes;
 
 use crate::output::{Exit, create_progress_bar, print_diagnostic, print_line};
 
@@ -26,11 +27,12 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
-    let genesis = read_genesis(&arguments.genesis)?;
+    let mut genesis = read_genesis(&arguments.genesis)?;
     let thread_count = arguments
         .threads
         .map_or_else(std::thread::available_parallelism, Ok)?;
     let directory = NodeDirectory(arguments.directory);
+    apply_stored_changes(&directory, &mut genesis)?;
     let progress_bar = create_progress_bar(0, "blocks");
     let summary = audit_log(&genesis, &directory, thread_count, move |summary| {
         progress_bar.set_length(u64::from(summary.finalized_height));

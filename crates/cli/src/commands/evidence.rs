@@ -29,7 +29,11 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         ))?;
         return Ok(Exit::Success);
     }
-    let (validator, evidence) = verify_file(&arguments.evidence, &genesis.build_committee())?;
+    // The signatures are valid only in their own epoch.
+    let committee = genesis.build_committee();
+    let results =
+        (committee.iter_epochs()).map(|committee| verify_file(&arguments.evidence, committee));
+    let (validator, evidence) = results.reduce(Result::or).expect("there is an epoch 0")?;
     let (first, second) = (evidence.first.block, evidence.second.block);
     print_line(format_args!(
         "valid: {} signed two proposals for round {} of view {}: {} and {}",

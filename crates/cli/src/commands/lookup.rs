@@ -70,7 +70,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let (exit, text, object) = match receipt {
         Some(receipt) => {
             if let Some(path) = &arguments.receipt {
-                write_receipt(path, &receipt)?;
+                write_receipt(path, &receipt, &session.genesis)?;
             }
             (
                 classify_outcome(receipt.proof.outcome).1,

@@ -9,8 +9,8 @@ use vatrena_node::config::{NodeDirectory, read_genesis};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
 use vatrena_types::{
-    AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, MemberProfile,
-    RoutingId, SecretKey, Validator, is_valid_host,
+    AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, Height,
+    MemberProfile, RoutingId, SecretKey, Validator, is_valid_host,
 };
 
 use super::directory;
@@ -120,7 +120,7 @@ fn parse_host(text: &str) -> Result<Host> {
     })
 }
 
-fn parse_currency(text: &str) -> Result<(CurrencyCode, u8)> {
+pub fn parse_currency(text: &str) -> Result<(CurrencyCode, u8)> {
     let (code, decimals) = text
         .split_once(':')
         .context("expected CODE:DECIMALS, such as EUR:2")?;
@@ -142,13 +142,18 @@ pub fn run_command(command: Command) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-/// Generates the issuer's key of a currency. Its account is named like `issuer-eur`.
+/// Returns a name like `issuer-eur`.
+pub fn derive_issuer_name(code: CurrencyCode) -> Result<AccountId> {
+    Ok(format!("issuer-{code}").to_lowercase().parse()?)
+}
+
+/// Generates the issuer's key of a currency.
 pub fn create_currency(
     code: CurrencyCode,
     decimals: u8,
     key_directory: &KeyDirectory,
 ) -> Result<(Currency, SigningKey)> {
-    let issuer = format!("issuer-{code}").to_lowercase().parse()?;
+    let issuer = derive_issuer_name(code)?;
     let key = key_directory.generate_key(issuer)?;
     let issuer_key = key.get_public_key();
     Ok((
@@ -239,7 +244,8 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         genesis.validators.contains(&descriptor.validator),
         "{genesis_name} does not list {name} with the keys and addresses of its descriptor"
     );
-    if let Some(directory) = genesis.get_directory() {
+    let is_founder = genesis.find_epoch(Height(0)).find_member(&name).is_some();
+    if let Some(directory) = genesis.get_directory().filter(|_| is_founder) {
         let profiles = directory.complete_profiles(&[name]).members;
         ensure!(
             profiles == [descriptor.get_profile()],
@@ -255,7 +261,8 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
     }
     let node_directory = NodeDirectory(dir.clone());
     // A repeated join must not make a lost or unmounted data directory look like a new one.
-    if !check_same_network(&node_directory, *chain_id)? || arguments.first_start {
+    let is_first_join = !check_same_network(&node_directory, *chain_id)?;
+    if (is_first_join && genesis.get_epoch() == 0) || arguments.first_start {
         confirm_first_start(&node_directory)?;
     }
     write_file(

@@ -5,6 +5,7 @@ mod approval;
 pub mod archive;
 pub mod audit;
 pub mod balance;
+pub mod change;
 pub mod credential;
 pub mod demo;
 pub mod devnet;

@@ -26,9 +26,11 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
 
 /// Verifies a receipt file and describes what it proves.
 pub fn verify_receipt_file(genesis: &Genesis, path: &Path) -> Result<String> {
-    let read_receipt = || -> Result<Receipt> {
+    let genesis = &mut genesis.clone();
+    let mut read_receipt = || -> Result<Receipt> {
         let content = vatrena_storage::read_bounded(path, MAX_RECEIPT_BYTES)?;
-        let receipt = Receipt::decode_file(&content)?;
+        let (receipt, changes) = Receipt::decode_file_with_changes(&content)?;
+        genesis.apply_changes(&changes)?;
         receipt.verify_receipt(&genesis.build_committee())?;
         Ok(receipt)
     };

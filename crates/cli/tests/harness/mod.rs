@@ -3,6 +3,7 @@
 // Each test binary uses a different subset of this module.
 #![allow(dead_code)]
 
+pub mod changes;
 pub mod cluster;
 
 use std::fs::{self, File};

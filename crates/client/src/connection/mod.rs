@@ -17,8 +17,9 @@ use tonic::metadata::MetadataValue;
 use crate::{
     NodeError, NodeIndex,
     context::GroupContext,
+    epochs::follow_changes,
     proto::{CERTIFICATE_GROUP_KEY, SubmitRequest},
-    transport::RpcClient,
+    transport::{Endpoint, RpcClient},
 };
 
 /// Dropping the last reference closes the connection.
@@ -96,7 +97,15 @@ impl Connection {
         let task = tokio::spawn({
             let (context, copies) = (context.clone(), copies.clone());
             async move {
-                let Err(error) = run_stream(&context, validator_index, &copies, &rpc_sender).await;
+                let run_connection = async {
+                    let endpoint = context.get_endpoint(validator_index)?;
+                    tokio::select! {
+                        biased;
+                        result = run_stream(&context, validator_index, &endpoint, &copies, &rpc_sender) => result,
+                        error = wait_for_retirement(&context, validator_index, &endpoint) => Err(error),
+                    }
+                };
+                let Err(error) = run_connection.await;
                 let now = context.get_time(Instant::now());
                 (context.policy.lock()).record_connection_failure(validator_index, now);
                 context.record_error(validator_index, &error);
@@ -176,14 +185,28 @@ impl Drop for TransactionCopy {
     }
 }
 
+/// Completes when a change has removed the node's key from the group's endpoints.
+async fn wait_for_retirement(
+    context: &GroupContext,
+    index: NodeIndex,
+    endpoint: &Endpoint,
+) -> NodeError {
+    let mut epoch_number = context.epoch_number.subscribe();
+    while (context.get_endpoint(index)).is_ok_and(|current| current.key == endpoint.key) {
+        // The sender lives as long as `context`.
+        _ = epoch_number.changed().await;
+    }
+    NodeError::Connection(format!("a change has retired the key of node {index}"))
+}
+
 /// Connects, and handles the stream's responses until one is invalid or the connection fails.
 async fn run_stream(
     context: &GroupContext,
     validator_index: NodeIndex,
+    endpoint: &Endpoint,
     copies: &Arc<Mutex<CopyTable>>,
     rpc_sender: &watch::Sender<Option<Result<RpcClient, NodeError>>>,
 ) -> Result<std::convert::Infallible, NodeError> {
-    let endpoint = &context.endpoints[usize::from(validator_index)];
     // The handshake's state is large, and would otherwise stay allocated as part of this task.
     let mut rpc_client = Box::pin(endpoint.connect()).await?;
     let mut request = tonic::Request::new(futures_util::stream::poll_fn({
@@ -194,7 +217,9 @@ async fn run_stream(
     request
         .metadata_mut()
         .insert_bin(CERTIFICATE_GROUP_KEY, certificate_group);
-    let mut stream = rpc_client.submit(request).await?.into_inner();
+    let (metadata, mut stream, _) = rpc_client.submit(request).await?.into_parts();
+    Box::pin(follow_changes(context, &mut rpc_client, &metadata)).await?;
+    drop(metadata);
 
     let handler = responses::ResponseHandler {
         context,

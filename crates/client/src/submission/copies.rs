@@ -38,7 +38,7 @@ impl Submission {
             self.invalidity = self
                 .inbox
                 .transaction
-                .verify_signature(context.committee.get_chain_id())
+                .verify_signature(context.chain_id)
                 .err();
         }
         if self.invalidity.is_none() {

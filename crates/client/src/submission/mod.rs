@@ -91,7 +91,7 @@ impl Submission {
         let validity_ms = (transaction.get_body().expires_at_ms).saturating_sub(get_unix_time_ms());
         let mut submission = Self {
             invalidity: transaction
-                .check_network(context.committee.get_chain_id())
+                .check_network(context.chain_id)
                 .and_then(|()| {
                     transaction.check_names(context.has_only_checked_ids)?;
                     Ok(context
@@ -209,7 +209,7 @@ impl Submission {
         {
             return Ok(());
         }
-        let latest_ms = get_unix_time_ms() + context.max_clock_skew.as_millis() as u64;
+        let latest_ms = get_unix_time_ms() + context.get_genesis().parameters.max_clock_skew_ms;
         let result =
             (result.as_ref()).map(|()| self.settled.as_deref().expect("the wait has ended"));
         let cause = retention::explain_inconclusive_result(

@@ -243,6 +243,7 @@ impl Consensus {
     /// C1: accepts buffered proposals in round order.
     pub(super) fn accept_proposals(&mut self) {
         while self.view.is_open()
+            && !self.has_epoch_ended()
             && let Some((header, parent)) = self.find_acceptable_proposal()
         {
             if let Some(certificate) = self.view.parent_certificate.take()
@@ -276,7 +277,8 @@ impl Consensus {
             return None;
         }
         let parent = self.require_header(header.parent, Some(self.view.leader))?;
-        let is_acceptable = header.extends_header(&parent)
+        let is_acceptable = header.extends_in_epoch(&parent)
+            && self.has_justified_end(&header, &parent)
             && header.timestamp_ms >= min_timestamp_ms
             && !self.defers_timestamp(&header, &parent)
             && self.is_available(&header)

@@ -154,6 +154,13 @@ impl Consensus {
                 .map(|(lane, start, timeout)| ((start, timeout), BlameReason::Censorship(lane))),
             signature.map(|duty| (duty, BlameReason::NoProgress)),
             Some((next_commit, BlameReason::NoProgress)),
+            self.approved_change.map(|approved| {
+                let start = approved.known_since.max(activated_at);
+                (
+                    (start, IDLE_BLOCK_INTERVAL + first_timeout),
+                    BlameReason::NoBoundary,
+                )
+            }),
         ];
         let (mut deadline, reason) = (duties.into_iter().flatten())
             .map(|((start, timeout), reason)| {

@@ -32,12 +32,16 @@ impl Consensus {
     pub(super) fn compact_wal(&mut self) {
         // Waiting for as many appends as the last checkpoint had records bounds write amplification.
         if self.wal.append_count >= self.checkpoint_record_count.max(self.wal.checkpoint_length) {
-            let records = self.build_checkpoint();
-            self.wal.append_count = 0;
-            self.wal.checkpoint_length = records.len();
-            self.actions.push_back(Action::RewriteWal(records));
-            self.wal.register_write();
+            self.rewrite_wal();
         }
+    }
+
+    fn rewrite_wal(&mut self) -> SyncToken {
+        let records = self.build_checkpoint();
+        self.wal.append_count = 0;
+        self.wal.checkpoint_length = records.len();
+        self.actions.push_back(Action::RewriteWal(records));
+        self.wal.register_write()
     }
 
     fn build_checkpoint(&self) -> Vec<WalRecord> {
@@ -46,6 +50,8 @@ impl Consensus {
             true => WalRecord::DataLost,
             false => WalRecord::Joined,
         }];
+        let epoch = self.committee.get_epoch();
+        records.extend((epoch > 0).then_some(WalRecord::Epoch(epoch)));
         records.extend(
             self.view
                 .entry_certificate
@@ -69,7 +75,13 @@ impl Consensus {
     /// Restores the view, the lock and the headers. The log is trusted, so nothing is verified.
     pub(super) fn recover_state(&mut self, records: impl IntoIterator<Item = WalRecord>) {
         // After a crash of the process alone, replayed records may be in the page cache only.
-        let token = self.wal.register_write();
+        let mut token = self.wal.register_write();
+        let records: Vec<_> = records.into_iter().collect();
+        let (epoch, log_epoch) = (self.committee.get_epoch(), WalRecord::find_epoch(&records));
+        assert!(
+            log_epoch <= epoch,
+            "the log is of epoch {log_epoch}, the committee of {epoch}"
+        );
         let (mut entry_certificate, mut has_joined) = (None, None);
         let mut has_history = false;
         for record in records {
@@ -79,6 +91,8 @@ impl Consensus {
                 WalRecord::Joined => has_joined = Some(true),
                 WalRecord::DataLost => has_joined = Some(false),
                 WalRecord::ClockConfirmed { time_ms } => self.confirmed_time_ms = time_ms,
+                WalRecord::Epoch(_) => {}
+                _ if log_epoch < epoch => {}
                 WalRecord::ViewEnded(certificate) => entry_certificate = Some(certificate),
                 WalRecord::Lock(certificate) => {
                     self.lock = Some(VoteCertificate::Ordinary(certificate))
@@ -101,6 +115,9 @@ impl Consensus {
             // The log is of version 1 or 2, so an operator is upgrading this validator.
             self.confirmed_time_ms = self.clock.wall_ms;
             self.append_record(WalRecord::Joined);
+        }
+        if log_epoch < epoch {
+            token = self.rewrite_wal();
         }
         self.lock_token = token;
         self.view = View::new(

@@ -201,6 +201,8 @@ impl Consensus {
         while lowest.height > known_height + 1 {
             let parent = match self.find_header(&lowest.parent) {
                 Some(parent) => parent,
+                // No block store has padding, or a certificate for the boundary block below it.
+                None if lowest.is_padding() => self.require_header(lowest.parent, likely_holder)?,
                 None if lowest.height - known_height > MAX_FETCHED_GAP
                     || self
                         .clock
@@ -233,7 +235,7 @@ impl Consensus {
                 self.finality.recent_blocks.pop_front();
             }
             self.finality.recent_blocks.push_back(header.get_ref());
-            if header.height > self.headers.stored.contiguous {
+            if header.height > self.headers.stored.contiguous && !header.is_padding() {
                 let pending = self.finality.pending.remove(&header.height);
                 let certificate = pending
                     .map(|pending| pending.certificate)

@@ -124,7 +124,10 @@ impl Consensus {
         let polling = &self.view.leadership.as_ref()?.polling;
         if polling.iter_open_tallies().next().is_some() {
             None
-        } else if polling.has_certified_tips() || self.count_abstainers() > 0 {
+        } else if polling.has_certified_tips()
+            || self.count_abstainers() > 0
+            || self.approved_change.is_some()
+        {
             // Abstention ends with a round number, so empty blocks bring restarted validators back.
             Some(self.settings.get_min_block_interval())
         } else {
@@ -173,6 +176,7 @@ impl Consensus {
         let has_wide_threshold = fast_voters.len() + 1 >= self.settings.fast_quorum;
         let timestamp_ms = self.read_ledger_time_ms().max(parent.timestamp_ms + 1);
         let max_poll_age_ms = self.get_max_poll_age_ms();
+        let end_marker = self.get_end_marker(parent);
         let Some(leadership) = &mut self.view.leadership else {
             return;
         };
@@ -181,7 +185,8 @@ impl Consensus {
         let mut availability: Vec<Arc<AvailabilityCertificate>> = Vec::new();
         for (tip, certificate) in leadership.polling.take_certified_tips() {
             let entry = &mut lanes[tip.lane];
-            if certificate.poll.get_age_ms(self.clock.wall_ms) <= max_poll_age_ms
+            if end_marker.is_none()
+                && certificate.poll.get_age_ms(self.clock.wall_ms) <= max_poll_age_ms
                 && let Some(advanced) = entry.advance_tip(&tip)
             {
                 *entry = advanced;
@@ -204,7 +209,7 @@ impl Consensus {
             height: parent.height + 1,
             parent: parent.get_hash(),
             timestamp_ms,
-            child_setting: choice,
+            child_setting: end_marker.unwrap_or(choice),
             lanes,
         });
         let block = header.get_ref();

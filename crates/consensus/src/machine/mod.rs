@@ -6,6 +6,7 @@
 mod acceptance;
 mod announcement;
 mod blame;
+mod boundary;
 mod catch_up;
 mod commit_voting;
 mod complaint;
@@ -32,8 +33,9 @@ use vatrena_types::{
 };
 
 use self::{
-    announcement::OwnLane, blame::Blames, catch_up::CatchUp, complaint::Complaints,
-    finalization::Finality, recovery::Recovery, state_exchange::StateRequest, view_change::View,
+    announcement::OwnLane, blame::Blames, boundary::ApprovedChange, catch_up::CatchUp,
+    complaint::Complaints, finalization::Finality, recovery::Recovery,
+    state_exchange::StateRequest, view_change::View,
 };
 use crate::{
     Action, Config, ConsensusStatus, Event, Input, Message, Now, Phase, SyncToken, Urgency,
@@ -94,6 +96,7 @@ pub struct Consensus {
     lock: Option<VoteCertificate>,
     lock_token: SyncToken,
     finality: Finality,
+    approved_change: Option<ApprovedChange>,
     /// Set with [`Action::SafetyViolation`].
     has_forked: bool,
     catch_up: CatchUp,
@@ -120,9 +123,7 @@ impl Consensus {
         let committee = signer.get_committee().clone();
         let settings = Settings::new(&config, &committee);
         let own_index = signer.get_index();
-        let others = committee
-            .iter_validators()
-            .filter(|&peer| peer != own_index);
+        let others = (committee.get_voters().iter()).filter(|&peer| peer != own_index);
         let mut consensus = Self {
             settings,
             checkpoint_record_count: config.checkpoint_record_count,
@@ -155,6 +156,7 @@ impl Consensus {
             lock: None,
             lock_token: SyncToken::default(),
             finality: Finality::new(&committee, now.monotonic),
+            approved_change: None,
             has_forked: false,
             catch_up: CatchUp::new(settings.validator_count),
             headers: HeaderStore::default(),
@@ -320,6 +322,7 @@ impl Consensus {
                     emitted: emitted_height,
                 };
             }
+            Input::ChangeApproved(digest) => self.record_approved_change(digest),
             Input::RequestHeader(hash) => self.recover_header(hash),
         }
     }
@@ -413,6 +416,9 @@ impl Consensus {
         self.cast_fast_vote();
         self.cast_votes();
         self.cast_commit_votes();
+        if self.has_epoch_ended() {
+            return;
+        }
         self.send_acknowledgements();
         self.announce_tip();
         self.poll_for_complaint();

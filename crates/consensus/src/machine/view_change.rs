@@ -151,7 +151,7 @@ impl View {
     }
 
     pub fn record_confirmed_block(&mut self, block: BlockRef) {
-        if block.view == self.number && block.height > 0 {
+        if block.view == self.number && block.view > 0 {
             self.record_certified_block(block);
             self.confirmed = self.confirmed.max(Some(block));
         }

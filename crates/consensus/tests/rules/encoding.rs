@@ -156,10 +156,16 @@ fn the_encodings_are_stable() {
         [
             WalRecord::Joined,
             WalRecord::DataLost,
-            WalRecord::ClockConfirmed { time_ms }
+            WalRecord::ClockConfirmed { time_ms },
+            WalRecord::Epoch(3)
         ]
         .map(|record| record.encode_record()),
-        [&[3, 5][..], &[3, 6], &[3, 7, 2, 1, 0, 0, 0, 0, 0, 0]]
+        [
+            &[4, 5][..],
+            &[4, 6],
+            &[4, 7, 2, 1, 0, 0, 0, 0, 0, 0],
+            &[4, 8, 3, 0, 0, 0, 0, 0, 0, 0]
+        ]
     );
     let digests = [message_bytes, record_bytes]
         .map(|bytes| format!("{:?}", Digest::hash_value("test", &bytes)));
@@ -195,10 +201,10 @@ fn oversized_messages_and_other_versions_are_refused() {
         Err(MessageError::UnsupportedVersion(4))
     );
     assert!(
-        WalRecord::decode_record(&[4, 0])
+        WalRecord::decode_record(&[5, 0])
             .unwrap_err()
             .to_string()
-            .contains("version 4")
+            .contains("version 5")
     );
 }
 

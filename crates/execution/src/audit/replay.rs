@@ -6,10 +6,12 @@ use vatrena_ledger::{
     create_state_header,
 };
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Height, Outcome, encode,
+    Batch, BatchId, BlockHeader, Committee, Digest, FinalizedBlock, Height, Outcome,
+    StatementScope, encode,
 };
 
 use super::{AuditSummary, id_store::IdStore, source::Step};
+use crate::boundary::check_boundary;
 
 pub struct Replay {
     ledger: Ledger,
@@ -24,7 +26,8 @@ pub struct Replay {
 
 impl Replay {
     pub fn new(committee: &Committee, ledger: Ledger, finalized_height: Height) -> Result<Self> {
-        let block = BlockHeader::create_genesis(committee);
+        let block =
+            BlockHeader::create_genesis(committee.select_epoch(StatementScope::Block(Height(0))));
         Ok(Self {
             id_store: IdStore::create_temporary(ledger.get_id_retention())?,
             tree: StateTree::new(ledger.get_accounts()),
@@ -78,6 +81,10 @@ impl Replay {
                 "the commit certificate at height {height} is for another block"
             );
             self.summary.commit_certificate_count += 1;
+        }
+        if self.block.ends_epoch() {
+            check_boundary(&self.ledger, &self.block)?;
+            self.ledger.begin_epoch();
         }
         self.block = header;
         Ok(())

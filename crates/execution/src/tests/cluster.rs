@@ -225,6 +225,7 @@ impl Cluster {
                 log: Arc::new(self.write_log(index)),
                 finalized_height: create_watch().1,
                 executed_height: create_watch().0,
+                enter_epoch: Arc::new(drop),
                 metrics: ExecutionMetrics {
                     executed_height: executed_height.create_writer(),
                     executed_transaction_count: executed_transaction_count.create_writer(),

@@ -89,6 +89,12 @@ impl FailoverPolicy {
         }
     }
 
+    /// Forgets what is known about the validators. Those with `false` in `is_active` are never chosen.
+    pub fn reset_validators(&mut self, is_active: &[bool]) {
+        self.scoreboard = Scoreboard::new(is_active.len());
+        self.scoreboard.retire_validators(is_active);
+    }
+
     pub fn get_health(&self, index: NodeIndex) -> ValidatorHealth {
         self.scoreboard.entries[usize::from(index)].health
     }
@@ -276,8 +282,10 @@ impl FailoverPolicy {
         is_excluded: impl Fn(NodeIndex) -> bool,
         is_eligible: impl Fn(&Entry) -> bool,
     ) -> Option<NodeIndex> {
-        let iter_included =
-            || ((0..).zip(&self.scoreboard.entries)).filter(|(index, _)| !is_excluded(*index));
+        let iter_included = || {
+            ((0..).zip(&self.scoreboard.entries))
+                .filter(|(index, entry)| entry.is_active && !is_excluded(*index))
+        };
         let best_health = iter_included().map(|(_, entry)| entry.health).min()?;
         iter_included()
             .filter(|(_, entry)| entry.health == best_health && is_eligible(entry))

@@ -41,6 +41,8 @@ pub enum ValidatorHealth {
 
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
+    /// A validator that has left the committee stays unreachable, and is not probed.
+    pub is_active: bool,
     pub health: ValidatorHealth,
     pub busy_until: Duration,
     /// When the newest copy that it has committed was sent.
@@ -108,6 +110,7 @@ pub(super) struct Scoreboard {
 impl Scoreboard {
     pub fn new(validator_count: usize) -> Self {
         let entry = Entry {
+            is_active: true,
             health: ValidatorHealth::Healthy,
             busy_until: Duration::ZERO,
             committed_until: Duration::ZERO,
@@ -128,6 +131,16 @@ impl Scoreboard {
             ranked_at_ms: u128::MAX,
             earliest_probe_at: Duration::MAX,
         }
+    }
+
+    pub fn retire_validators(&mut self, is_active: &[bool]) {
+        for (entry, _) in
+            (self.entries.iter_mut().zip(is_active)).filter(|(_, is_active)| !**is_active)
+        {
+            (entry.is_active, entry.health) = (false, ValidatorHealth::Unreachable);
+            entry.probe_at = Duration::MAX;
+        }
+        (self.healthy_indexes).retain(|&index| is_active[usize::from(index)]);
     }
 
     /// Records the excess lateness of a copy that was sent at `sent_at`.
@@ -188,7 +201,7 @@ impl Scoreboard {
         let entry = &mut self.entries[usize::from(index)];
         if !is_reachable {
             entry.demote_validator(ValidatorHealth::Unreachable, now);
-        } else if entry.health == ValidatorHealth::Unreachable {
+        } else if entry.health == ValidatorHealth::Unreachable && entry.is_active {
             entry.health = ValidatorHealth::Suspect;
         } else {
             return;
@@ -222,7 +235,7 @@ impl Scoreboard {
 
     /// Returns the median, bounded by [`MAX_MEDIAN_EXCESS`], and the lower quartile.
     fn find_reference(&self, get_score: impl Fn(&Entry) -> f32) -> (f32, f32) {
-        let mut scores: Vec<_> = (self.entries.iter())
+        let mut scores: Vec<_> = (self.entries.iter().filter(|entry| entry.is_active))
             .map(|entry| match entry.health {
                 ValidatorHealth::Unreachable => f32::INFINITY,
                 _ => get_score(entry),

@@ -109,7 +109,9 @@ impl Mesh {
         }
         let mut key_indexes = HashMap::new();
         for (second_index, peer) in config.peers.iter().enumerate() {
-            if let Some(first_index) = key_indexes.insert(peer.key.0, second_index) {
+            if let Some(first_index) = key_indexes.insert(peer.key.0, second_index)
+                && peer.key != config.identity.get_public_key()
+            {
                 return Err(BindError::DuplicateKey {
                     first_index,
                     second_index,

@@ -29,15 +29,17 @@ pub(super) fn compute_check_delays(
     validator: ValidatorIndex,
     delta: Duration,
 ) -> Vec<Duration> {
-    let (size, quorum) = (committee.get_size(), committee.get_quorum());
+    let (size, quorum) = (committee.get_voter_count(), committee.get_quorum());
+    let own_position = committee.count_voters_below(validator);
     let hash_distance = |distance: usize| (distance as u32).wrapping_mul(FIBONACCI_MULTIPLIER);
-    let compute_delay = |lane: usize| {
-        let own_hash = hash_distance((usize::from(validator) + size - lane) % size);
+    let compute_delay = |lane| {
+        let lane_position = committee.count_voters_below(lane);
+        let own_hash = hash_distance((own_position + size - lane_position) % size);
         let rank = (0..size).filter(|&other| hash_distance(other) <= own_hash);
         let excess = rank.count().saturating_sub(quorum);
         delta * MAX_DELAY_DELTAS * excess as u32 / (size - quorum).max(1) as u32
     };
-    (0..size).map(compute_delay).collect()
+    committee.iter_validators().map(compute_delay).collect()
 }
 
 struct Entry<T> {

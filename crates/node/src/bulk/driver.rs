@@ -12,6 +12,7 @@ use vatrena_network::{
 };
 use vatrena_replica::{
     bulk_plane::{Action, BulkPlane, Input},
+    change_sync::{self, ChangeSync},
     routing::{ChainInput, ControlInput, ExecutionInput, HeapSize, PeerEvent},
 };
 use vatrena_runtime::{
@@ -20,7 +21,7 @@ use vatrena_runtime::{
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
 use vatrena_storage::{BatchWriter, Location};
-use vatrena_types::{BlockHeader, PeerIndex, SignedBatchHeader};
+use vatrena_types::{BlockHeader, MemberStatus, PeerIndex, SignedBatchHeader};
 
 use super::{
     BulkContext, BulkQueues, BulkWatches,
@@ -43,18 +44,10 @@ pub(crate) fn start_threads(
 ) -> Result<()> {
     let context = &Arc::new(context);
     let own_lane = context.role.get_validator_index();
-    // Of two validators, the one with the higher index dials. A follower dials its upstreams.
-    let peers = context
-        .peers
-        .iter()
-        .enumerate()
-        .map(|(index, peer)| PeerConfig {
-            key: peer.key,
-            dial_address: peer
-                .bulk_address
-                .clone()
-                .filter(|_| own_lane.is_none_or(|own| index < own.into())),
-        });
+    let peers = context.peers.iter().map(|peer| PeerConfig {
+        key: peer.key,
+        dial_address: peer.bulk_address.clone(),
+    });
     let (chain_id, listen_address) = (
         context.committee.get_chain_id(),
         Some(context.config.bulk_listen),
@@ -122,6 +115,7 @@ pub(crate) fn start_threads(
         watches,
         mesh,
         plane,
+        change_sync: ChangeSync::new(context.genesis.clone(), context.peers.len()),
         headers,
         pipeline,
         started_at: Instant::now(),
@@ -140,6 +134,7 @@ struct Driver {
     watches: BulkWatches,
     mesh: Mesh,
     plane: BulkPlane<Location>,
+    change_sync: ChangeSync,
     headers: StoredHeaders,
     pipeline: Pipeline,
     started_at: Instant,
@@ -179,6 +174,9 @@ impl Driver {
             while let Some(action) = self.plane.poll_action() {
                 self.perform_action(now, action)?;
             }
+            while let Some(action) = self.change_sync.poll_action() {
+                self.perform_change_action(action);
+            }
             let timeout = self.plane.get_next_deadline(now).saturating_sub(now);
             self.mesh.poll_events(timeout, &mut events);
         }
@@ -186,7 +184,20 @@ impl Driver {
     }
 
     fn handle_event(&mut self, now: Duration, event: Event) {
+        match &event {
+            Event::Connected(peer) => self.change_sync.handle_connection(now, PeerIndex(*peer)),
+            Event::Disconnected(peer) => self.change_sync.handle_disconnection(PeerIndex(*peer)),
+            Event::Message(peer, frame) if ChangeSync::owns_frame(frame) => {
+                return self.change_sync.handle_frame(now, PeerIndex(*peer), frame);
+            }
+            _ => {}
+        }
         let event = match event {
+            Event::Connected(peer) | Event::Disconnected(peer) | Event::Message(peer, _)
+                if self.is_expelled(PeerIndex(peer)) =>
+            {
+                return;
+            }
             Event::Connected(peer) => PeerEvent::Connected(PeerIndex(peer)),
             Event::Disconnected(peer) => PeerEvent::Disconnected(PeerIndex(peer)),
             Event::Message(peer, frame) => {
@@ -197,6 +208,27 @@ impl Driver {
             Event::BarrierPassed(_) | Event::InputInterrupted => return,
         };
         self.plane.handle_input(now, Input::Peer(event));
+    }
+
+    /// A removed member learns of its removal, but gets no data.
+    fn is_expelled(&self, peer: PeerIndex) -> bool {
+        let genesis = &self.context.genesis;
+        let member = peer.to_validator(genesis.validators.len());
+        member.is_some_and(|member| genesis.get_member_status(member) == MemberStatus::Removed)
+            && !self.context.peers[peer].is_source
+    }
+
+    fn perform_change_action(&mut self, action: change_sync::Action) {
+        match action {
+            change_sync::Action::Send(peer, body) => {
+                let head = Default::default();
+                // The announcement is repeated until the peer is in this epoch.
+                _ = (self.mesh).send_frame(peer.into(), Priority::Live, Frame { head, body });
+            }
+            change_sync::Action::EnterEpoch(genesis) => {
+                self.context.restart.request_restart(*genesis)
+            }
+        }
     }
 
     fn apply_shares(&mut self, now: Duration, shares: BulkShares) {
@@ -215,6 +247,7 @@ impl Driver {
     fn perform_action(&mut self, now: Duration, action: Action<Location>) -> Result<()> {
         let (context, pipeline) = (&self.context, &self.pipeline);
         match action {
+            Action::Send { peer, .. } if self.is_expelled(peer) => {}
             Action::Send {
                 peer,
                 priority,
@@ -331,6 +364,7 @@ impl Driver {
     }
 
     fn run_maintenance(&mut self, now: Duration) {
+        self.change_sync.handle_timers(now);
         // The operator's thread reports a failure of this call.
         if let Ok(disk) = rustix::fs::statvfs(self.context.directory.get_data_directory()) {
             let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
@@ -372,8 +406,8 @@ impl Driver {
         if let Some(mut slot) = status.batch_traffic.try_lock() {
             *slot = self.plane.get_lanes().get_traffic();
         }
-        let connected_count = (0..status.lanes.len())
-            .filter(|&peer| self.mesh.is_connected(peer))
+        let connected_count = (self.context.committee.get_voters().iter())
+            .filter(|&peer| self.mesh.is_connected(peer.into()))
             .count()
             + usize::from(self.context.role.is_validator());
         let round_trip_us = self.plane.get_lanes().get_median_round_trip().as_micros() as u64;

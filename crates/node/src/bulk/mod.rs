@@ -24,11 +24,12 @@ use vatrena_runtime::{
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Batch, Committee, SecretKey};
+use vatrena_types::{Batch, Committee, Genesis, SecretKey};
 
 pub(crate) use self::driver::start_threads;
 use crate::{
     config::{NodeConfig, NodeDirectory},
+    epochs::Restart,
     status::Status,
 };
 
@@ -37,7 +38,9 @@ pub(crate) struct BulkContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
     pub config: NodeConfig,
+    pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
+    pub restart: Restart,
     pub delta: Duration,
     pub transport_key: SecretKey,
     pub role: Role,

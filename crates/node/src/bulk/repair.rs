@@ -165,7 +165,11 @@ fn find_ordering_block(
     let (mut low, mut high) = (Height(1), log.get_assembled_height());
     while low <= high {
         let middle = low + (high - low) / 2;
-        let entry = log.get_required_block(middle).ok()??.header.lanes[lane];
+        let entry = log
+            .get_required_block(middle)
+            .ok()??
+            .header
+            .get_lane_entry(lane);
         if entry.get_heights().contains(&lane_height) {
             return Some((middle, entry));
         } else if entry.height < lane_height {

@@ -160,7 +160,11 @@ impl Verifier {
             }
             let (mut jobs, mut has_more_jobs) = (Vec::new(), false);
             if let Some(arrivals) = &mut guard {
-                if arrivals.backlog.is_empty() && !self.checks.lock().has_item(Instant::now()) {
+                // The waiting threads get the lock in turn, so each wait would delay a stop.
+                if arrivals.backlog.is_empty()
+                    && !self.checks.lock().has_item(Instant::now())
+                    && !context.is_stopping()
+                {
                     arrivals.wait_for_round(pool_time, self.pool_bytes);
                 }
                 jobs = arrivals.take_jobs(self.pool_bytes);

@@ -17,21 +17,28 @@ use anyhow::{Context as _, Result};
 use vatrena_consensus::get_message_limit;
 use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig};
 use vatrena_replica::control_plane::ENVELOPE_BYTES;
+use vatrena_types::ValidatorIndex;
 
 pub(crate) use self::context::{ControlContext, ControlQueues};
 use self::driver::Driver;
 pub use self::report::{BlameReport, ControlLinkReport, ControlReport, Phase, StartupWait};
+pub(crate) use self::wal_thread::open_wal;
 
 /// The nice value of the control and write-ahead log threads.
 const THREAD_NICE_VALUE: i32 = -15;
 
 /// Replays the write-ahead log and starts the control threads.
 pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> Result<()> {
-    let validators = context.genesis.validators.iter();
+    // The mesh never connects an entry with the node's own key, which stands for those that do not vote.
+    let own_key = context.transport_key.get_public_key();
     let members =
-        validators.map(|validator| (validator.get_transport_key(), &validator.control_address));
+        ValidatorIndex::enumerate(&context.genesis.validators).map(|(member, validator)| {
+            let key =
+                (context.genesis.is_active_member(member)).then(|| validator.get_transport_key());
+            (key.unwrap_or(own_key), &validator.control_address)
+        });
     let mut config = MeshConfig::new_control(
-        context.committee.get_chain_id(),
+        context.committee.get_epoch_id(),
         &context.transport_key,
         Some(context.config.control_listen),
         PeerConfig::list_full_mesh(context.signer.get_index().into(), members),

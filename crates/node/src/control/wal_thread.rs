@@ -5,11 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use vatrena_consensus::{Equivocation, SyncToken, WalRecord};
 use vatrena_network::Waker;
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_storage::Wal;
+use vatrena_storage::{NodeDirectory, Wal};
 
 use super::{ControlContext, evidence};
 
@@ -62,18 +62,33 @@ impl WalHandle {
     }
 }
 
-/// Opens the log and starts its thread. Returns the handle and the replayed records.
-pub(super) fn start_thread(
-    context: &Arc<ControlContext>,
-    waker: Waker,
-) -> Result<(WalHandle, Vec<WalRecord>)> {
-    let directory = context.directory.get_wal_directory();
-    let (mut wal, records) = Wal::open(&directory)?;
+pub(crate) fn open_wal(directory: &NodeDirectory) -> Result<(Wal, Vec<WalRecord>)> {
+    let directory = directory.get_wal_directory();
+    let (wal, records) = Wal::open(&directory)?;
     let records = records
         .iter()
         .map(|record| WalRecord::decode_record(record));
     let records = (records.collect::<Result<_, _>>())
         .with_context(|| format!("cannot replay {}", directory.display()))?;
+    Ok((wal, records))
+}
+
+/// Opens the log and starts its thread. Returns the handle and the replayed records.
+pub(super) fn start_thread(
+    context: &Arc<ControlContext>,
+    waker: Waker,
+) -> Result<(WalHandle, Vec<WalRecord>)> {
+    let (mut wal, records) = open_wal(&context.directory)?;
+    let (epoch, log_epoch) = (
+        context.committee.get_epoch(),
+        WalRecord::find_epoch(&records),
+    );
+    ensure!(
+        log_epoch <= epoch,
+        "the write-ahead log is of epoch {log_epoch}, but the known changes end in epoch {epoch}; \
+         replace {} with the output of `vatrena change export`",
+        context.directory.get_genesis_path().display()
+    );
     let (command_sender, command_receiver) = context
         .supervisor
         .create_queue("wal_commands", QUEUE_CAPACITY_BYTES);

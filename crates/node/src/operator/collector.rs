@@ -11,7 +11,7 @@ use vatrena_api::OwnLane;
 use vatrena_replica::{Peer, Role};
 use vatrena_runtime::{Supervisor, get_unix_time_ms};
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, Genesis, Height};
+use vatrena_types::{Committee, Genesis, Height, ValidatorIndex};
 
 use super::{
     archive_check::ArchiveCheck,
@@ -75,7 +75,14 @@ impl StatusCollector {
         let disk_status = self.disk_reader.read_status().await;
         let mut report = self.sample_status();
         disk_status.fill_report(&mut report);
-        report.leader = self.context.committee.get_leader(report.view);
+        let committee = &self.context.committee;
+        report.leader = self.get_position(committee.get_leader(report.view));
+        report
+            .evidence
+            .retain(|evidence| committee.get_key(evidence.validator).is_some());
+        for evidence in &mut report.evidence {
+            evidence.validator = self.get_position(evidence.validator);
+        }
         diagnose_status(&mut report);
         report
     }
@@ -102,6 +109,7 @@ impl StatusCollector {
             version: STATUS_VERSION,
             network_name: context.genesis.name.clone(),
             chain_id: context.committee.get_chain_id(),
+            epoch: context.committee.get_epoch(),
             own_index: context.role.get_validator_index(),
             unix_time_ms: get_unix_time_ms(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
@@ -142,6 +150,7 @@ impl StatusCollector {
         report.members = (0..status.lanes.len())
             .map(|index| self.describe_member(&report, index, &bulk_links[index]))
             .collect();
+        self.retain_voters(&mut report);
         report.throughput_history = (status.throughput)
             .list_rates(estimate_network_time_ms(&report).saturating_sub(THROUGHPUT_DELAY_MS));
         if !context.role.is_validator() {
@@ -149,6 +158,23 @@ impl StatusCollector {
         }
         self.trends.lock().apply_trends(&mut report, Instant::now());
         report
+    }
+
+    /// The indexes of a report are positions among the active members.
+    fn get_position(&self, member: ValidatorIndex) -> ValidatorIndex {
+        ValidatorIndex::from_usize(self.context.committee.count_voters_below(member))
+    }
+
+    fn retain_voters(&self, report: &mut StatusReport) {
+        let voters = self.context.committee.get_voters();
+        report.members = (voters.iter().map(|voter| report.members[voter].clone())).collect();
+        report.own_index = report.own_index.map(|member| self.get_position(member));
+        if let Some(control) = &mut report.control {
+            control.links = (voters.iter().map(|voter| control.links[voter].clone())).collect();
+            if let Some(blame) = &mut control.last_blame {
+                blame.leader = self.get_position(blame.leader);
+            }
+        }
     }
 
     fn describe_member(
@@ -196,10 +222,12 @@ impl StatusCollector {
     fn list_upstreams(&self, bulk_links: &[BulkLinkStatus]) -> Vec<UpstreamReport> {
         let peers = self.context.peers.iter().zip(bulk_links).enumerate();
         peers
+            .filter(|(_, (peer, _))| peer.is_source)
             .filter_map(|(index, (peer, link))| {
                 let validator = self.context.genesis.validators.get(index);
                 Some(UpstreamReport {
-                    address: peer.bulk_address.clone()?,
+                    address: (peer.bulk_address.clone())
+                        .or(validator.map(|entry| entry.bulk_address.clone()))?,
                     name: validator.map_or_else(
                         || peer.key.to_string(),
                         |validator| validator.name.to_string(),

@@ -30,6 +30,9 @@ pub struct StatusReport {
     pub tolerance: Option<Tolerance>,
     pub network_name: String,
     pub chain_id: Digest,
+    /// The number of changes that the node knows.
+    #[serde(default)]
+    pub epoch: u64,
     /// `None` on a follower.
     pub own_index: Option<ValidatorIndex>,
     pub unix_time_ms: u64,

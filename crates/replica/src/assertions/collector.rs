@@ -59,10 +59,15 @@ pub struct Collector<R> {
     actions: VecDeque<Action<R>>,
 }
 
+/// A suspended member's node counts as a follower.
+fn find_voter(committee: &Committee, peer: PeerIndex) -> Option<ValidatorIndex> {
+    (peer.to_validator(committee.get_size())).filter(|&member| committee.get_key(member).is_some())
+}
+
 impl<R> Collector<R> {
     pub fn new(committee: Arc<Committee>, role: &Role, peers: &[Peer]) -> Self {
         let is_recipient = |&peer: &PeerIndex| match role {
-            Role::Validator(_) => usize::from(peer) < committee.get_size(),
+            Role::Validator(_) => find_voter(&committee, peer).is_some(),
             Role::Follower => peers[peer].is_source,
         };
         Self {
@@ -106,7 +111,7 @@ impl<R> Collector<R> {
 
     /// Handles any message but [`Message::Sign`] from the authenticated `peer`.
     pub fn handle_message(&mut self, now: Duration, peer: PeerIndex, message: Message) {
-        match (message, peer.to_validator(self.committee.get_size())) {
+        match (message, find_voter(&self.committee, peer)) {
             (Message::Signatures(signatures), Some(signer)) => {
                 for (digest, signature) in signatures {
                     self.add_signature(digest, signer, signature);

@@ -81,10 +81,14 @@ impl<L: Copy> BulkPlane<L> {
         let newest_block = store.get_block(store.get_heights().get_highest_height());
         recovered
             .pending
-            .retain(|(SignedBatchHeader { header, .. }, location)| {
+            .retain(|(signed @ SignedBatchHeader { header, .. }, location)| {
+                // A change may have retired the key of an unordered batch.
+                if committee.get_epoch() > 0 && !signed.verify_signature(&committee) {
+                    return false;
+                }
                 let entry = newest_block
                     .as_ref()
-                    .map(|block| block.header.lanes[header.lane]);
+                    .map(|block| block.header.get_lane_entry(header.lane));
                 config.own_lane == Some(header.lane)
                     || entry.is_some_and(|entry| header.height <= entry.height)
                     || has_valid_transactions(*location)
@@ -278,7 +282,7 @@ impl<L: Copy> BulkPlane<L> {
             BulkInput::Finalized(header) => {
                 if let Some(own_lane) = self.own_lane {
                     self.actions
-                        .push_back(Action::OwnFinalized(header.lanes[own_lane].height));
+                        .push_back(Action::OwnFinalized(header.get_lane_entry(own_lane).height));
                 }
                 if self.recent_headers.len() == MAX_RECENT_HEADERS {
                     self.recent_headers.pop_front();

@@ -22,7 +22,8 @@ pub fn authenticate_batches(committee: &Committee, jobs: &[VerificationJob]) -> 
     let verdicts = verify_groups(decoded.iter().map(|decoded| {
         let (batch, message) = decoded.as_ref()?;
         Some([SignatureCheck {
-            key: committee.get_key(batch.get_id().lane)?,
+            key: (committee.select_epoch(batch.get_header().get_scope()))
+                .get_key(batch.get_id().lane)?,
             domain: BatchHeader::DOMAIN,
             message,
             signature: &batch.get_signed_header().signature,

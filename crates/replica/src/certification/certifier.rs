@@ -114,6 +114,15 @@ impl Certifier {
                         self.state_rounds.add_certificate(block.height, state)?;
                     }
                 }
+                // The change has the certificate of a boundary block, which no peer need have stored.
+                if block.ends_epoch()
+                    && let Some(change) = (self.config.committee.iter_epochs())
+                        .filter_map(Committee::get_last_change)
+                        .find(|change| change.boundary.height == block.height)
+                {
+                    (self.result_rounds)
+                        .add_certificate(block.height, change.certificate.clone())?;
+                }
                 let header = create_result_header(&block, results.get_root());
                 self.executed_blocks.push_back(PendingBlock {
                     results,

@@ -176,6 +176,7 @@ impl ControlPlane {
     fn convert_input(&mut self, now: Now, input: ControlInput) -> Option<Input> {
         match input {
             ControlInput::Held(batch) => Some(Input::Held(batch)),
+            ControlInput::ChangeApproved(digest) => Some(Input::ChangeApproved(digest)),
             ControlInput::RequestHeader { hash, .. } => Some(Input::RequestHeader(hash)),
             ControlInput::BroadcastExecution(payload) => {
                 let frame = ControlFrame {

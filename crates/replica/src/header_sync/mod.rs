@@ -329,7 +329,9 @@ impl HeaderSync {
                     && !self.unchecked_certificates.contains_key(&key)
             }
         };
-        if !is_new || block.height == 0 || certificate.verify_quorum(&self.committee).is_err() {
+        // Retired keys may sign anything, and the epoch's genesis block fixes all earlier ones.
+        let is_fixed = block.height <= self.committee.get_first_height();
+        if !is_new || is_fixed || certificate.verify_quorum(&self.committee).is_err() {
             return;
         }
         if own_hash.is_some() {

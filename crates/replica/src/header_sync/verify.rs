@@ -138,8 +138,9 @@ fn decode_blocks(
     }
     let blocks: Vec<FinalizedBlock> = decode(encoded_blocks)?;
     let mut previous_height = Height(0);
-    for height in blocks.iter().map(|block| block.header.height) {
-        if height <= previous_height || !requested.contains(&height) {
+    for FinalizedBlock { header, .. } in &blocks {
+        let height = header.height;
+        if height <= previous_height || !requested.contains(&height) || header.is_padding() {
             return Err(ResponseError::UnexpectedHeight(height));
         }
         previous_height = height;

@@ -222,15 +222,17 @@ fn read_only_store_excludes_writers_and_keeps_a_torn_tail() {
 }
 
 #[test]
-fn another_lane_count_is_refused() {
+fn lanes_can_be_added_but_not_dropped() {
     let directory = tempfile::tempdir().unwrap();
     write_store(directory.path());
-    let result = BatchStore::open(directory.path(), 3);
+    let (_, _, recovered) = BatchStore::open(directory.path(), 3).unwrap();
+    assert_eq!(recovered.lane_heights, [ORDERED_HEIGHT, ORDERED_HEIGHT, 0]);
+    let result = BatchStore::open(directory.path(), 1);
     assert!(matches!(
         result,
         Err(StorageError::LaneCountMismatch {
             found: 2,
-            expected: 3,
+            expected: 1,
             ..
         })
     ));

@@ -411,6 +411,15 @@ impl Ledger for MockValidator {
         Ok(Response::new(responses.chain(stream::pending()).boxed()))
     }
 
+    async fn get_changes(
+        &self,
+        _request: Request<vatrena_client::proto::GetChangesRequest>,
+    ) -> Result<Response<vatrena_client::proto::GetChangesResponse>, Status> {
+        Ok(Response::new(
+            vatrena_client::proto::GetChangesResponse::default(),
+        ))
+    }
+
     async fn get_status(
         &self,
         _request: Request<GetStatusRequest>,

@@ -1,0 +1,221 @@
+"""Certified changes of a network's members, keys, parameters and currencies."""
+
+import enum
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from typing import TypeVar
+
+from ._borsh import (
+    U8,
+    U32,
+    U64,
+    AccountName,
+    Bytes32,
+    CurrencyCode,
+    String,
+    decode_value,
+    encode_value,
+)
+from .block import BlockHeader, EndOfEpoch
+from .certificate import ResultCertificate, verify_certificate
+from .crypto import hash_message
+from .errors import VerificationError
+from .genesis import Currency, Genesis, Validator
+
+_T = TypeVar("_T")
+
+
+class MemberStatus(enum.IntEnum):
+    ACTIVE = 0
+    SUSPENDED = 1
+    REMOVED = 2
+
+
+class ParameterName(enum.IntEnum):
+    DELTA_MS = 0
+    BLOCK_INTERVAL_MS = 1
+    WINDOW_ROUNDS = 2
+    STARTUP_TIMEOUT_MS = 3
+    AVAILABILITY_TTL_MS = 4
+    MAX_CLOCK_SKEW_MS = 5
+
+
+@dataclass(frozen=True)
+class Addresses:
+    control: String
+    bulk: String
+    api: String
+
+
+@dataclass(frozen=True)
+class AddMember:
+    member: AccountName
+    key: Bytes32
+    transport_key: Bytes32 | None
+    admin_key: Bytes32
+    addresses: Addresses
+
+
+@dataclass(frozen=True)
+class SetStatus:
+    member: AccountName
+    status: MemberStatus
+
+
+@dataclass(frozen=True)
+class SetValidatorKey:
+    member: AccountName
+    key: Bytes32
+
+
+@dataclass(frozen=True)
+class SetTransportKey:
+    member: AccountName
+    key: Bytes32
+
+
+@dataclass(frozen=True)
+class SetAddresses:
+    member: AccountName
+    addresses: Addresses
+
+
+@dataclass(frozen=True)
+class SetAccountKey:
+    account: AccountName
+    key: Bytes32
+
+
+@dataclass(frozen=True)
+class SetParameter:
+    name: ParameterName
+    value: U64
+
+
+@dataclass(frozen=True)
+class SetQuota:
+    member: AccountName
+    mib_s: U32
+
+
+@dataclass(frozen=True)
+class AddCurrency:
+    code: CurrencyCode
+    decimals: U8
+    issuer: AccountName
+    issuer_key: Bytes32
+
+
+# The order of the members defines the encoded tags.
+ChangeAction = (
+    AddMember
+    | SetStatus
+    | SetValidatorKey
+    | SetTransportKey
+    | SetAddresses
+    | SetAccountKey
+    | SetParameter
+    | SetQuota
+    | AddCurrency
+)
+
+
+@dataclass(frozen=True)
+class Change:
+    chain_id: Bytes32
+    epoch: U64
+    expires_at_ms: U64
+    actions: tuple[ChangeAction, ...]
+
+
+@dataclass(frozen=True)
+class CertifiedChange:
+    """The previous committee has certified the results of `boundary`, which names `change`."""
+
+    change: Change
+    boundary: BlockHeader
+    certificate: ResultCertificate
+
+
+def apply_changes(genesis: Genesis, proofs: Iterable[bytes]) -> Genesis:
+    """Verify encoded `CertifiedChange`s, oldest first, and return the network after the last."""
+    for proof in proofs:
+        certified = decode_value(CertifiedChange, proof)
+        epoch, known_proofs = certified.change.epoch, genesis.list_change_proofs()
+        if not 0 < epoch <= genesis.epoch:
+            genesis = _create_successor(genesis, certified)
+        elif decode_value(CertifiedChange, known_proofs[epoch - 1]).boundary != certified.boundary:
+            raise VerificationError(f"two different changes begin epoch {epoch}")
+    return genesis
+
+
+def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
+    change, boundary = certified.change, certified.boundary
+    results = certified.certificate.statement
+    digest = hash_message("vatrena/4/change", encode_value(change))
+    if (
+        (change.chain_id, change.epoch) != (genesis.chain_id, genesis.epoch + 1)
+        or boundary.child_setting != EndOfEpoch(boundary.height, digest)
+        or boundary.height <= genesis.first_height
+        or (results.height, results.block_hash) != (boundary.height, boundary.compute_ref().hash)
+    ):
+        raise VerificationError(f"the proof does not end epoch {genesis.epoch} with its change")
+    verify_certificate(certified.certificate, results, genesis)
+    successor = replace(
+        genesis,
+        epoch=change.epoch,
+        first_height=boundary.height + 1,
+        previous=genesis,
+        change_proof=encode_value(certified),
+        transport_keys=genesis.transport_keys or (None,) * len(genesis.validators),
+    )
+    for action in change.actions:
+        successor = _apply_action(successor, action)
+    return successor
+
+
+def _replace_item(items: tuple[_T, ...], index: int, item: _T) -> tuple[_T, ...]:
+    return (*items[:index], item, *items[index + 1 :])
+
+
+def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
+    match action:
+        case AddMember(member, key, transport_key, admin_key, addresses):
+            return replace(
+                genesis,
+                validators=(*genesis.validators, Validator(member, key, admin_key)),
+                transport_keys=(*genesis.transport_keys, transport_key),
+                api_addresses=(*genesis.api_addresses, addresses.api),
+            )
+        case SetParameter(name, value):
+            parameters = replace(genesis.parameters, **{name.name.lower(): value})
+            return replace(genesis, parameters=parameters)
+        case AddCurrency(code, decimals, issuer, issuer_key):
+            currency = Currency(code, decimals, issuer, issuer_key)
+            return replace(genesis, currencies=(*genesis.currencies, currency))
+        case SetAccountKey() | SetQuota():
+            # A client reads an account's key from the ledger, and only nodes apply quotas.
+            return genesis
+        case _:
+            return _alter_member(genesis, genesis.get_validator_index(action.member), action)
+
+
+def _alter_member(
+    genesis: Genesis,
+    index: int,
+    action: SetStatus | SetValidatorKey | SetTransportKey | SetAddresses,
+) -> Genesis:
+    match action:
+        case SetStatus(_, status):
+            others = genesis.inactive_members - {index}
+            inactive = others if status is MemberStatus.ACTIVE else others | {index}
+            return replace(genesis, inactive_members=inactive)
+        case SetValidatorKey(_, key):
+            validator = replace(genesis.validators[index], key=key)
+            return replace(genesis, validators=_replace_item(genesis.validators, index, validator))
+        case SetTransportKey(_, key):
+            keys = _replace_item(genesis.transport_keys, index, key)
+            return replace(genesis, transport_keys=keys)
+        case SetAddresses(_, addresses):
+            api_addresses = _replace_item(genesis.api_addresses, index, addresses.api)
+            return replace(genesis, api_addresses=api_addresses)

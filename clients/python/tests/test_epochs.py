@@ -1,0 +1,114 @@
+"""A client that knows only the first genesis file follows the changes of a running network."""
+
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from vatrena import (
+    ApproveChange,
+    Client,
+    Genesis,
+    SecretKey,
+    VerificationError,
+    encode_receipt_file,
+    verify_receipt_file,
+)
+from vatrena._borsh import decode_value, encode_value
+from vatrena.change import CertifiedChange, apply_changes
+
+
+def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path) -> None:
+    def run_command(arguments: str) -> str:
+        command = [binary, *arguments.split()]
+        result = subprocess.run(command, cwd=devnet, capture_output=True, text=True, check=False)
+        assert result.returncode == 0, result.stderr
+        return result.stdout.strip()
+
+    first_genesis = Genesis.load_file(devnet / "genesis.toml")
+    members = [validator.name for validator in first_genesis.validators]
+    key = SecretKey.load_file(devnet / "keys/alice.key")
+    client = Client(first_genesis, timeout_s=100)
+    opening_balance = client.get_balance("bob")
+    is_stopping, has_paid = threading.Event(), threading.Event()
+
+    def pay_until_stopped() -> int:
+        sequence = 0
+        while not is_stopping.is_set():
+            sequence += 1
+            settlement = client.send_payment(
+                key, payer="alice", payee="bob", amount="0.01", currency="EUR", sequence=sequence
+            )
+            assert settlement.is_settled
+            has_paid.set()
+        return sequence
+
+    def apply_change(options: str) -> None:
+        run_command(f"change propose --output change.toml {options}")
+        for member in members[:2]:
+            run_command(f"change approve change.toml --member {member} --output {member}.approval")
+        approvals = " ".join(f"{member}.approval" for member in members[:2])
+        run_command(f"change submit --timeout 100 change.toml {approvals}")
+        # The second payment has certainly started in the new epoch.
+        for _ in range(2):
+            has_paid.clear()
+            assert has_paid.wait(timeout=100)
+
+    with client, ThreadPoolExecutor() as pool:
+        payments = pool.submit(pay_until_stopped)
+        try:
+            for index, member in enumerate(members):
+                voting_key = run_command(f"key generate validator-{index}/node-2.key")
+                transport_key = run_command(f"key generate validator-{index}/transport-2.key")
+                apply_change(
+                    f"--validator-key {member}={voting_key} "
+                    f"--transport-key {member}={transport_key}"
+                )
+            issuer_key = run_command("key generate keys/issuer-usd.key")
+            apply_change(
+                f"--remove {members[2]} --set delta_ms=100 --add-currency USD:2={issuer_key}"
+            )
+        finally:
+            is_stopping.set()
+        payment_count = payments.result()
+        assert client.get_balance("bob") == opening_balance + Decimal("0.01") * payment_count
+        genesis = client.genesis
+        assert (genesis.epoch, genesis.list_active_members()) == (4, [0, 1])
+        assert (genesis.parameters.delta_ms, genesis.get_currency("USD").decimals) == (100, 2)
+
+        approval_count = 0
+        for block in client.follow_log():
+            operations = (transaction.body.operation for transaction, _ in block.results)
+            approval_count += sum(isinstance(entry, ApproveChange) for entry in operations)
+            if block.height > genesis.first_height:
+                break
+        assert approval_count >= 8
+        receipts = [client.find_receipt("alice", sequence) for sequence in (1, payment_count)]
+
+    for receipt in receipts:
+        assert receipt
+        content = encode_receipt_file(receipt, genesis)
+        assert verify_receipt_file(content, first_genesis) == receipt
+        (devnet / "payment.receipt").write_bytes(content)
+        run_command("verify --genesis genesis.toml payment.receipt")
+    assert receipts[1]
+    with pytest.raises(VerificationError):
+        verify_receipt_file(encode_receipt_file(receipts[1]), first_genesis)
+
+    run_command("change export --output current.toml")
+    assert Genesis.load_file(devnet / "current.toml").validators == genesis.validators
+
+    first_proof, second_proof, *_ = genesis.list_change_proofs()
+    certified = decode_value(CertifiedChange, first_proof)
+    signatures = certified.certificate.signatures
+    forgeries = [
+        replace(certified, change=replace(certified.change, actions=certified.change.actions[:1])),
+        replace(certified, certificate=replace(certified.certificate, signatures=signatures[:1])),
+    ]
+    for proof in [second_proof, *map(encode_value, forgeries)]:
+        with pytest.raises(VerificationError):
+            apply_changes(first_genesis, [proof])

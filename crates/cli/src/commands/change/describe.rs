@@ -1,0 +1,122 @@
+//! What a change does, in the words that a member reads before it signs.
+
+use vatrena_types::{AccountId, Change, ChangeAction, Genesis, MemberStatus, ValidatorIndex};
+
+use super::Proposal;
+use crate::output::format_timestamp;
+
+pub(super) fn describe_change(proposal: &Proposal) -> String {
+    let Proposal {
+        change,
+        current,
+        next,
+    } = proposal;
+    let member_count = current.iter_active_members().count();
+    format!(
+        "change {}\nof network {:?}, chain id {}\n{}\n\
+         it needs the approvals of {} of the {member_count} active members by {}, and leads to\n{}",
+        change.compute_digest(),
+        current.name,
+        change.chain_id,
+        describe_actions(change, current),
+        member_count / 2 + 1,
+        format_timestamp(change.expires_at_ms),
+        describe_committee(next),
+    )
+}
+
+/// `genesis` is in the epoch before the change.
+pub(super) fn describe_actions(change: &Change, genesis: &Genesis) -> String {
+    let lines =
+        (change.actions.iter()).map(|action| format!("  - {}", describe_action(action, genesis)));
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+fn describe_addresses([control, bulk, api]: &[String; 3]) -> String {
+    format!("{control} (control), {bulk} (bulk) and {api} (API)")
+}
+
+fn describe_action(action: &ChangeAction, genesis: &Genesis) -> String {
+    match action {
+        ChangeAction::AddMember {
+            member,
+            key,
+            transport_key,
+            admin_key,
+            addresses,
+        } => format!(
+            "add member {member}, whose validator is at {}\n      voting key {key}\n      \
+             transport key {}\n      administrative key {admin_key}",
+            describe_addresses(addresses),
+            transport_key.unwrap_or(*key),
+        ),
+        ChangeAction::SetStatus { member, status } => match status {
+            MemberStatus::Active => {
+                format!("let {member} vote, sign transactions and use its credentials")
+            }
+            MemberStatus::Suspended => format!(
+                "suspend {member}: it cannot vote, sign transactions or use its credentials; its node follows the log"
+            ),
+            MemberStatus::Removed => format!(
+                "remove {member} permanently: it cannot vote, sign transactions or use its credentials; its customers keep their accounts"
+            ),
+        },
+        ChangeAction::SetValidatorKey { member, key } => {
+            format!("replace the voting key of {member} with {key}")
+        }
+        ChangeAction::SetTransportKey { member, key } => {
+            format!("replace the transport key of {member} with {key}")
+        }
+        ChangeAction::SetAddresses { member, addresses } => {
+            format!(
+                "move the validator of {member} to {}",
+                describe_addresses(addresses)
+            )
+        }
+        ChangeAction::SetAccountKey { account, key } => format!(
+            "replace the key of account {account} with {key}, whose holder can then {}",
+            describe_authority(*account, genesis)
+        ),
+        ChangeAction::SetParameter { name, value } => {
+            let previous = *name.select_field(&mut genesis.parameters.clone());
+            format!("set {name} from {previous} to {value}")
+        }
+        ChangeAction::SetQuota { member, mib_s } => {
+            format!("limit the transactions of {member} and its customers to {mib_s} MiB/s")
+        }
+        ChangeAction::AddCurrency {
+            code,
+            decimals,
+            issuer,
+            issuer_key,
+        } => format!(
+            "add currency {code} with {decimals} decimals, which account {issuer} issues with key {issuer_key}"
+        ),
+    }
+}
+
+fn describe_authority(account: AccountId, genesis: &Genesis) -> String {
+    match (genesis.currencies.iter()).find(|currency| currency.issuer == account) {
+        Some(currency) => format!("issue {} without a second key", currency.code),
+        None => format!("act as {account}, and replace the keys of its customers"),
+    }
+}
+
+pub(super) fn describe_committee(genesis: &Genesis) -> String {
+    let voter_count = genesis.iter_active_members().count();
+    let mut text = format!(
+        "epoch {}: {voter_count} validators, quorum {}, {} faulty tolerated, delta_ms {}",
+        genesis.get_epoch(),
+        voter_count / 2 + 1,
+        (voter_count - 1) / 2,
+        genesis.parameters.delta_ms
+    );
+    for (member, validator) in ValidatorIndex::enumerate(&genesis.validators) {
+        let status = genesis.get_member_status(member);
+        text += &format!(
+            "\n  {member:>3} {} {status} {}",
+            validator.name, validator.key
+        );
+    }
+    text
+}

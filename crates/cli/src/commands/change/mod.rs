@@ -1,0 +1,251 @@
+//! `vatrena change`: changes of the members, keys, parameters and currencies of a running network.
+
+mod describe;
+mod propose;
+mod submit;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use vatrena_keys::SigningKey;
+use vatrena_types::{
+    AccountId, Change, Genesis, Operation, Transaction, TransactionBody, decode, encode,
+};
+
+use self::describe::{describe_actions, describe_change, describe_committee};
+use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
+use crate::client_state::derive_first_sequence;
+use crate::known_changes::read_current_genesis;
+use crate::output::{Exit, format_timestamp, print_line};
+use crate::session::{ConnectionArguments, Session};
+
+const PROPOSAL_VERSION: u32 = 1;
+const APPROVAL_PREFIX: &str = "vatrena-approval-1:";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a proposal for the next epoch
+    Propose(Box<propose::Arguments>),
+    /// Describe a proposal, offline
+    Inspect(ProposalArguments),
+    /// Sign a proposal with a member's administrative key, offline
+    Approve(ApproveArguments),
+    /// Send a majority's approvals, and wait until the change is in force
+    Submit(submit::Arguments),
+    /// Print the verified changes, and the present committee
+    List(ConnectionArguments),
+    /// Write the genesis file with every verified change, for a new member or a long-absent client
+    Export {
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ProposalArguments {
+    proposal: PathBuf,
+    /// The client configuration, which names the genesis file and the key directory
+    #[arg(long, value_name = "FILE", env = "VATRENA_CONFIG", default_value = CLIENT_CONFIG_NAME)]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ApproveArguments {
+    #[command(flatten)]
+    proposal: ProposalArguments,
+    /// The approving member [default: the first one whose key is in the key directory]
+    #[arg(long, value_name = "NAME")]
+    member: Option<AccountId>,
+    /// The member's administrative key [default: that in the key directory]
+    #[arg(long, value_name = "FILE", requires = "member")]
+    key: Option<PathBuf>,
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProposalFile {
+    version: u32,
+    /// The earlier certified changes in hexadecimal, so that an offline signer needs only the first genesis file.
+    history: Vec<String>,
+    change: Change,
+}
+
+/// A change that is valid in the epoch of `current`.
+struct Proposal {
+    change: Change,
+    current: Genesis,
+    next: Genesis,
+}
+
+impl Proposal {
+    fn new(change: Change, current: Genesis) -> Result<Self> {
+        Ok(Self {
+            next: current.preview_change(&change)?,
+            change,
+            current,
+        })
+    }
+
+    /// `genesis` may be in any epoch.
+    fn read_file(path: &Path, genesis: &Genesis) -> Result<Self> {
+        let parse_file = || {
+            let file: ProposalFile = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
+            let version = file.version;
+            ensure!(
+                version == PROPOSAL_VERSION,
+                "version is {version}, expected {PROPOSAL_VERSION}"
+            );
+            let decode_change = |text: &String| anyhow::Ok(decode(&hex::decode(text)?)?);
+            let history: Vec<_> = file
+                .history
+                .iter()
+                .map(decode_change)
+                .collect::<Result<_>>()?;
+            let mut genesis = genesis.clone();
+            genesis.apply_changes(&history)?;
+            let mut epochs = genesis.iter_epochs();
+            let current = epochs.find(|epoch| epoch.get_epoch() + 1 == file.change.epoch);
+            Self::new(file.change, current.unwrap_or(&genesis).clone())
+        };
+        parse_file().with_context(|| format!("cannot use proposal {}", path.display()))
+    }
+
+    fn write_file(&self, path: &Path) -> Result<()> {
+        let history = self.current.list_changes(0).into_iter();
+        let file = ProposalFile {
+            version: PROPOSAL_VERSION,
+            history: history.map(|change| hex::encode(encode(&change))).collect(),
+            change: self.change.clone(),
+        };
+        write_file(path, toml::to_string(&file)?.as_bytes())
+    }
+
+    /// Fails if `genesis` is past the proposal's epoch, or the proposal has expired.
+    fn check_open(&self, genesis: &Genesis) -> Result<()> {
+        let (epoch, expires_at_ms) = (self.change.epoch, self.change.expires_at_ms);
+        ensure!(
+            genesis.get_epoch() < epoch,
+            "epoch {epoch} has already begun; see `vatrena change list`"
+        );
+        ensure!(
+            vatrena_node::get_unix_time_ms() < expires_at_ms,
+            "the proposal expired at {}",
+            format_timestamp(expires_at_ms)
+        );
+        Ok(())
+    }
+}
+
+pub async fn run_command(command: Command) -> Result<Exit> {
+    match command {
+        Command::Propose(arguments) => propose::propose_change(*arguments).await?,
+        Command::Inspect(arguments) => {
+            let (_, genesis) = read_offline_config(&arguments.config)?;
+            let proposal = Proposal::read_file(&arguments.proposal, &genesis)?;
+            print_line(describe_change(&proposal))?;
+        }
+        Command::Approve(arguments) => approve_change(arguments)?,
+        Command::Submit(arguments) => return submit::submit_change(arguments).await,
+        Command::List(connection) => {
+            let session = open_current_session(&connection).await?;
+            print_changes(&session.genesis)?;
+        }
+        Command::Export { output, connection } => {
+            let session = open_current_session(&connection).await?;
+            write_file(&output, session.genesis.format_toml().as_bytes())?;
+            print_line(format_args!(
+                "wrote {} for epoch {} of network {}",
+                output.display(),
+                session.genesis.get_epoch(),
+                session.chain_id
+            ))?;
+        }
+    }
+    Ok(Exit::Success)
+}
+
+/// Returns a session that has verified a recent block, and so knows its epoch.
+async fn open_current_session(connection: &ConnectionArguments) -> Result<Session> {
+    let session = Session::open_config(connection)?;
+    session.get_reader().get_head_height().await?;
+    session.save_high_water_mark();
+    Ok(session)
+}
+
+fn read_offline_config(path: &Path) -> Result<(ClientConfig, Genesis)> {
+    let config = ClientConfig::read_file(path)?;
+    let genesis = read_current_genesis(path, &config)?;
+    Ok((config, genesis))
+}
+
+fn approve_change(arguments: ApproveArguments) -> Result<()> {
+    let (config, genesis) = read_offline_config(&arguments.proposal.config)?;
+    let proposal = Proposal::read_file(&arguments.proposal.proposal, &genesis)?;
+    proposal.check_open(&genesis)?;
+    let (keys, current) = (KeyDirectory(config.key_directory), &proposal.current);
+    let member = (arguments.member.or_else(|| keys.find_member(current)))
+        .with_context(|| format!("{} has no key of a member bank", keys.0.display()))?;
+    ensure!(
+        (current.find_member(&member)).is_some_and(|index| current.is_active_member(index)),
+        "{member} is not an active member, so its approval does not count"
+    );
+    let key = match &arguments.key {
+        Some(path) => SigningKey::read_file(path)?,
+        None => keys.load_candidate_keys(member)?.swap_remove(0),
+    };
+    print_line(describe_change(&proposal))?;
+    let body = TransactionBody {
+        chain_id: proposal.change.chain_id,
+        key: key.get_public_key(),
+        payer: member,
+        sequence: derive_first_sequence(rand::random()),
+        expires_at_ms: proposal.change.expires_at_ms,
+        operation: Operation::ApproveChange,
+    };
+    let remittance = encode(&proposal.change);
+    let approval = Transaction::sign_with_nonce(body, None, rand::random(), &remittance, &key)?;
+    let text = format!("{APPROVAL_PREFIX}{}\n", hex::encode(approval.get_bytes()));
+    write_file(&arguments.output, text.as_bytes())?;
+    print_line(format_args!(
+        "{member} approves this change; send {} to the member that submits it",
+        arguments.output.display()
+    ))
+}
+
+/// Reads an approval, and verifies its signature and that it is for `change`.
+fn read_approval(path: &Path, change: &Change) -> Result<Transaction> {
+    let parse_file = || {
+        let text = vatrena_storage::read_bounded_text(path)?;
+        let digits = (text.trim().strip_prefix(APPROVAL_PREFIX))
+            .with_context(|| format!("it does not start with {APPROVAL_PREFIX}"))?;
+        let approval = Transaction::decode(hex::decode(digits)?.into())?;
+        approval.verify_signature(change.chain_id)?;
+        ensure!(
+            approval.get_body().operation == Operation::ApproveChange
+                && approval.get_remittance() == encode(change),
+            "it approves something other than change {}",
+            change.compute_digest()
+        );
+        Ok(approval)
+    };
+    parse_file().with_context(|| format!("cannot use approval {}", path.display()))
+}
+
+fn print_changes(genesis: &Genesis) -> Result<()> {
+    for certified in genesis.list_changes(0) {
+        let (change, boundary) = (&certified.change, &certified.boundary);
+        print_line(format_args!(
+            "epoch {} began after block {}, at {}\n{}",
+            change.epoch,
+            boundary.height,
+            format_timestamp(boundary.timestamp_ms),
+            describe_actions(change, genesis.find_epoch(boundary.height))
+        ))?;
+    }
+    print_line(describe_committee(genesis))
+}

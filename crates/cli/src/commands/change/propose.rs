@@ -1,0 +1,182 @@
+//! `vatrena change propose`.
+
+use std::{fmt::Display, path::PathBuf, str::FromStr};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, de::IntoDeserializer};
+use vatrena_node::setup::PortBlock;
+use vatrena_types::{
+    AccountId, Change, ChangeAction, Currency, CurrencyCode, MemberStatus, ParameterName, PublicKey,
+};
+
+use super::{Proposal, describe_change, open_current_session};
+use crate::commands::member::{derive_issuer_name, parse_currency};
+use crate::descriptor::Descriptor;
+use crate::output::{print_diagnostic, print_line};
+use crate::session::ConnectionArguments;
+
+const DAY_MS: u64 = 24 * 3_600_000;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Add the member of a descriptor from `member init`, with its currencies
+    #[arg(long, value_name = "DESCRIPTOR")]
+    add_member: Vec<PathBuf>,
+    /// Stop a member from voting and signing. A member that is added as suspended can catch up first
+    #[arg(long, value_name = "MEMBER")]
+    suspend: Vec<AccountId>,
+    /// End a suspension
+    #[arg(long, value_name = "MEMBER")]
+    resume: Vec<AccountId>,
+    /// Remove a member permanently
+    #[arg(long, value_name = "MEMBER")]
+    remove: Vec<AccountId>,
+    /// Replace a validator's voting key
+    #[arg(long, value_name = "MEMBER=KEY", value_parser = parse_pair::<AccountId, PublicKey>)]
+    validator_key: Vec<(AccountId, PublicKey)>,
+    /// Replace a validator's transport key
+    #[arg(long, value_name = "MEMBER=KEY", value_parser = parse_pair::<AccountId, PublicKey>)]
+    transport_key: Vec<(AccountId, PublicKey)>,
+    /// Move a validator; PORT is the first of its control, bulk and API ports
+    #[arg(long, value_name = "MEMBER=HOST:PORT", value_parser = parse_addresses)]
+    address: Vec<(AccountId, [String; 3])>,
+    /// Replace the lost key of a member's or an issuer's account
+    #[arg(long, value_name = "ACCOUNT=KEY", value_parser = parse_pair::<AccountId, PublicKey>)]
+    account_key: Vec<(AccountId, PublicKey)>,
+    /// Set a protocol parameter, such as delta_ms=200
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_parameter)]
+    set: Vec<(ParameterName, u64)>,
+    /// Set the volume that a member and its customers may add to the log
+    #[arg(long, value_name = "MEMBER=MIB_S", value_parser = parse_pair::<AccountId, u32>)]
+    quota: Vec<(AccountId, u32)>,
+    /// Add a currency, with the key of its issuer's account, which is named like issuer-usd
+    #[arg(long, value_name = "CODE:DECIMALS=KEY", value_parser = parse_new_currency)]
+    add_currency: Vec<((CurrencyCode, u8), PublicKey)>,
+    /// For how long the approvals count
+    #[arg(long, value_name = "DAYS", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=365))]
+    valid_days: u64,
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+fn parse_pair<N: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) -> Result<(N, V)> {
+    let (name, value) = text
+        .split_once('=')
+        .context("expected a name, = and a value")?;
+    Ok((
+        name.parse().map_err(|error| anyhow!("{error}"))?,
+        value.parse().map_err(|error| anyhow!("{error}"))?,
+    ))
+}
+
+fn parse_parameter(text: &str) -> Result<(ParameterName, u64)> {
+    let (name, value): (String, u64) = parse_pair(text)?;
+    let name: Result<_, serde::de::value::Error> =
+        ParameterName::deserialize(name.into_deserializer());
+    Ok((name?, value))
+}
+
+fn parse_addresses(text: &str) -> Result<(AccountId, [String; 3])> {
+    let (member, address): (AccountId, String) = parse_pair(text)?;
+    let (host, port) = address.rsplit_once(':').context("expected HOST:PORT")?;
+    Ok((
+        member,
+        PortBlock::select_block(port.parse()?, 0)?.list_addresses(host),
+    ))
+}
+
+fn parse_new_currency(text: &str) -> Result<((CurrencyCode, u8), PublicKey)> {
+    let (currency, key): (String, PublicKey) = parse_pair(text)?;
+    Ok((parse_currency(&currency)?, key))
+}
+
+fn create_currency_action(currency: &Currency) -> ChangeAction {
+    ChangeAction::AddCurrency {
+        code: currency.code,
+        decimals: currency.decimals,
+        issuer: currency.issuer,
+        issuer_key: currency.issuer_key,
+    }
+}
+
+fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
+    let mut actions = Vec::new();
+    for path in &arguments.add_member {
+        let descriptor = Descriptor::read_file(path)?;
+        let (validator, profile) = (&descriptor.validator, descriptor.get_profile());
+        actions.push(ChangeAction::AddMember {
+            member: validator.name,
+            key: validator.key,
+            transport_key: validator.transport_key,
+            admin_key: validator.admin_key,
+            addresses: validator.get_addresses().map(str::to_owned),
+        });
+        actions.extend(descriptor.currencies.iter().map(create_currency_action));
+        if profile != vatrena_types::MemberProfile::new(validator.name) {
+            print_diagnostic(format_args!(
+                "note: {} gets its routing ids, account prefixes and max_accounts when the members \
+                 approve a directory after this change (`vatrena member approve`)",
+                validator.name
+            ));
+        }
+    }
+    for &(member, key) in &arguments.validator_key {
+        actions.push(ChangeAction::SetValidatorKey { member, key });
+    }
+    for &(member, key) in &arguments.transport_key {
+        actions.push(ChangeAction::SetTransportKey { member, key });
+    }
+    for (member, addresses) in arguments.address.iter().cloned() {
+        actions.push(ChangeAction::SetAddresses { member, addresses });
+    }
+    for &(account, key) in &arguments.account_key {
+        actions.push(ChangeAction::SetAccountKey { account, key });
+    }
+    for &(name, value) in &arguments.set {
+        actions.push(ChangeAction::SetParameter { name, value });
+    }
+    for &(member, mib_s) in &arguments.quota {
+        actions.push(ChangeAction::SetQuota { member, mib_s });
+    }
+    for &((code, decimals), issuer_key) in &arguments.add_currency {
+        actions.push(create_currency_action(&Currency {
+            code,
+            decimals,
+            issuer: derive_issuer_name(code)?,
+            issuer_key,
+        }));
+    }
+    for (members, status) in [
+        (&arguments.resume, MemberStatus::Active),
+        (&arguments.suspend, MemberStatus::Suspended),
+        (&arguments.remove, MemberStatus::Removed),
+    ] {
+        actions.extend((members.iter()).map(|&member| ChangeAction::SetStatus { member, status }));
+    }
+    Ok(actions)
+}
+
+pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
+    let actions = list_actions(&arguments)?;
+    ensure!(
+        !actions.is_empty(),
+        "the proposal changes nothing; see `vatrena change propose --help`"
+    );
+    let session = open_current_session(&arguments.connection).await?;
+    let genesis = session.genesis.clone();
+    let change = Change {
+        chain_id: session.chain_id,
+        epoch: genesis.get_epoch() + 1,
+        expires_at_ms: vatrena_node::get_unix_time_ms() + arguments.valid_days * DAY_MS,
+        actions,
+    };
+    let proposal = Proposal::new(change, genesis)?;
+    proposal.write_file(&arguments.output)?;
+    print_line(describe_change(&proposal))?;
+    print_line(format_args!(
+        "send {} to the members; each runs `vatrena change approve`",
+        arguments.output.display()
+    ))
+}

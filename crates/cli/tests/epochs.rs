@@ -1,0 +1,508 @@
+//! Changes of a running network, following `docs/epochs.md`.
+
+mod harness;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use harness::changes::{prepare_change, submit_change};
+use harness::cluster::Cluster;
+use harness::{Output, PORTS_PER_NODE, Process, Signal, reserve_ports, run_command, wait_until};
+use tempfile::TempDir;
+use vatrena_client::{ClientGroup, ClientOptions, Credential, Grant};
+use vatrena_keys::file::read_secret_key;
+use vatrena_node::config::read_genesis;
+use vatrena_types::testing::{get_euro, parse_account};
+use vatrena_types::{Operation, Outcome, Transaction, TransactionBody};
+
+const PAYER_COUNT: u64 = 8;
+
+/// Members that share no secret, each with its directory and its process.
+struct Network {
+    processes: BTreeMap<String, Process>,
+    chain_id: String,
+    directory: TempDir,
+}
+
+impl Network {
+    /// Launches `members`. The first issues EUR, and holds the accounts of alice and bob.
+    fn launch(members: &[&str]) -> Self {
+        let mut network = Self {
+            processes: BTreeMap::new(),
+            chain_id: String::new(),
+            directory: tempfile::tempdir().unwrap(),
+        };
+        let mut assemble = "genesis assemble --name clearing --delta-ms 50".to_owned();
+        for member in members {
+            network.initialize_member(
+                member,
+                if *member == members[0] {
+                    "--issue EUR:2"
+                } else {
+                    ""
+                },
+            );
+            assemble += &format!(" {member}/descriptor.toml");
+        }
+        let output = network.run(&assemble);
+        network.chain_id = output.stdout.split_whitespace().last().unwrap().to_owned();
+        for member in members {
+            network.join_member(member, "genesis.toml");
+        }
+        for command in [
+            "account open alice",
+            "account open bob",
+            "issue alice --amount 1000000",
+        ] {
+            network.run_as(members[0], command).assert_exit(0);
+        }
+        network
+    }
+
+    fn get_path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    #[track_caller]
+    fn run(&self, arguments: &str) -> Output {
+        run_command(self.get_path(), arguments).assert_exit(0)
+    }
+
+    fn run_as(&self, member: &str, arguments: &str) -> Output {
+        run_command(&self.get_path().join(member), arguments)
+    }
+
+    fn initialize_member(&self, member: &str, options: &str) {
+        let port = reserve_ports(PORTS_PER_NODE);
+        self.run(&format!(
+            "member init --dir {member} --name {member} --host 127.0.0.1 --base-port {port} {options}"
+        ));
+    }
+
+    fn join_member(&mut self, member: &str, genesis: &str) {
+        let chain_id = &self.chain_id;
+        self.run(&format!(
+            "member join --dir {member} --genesis {genesis} --chain-id {chain_id}"
+        ));
+        self.start_node(member);
+    }
+
+    fn start_node(&mut self, name: &str) {
+        let process = Process::spawn_command(self.get_path(), &format!("node --dir {name}"));
+        self.processes.insert(name.to_owned(), process);
+    }
+
+    #[track_caller]
+    fn stop_node(&mut self, name: &str) {
+        let status = self
+            .processes
+            .get_mut(name)
+            .unwrap()
+            .stop_with(Signal::TERM);
+        assert!(status.success(), "{name} ended with {status}");
+        self.processes.remove(name);
+    }
+
+    fn generate_key(&self, path: &str) -> String {
+        self.run(&format!("key generate {path}"))
+            .stdout
+            .trim()
+            .to_owned()
+    }
+
+    #[track_caller]
+    fn apply_change(&self, options: &str, members: &[&str]) -> Output {
+        let members: Vec<_> = (members.iter())
+            .map(|&member| (member, format!("{member}/client.toml")))
+            .collect();
+        submit_change(
+            self.get_path(),
+            &prepare_change(self.get_path(), options, &members),
+        )
+    }
+
+    /// Starts the node of a member that a change has added.
+    fn start_added_member(&mut self, member: &str) {
+        self.run("change export --config bank-a/client.toml --output current.toml");
+        self.join_member(member, "current.toml");
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for (name, process) in &self.processes {
+                eprintln!("{name}:\n{}", process.read_output());
+            }
+        }
+    }
+}
+
+/// Clients of the Rust library that know only the first genesis file, and pay 0.01 to bob until stopped.
+struct Payers {
+    settled_count: Arc<AtomicU64>,
+    is_stopping: Arc<AtomicBool>,
+    thread: JoinHandle<Duration>,
+}
+
+impl Payers {
+    fn start(directory: &Path, keys: &str, member: &str) -> Self {
+        let genesis = read_genesis(&directory.join("genesis.toml")).unwrap();
+        let read_key =
+            |name| read_secret_key(&directory.join(format!("{keys}/{name}.key"))).unwrap();
+        let (chain_id, key) = (genesis.compute_chain_id(), read_key("alice"));
+        let grant = Grant::create_unrestricted(chain_id, parse_account(member));
+        let credential = Credential::issue_in_memory(grant, &[read_key(member)]);
+        let (settled_count, is_stopping) =
+            (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
+        let (count, stop) = (settled_count.clone(), is_stopping.clone());
+        let pay_until_stopped = async move {
+            let group = ClientGroup::new(&genesis).with_credential(credential);
+            let next_sequence = AtomicU64::new(1);
+            let payers = (0..PAYER_COUNT).map(async |_| {
+                let client = group.create_client(ClientOptions {
+                    timeout: Duration::from_secs(100),
+                    ..ClientOptions::default()
+                });
+                let mut longest_wait = Duration::ZERO;
+                while !stop.load(Relaxed) {
+                    let body = TransactionBody {
+                        chain_id,
+                        key: key.get_public_key(),
+                        payer: parse_account("alice"),
+                        sequence: next_sequence.fetch_add(1, Relaxed),
+                        expires_at_ms: u64::MAX,
+                        operation: Operation::Pay {
+                            payee: parse_account("bob"),
+                            currency: get_euro(),
+                            amount: 1,
+                        },
+                    };
+                    let started_at = Instant::now();
+                    let mut submission =
+                        client.submit(Transaction::sign_body(body, &[], &key).unwrap());
+                    let settled = submission.wait_for_settlement().await.unwrap().clone();
+                    longest_wait = longest_wait.max(started_at.elapsed());
+                    assert_eq!(settled.get_outcome(), Outcome::Settled);
+                    settled
+                        .receipt
+                        .verify_receipt(group.get_committee())
+                        .unwrap();
+                    count.fetch_add(1, Relaxed);
+                }
+                longest_wait
+            });
+            futures_util::future::join_all(payers)
+                .await
+                .into_iter()
+                .max()
+                .unwrap()
+        };
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        Self {
+            settled_count,
+            is_stopping,
+            thread: std::thread::spawn(move || runtime.block_on(pay_until_stopped)),
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_payments(&self) {
+        let expected_count = self.settled_count.load(Relaxed) + 2 * PAYER_COUNT;
+        wait_until("further payments settle", || {
+            assert!(!self.thread.is_finished(), "a payment has failed");
+            self.settled_count.load(Relaxed) >= expected_count
+        });
+    }
+
+    /// Returns the number of settled payments.
+    fn stop(self) -> u64 {
+        self.is_stopping.store(true, Relaxed);
+        println!("longest wait: {:?}", self.thread.join().unwrap());
+        self.settled_count.load(Relaxed)
+    }
+}
+
+fn is_voting(process: &Process, epoch: u64) -> bool {
+    (process.read_output().rsplit_once(&format!("epoch={epoch}")))
+        .is_some_and(|(_, rest)| rest.contains("start-up finished"))
+}
+
+fn read_minor_units(output: Output) -> u64 {
+    let balance = &output.assert_exit(0).parse_json()["balance"];
+    balance.as_str().unwrap().replace('.', "").parse().unwrap()
+}
+
+#[test]
+fn every_validator_is_replaced_while_clients_pay() {
+    let mut network = Network::launch(&["bank-a", "bank-b", "bank-c", "bank-d", "bank-e"]);
+    let pay = "pay --from alice --to alice --amount 1 --receipt";
+    network
+        .run_as("bank-a", &format!("{pay} ../first.receipt"))
+        .assert_exit(0);
+    let payers = Payers::start(network.get_path(), "bank-a/keys", "bank-a");
+    payers.wait_for_payments();
+
+    network.initialize_member("bank-f", "--issue USD:2");
+    let add = "--add-member bank-f/descriptor.toml --suspend bank-f";
+    network.apply_change(add, &["bank-a", "bank-b", "bank-c"]);
+    network.start_added_member("bank-f");
+    (network.apply_change("--resume bank-f", &["bank-a", "bank-b", "bank-c"]))
+        .assert_contains("epoch 2: 6 validators, quorum 4");
+    for command in [
+        "account open carol --currency USD",
+        "issue carol --amount 5",
+    ] {
+        network.run_as("bank-f", command).assert_exit(0);
+    }
+    payers.wait_for_payments();
+
+    let majority = ["bank-a", "bank-b", "bank-c", "bank-f"];
+    let key = network.generate_key("bank-b/node-2.key");
+    let transport_key = network.generate_key("bank-b/transport-2.key");
+    // bank-b misses the change that makes its peers refuse its keys.
+    network.stop_node("bank-b");
+    let options = format!("--validator-key bank-b={key} --transport-key bank-b={transport_key}");
+    network.apply_change(&options, &majority);
+    network.start_node("bank-b");
+    wait_until("bank-b votes with its new key", || {
+        is_voting(&network.processes["bank-b"], 3)
+    });
+    payers.wait_for_payments();
+
+    // The node of bank-e keeps running.
+    network.apply_change("--remove bank-e", &majority);
+    (network.run_as("bank-e", "balance bob").assert_exit(1)).assert_contains("bank-e is removed");
+    (network.apply_change("--set delta_ms=100", &majority[..3]))
+        .assert_contains("5 validators, quorum 3, 2 faulty tolerated, delta_ms 100");
+    payers.wait_for_payments();
+
+    // Each remaining founder moves to a new host with new keys and an empty disk.
+    for members in [["bank-a", "bank-b"], ["bank-c", "bank-d"]] {
+        let mut options = String::new();
+        for member in members {
+            let (host, port) = (format!("{member}-new"), reserve_ports(PORTS_PER_NODE));
+            network.run(&format!(
+                "member init --dir {host} --name {member} --host 127.0.0.1 --base-port {port}"
+            ));
+            let show_key = |name| network.run(&format!("key show {host}/{name}.key")).stdout;
+            options += &format!(
+                " --validator-key {member}={} --transport-key {member}={} --address {member}=127.0.0.1:{port}",
+                show_key("node"),
+                show_key("transport")
+            );
+        }
+        network.apply_change(&options, &majority[..3]);
+        for member in members {
+            let mut retired = network.processes.remove(member).unwrap();
+            retired.stop_with(Signal::TERM);
+            let export = format!(
+                "change export --config bank-a/client.toml --output {member}-new/genesis.toml"
+            );
+            network.run(&export);
+            network.start_node(&format!("{member}-new"));
+        }
+        payers.wait_for_payments();
+    }
+    network.stop_node("bank-e");
+    payers.wait_for_payments();
+
+    let settled_count = payers.stop();
+    network
+        .run_as("bank-a", &format!("{pay} ../last.receipt"))
+        .assert_exit(0);
+    let balance = read_minor_units(network.run_as("bank-a", "balance --json bob"));
+    assert_eq!(balance, settled_count);
+    (network.run_as("bank-a", "change list").assert_exit(0)).assert_contains("epoch 7 began");
+    network.run_as("bank-a", "log").assert_exit(0);
+    for genesis in ["genesis.toml", "bank-d-new/genesis.toml"] {
+        for receipt in ["first.receipt", "last.receipt"] {
+            network.run(&format!("verify --genesis {genesis} {receipt}"));
+        }
+    }
+    for name in ["bank-f", "bank-a-new"] {
+        network.stop_node(name);
+        let summary = network
+            .run(&format!("audit --json --genesis genesis.toml {name}"))
+            .parse_json();
+        assert!(
+            summary["settled_count"].as_u64().unwrap() > settled_count,
+            "{summary}"
+        );
+    }
+}
+
+/// The members of a devnet, whose keys are all in one directory.
+fn list_devnet_members(cluster: &Cluster) -> Vec<String> {
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    (genesis
+        .validators
+        .iter()
+        .map(|validator| validator.name.to_string()))
+    .collect()
+}
+
+fn prepare_devnet_change(cluster: &Cluster, options: &str, members: &[String]) -> String {
+    let members: Vec<_> = (members.iter())
+        .map(|member| (member.as_str(), "client.toml".to_owned()))
+        .collect();
+    prepare_change(&cluster.get_path(""), options, &members)
+}
+
+#[test]
+fn lost_keys_are_replaced_and_bad_changes_are_refused() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    let members = list_devnet_members(&cluster);
+    let (first, second, third) = (&members[0], &members[1], &members[2]);
+    let generate_key = |path: &str| {
+        let output = cluster
+            .run_command(&format!("key generate {path}"))
+            .assert_exit(0);
+        output.stdout.trim().to_owned()
+    };
+    let [member_key, issuer_key, dollar_key] =
+        ["member.key", "issuer.key", "keys/issuer-usd.key"].map(generate_key);
+    let old_key = cluster.read_key("validator-1");
+    for (options, expected) in [
+        (String::new(), "changes nothing"),
+        ("--set delta_ms=0".to_owned(), "delta_ms is 0"),
+        ("--set delta_ms=5000".to_owned(), "startup_timeout_ms"),
+        ("--remove nobody".to_owned(), "nobody is not a member"),
+        (
+            format!("--account-key alice={member_key}"),
+            "neither a member nor an issuer",
+        ),
+        (
+            format!("--validator-key {first}={old_key}"),
+            "cannot be used again",
+        ),
+        (format!("--add-currency EUR:2={dollar_key}"), "twice"),
+        (
+            format!("--remove {first} --remove {second} --remove {third}"),
+            "no live quorum",
+        ),
+        (
+            format!("--validator-key {first}={member_key} --validator-key {second}={issuer_key}"),
+            "no live quorum",
+        ),
+    ] {
+        let propose = format!("change propose --output change.toml {options}");
+        (cluster.run_command(&propose).assert_exit(1)).assert_contains(expected);
+    }
+
+    let options = format!(
+        "--account-key {third}={member_key} --account-key issuer-eur={issuer_key} \
+         --add-currency USD:2={dollar_key} --quota {second}=7"
+    );
+    let submit = prepare_devnet_change(&cluster, &options, &members[..1]);
+    (cluster.run_command(&submit).assert_exit(1)).assert_contains("the change needs 2");
+    fs::rename(
+        cluster.get_path(format!("{first}.approval")),
+        cluster.get_path("stale.approval"),
+    )
+    .unwrap();
+    let submit = prepare_devnet_change(&cluster, &options, &members[..2]);
+    (cluster
+        .run_command(&format!("{submit} stale.approval"))
+        .assert_exit(1))
+    .assert_contains("approves something other than");
+    (cluster
+        .run_command("change inspect change.toml")
+        .assert_exit(0))
+    .assert_contains("whose holder can then issue EUR");
+    submit_change(&cluster.get_path(""), &submit);
+    // A repetition only reports it.
+    submit_change(&cluster.get_path(""), &submit);
+
+    (cluster.run_command("issue alice --amount 1").assert_exit(1))
+        .assert_contains("not the current key");
+    for (source, account) in [("member.key", third.as_str()), ("issuer.key", "issuer-eur")] {
+        fs::rename(
+            cluster.get_path(source),
+            cluster.get_path(format!("keys/{account}.key")),
+        )
+        .unwrap();
+    }
+    for command in [
+        "issue alice --amount 1",
+        &format!("account open dave --currency USD --member {third}"),
+        "issue dave --amount 2.50",
+    ] {
+        cluster.run_command(command).assert_exit(0);
+    }
+
+    cluster.stop_node("validator-2", Signal::KILL);
+    let submit = prepare_devnet_change(&cluster, &format!("--remove {second}"), &members[..2]);
+    (cluster.run_command(&submit).assert_exit(1))
+        .assert_contains(&format!("these are not: {third}; nothing was sent"));
+    cluster.assert_passes_audit("validator-0");
+}
+
+#[test]
+fn crashes_around_a_boundary_lose_nothing() {
+    let mut cluster = Cluster::create_stopped(3);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 1);
+    }
+    cluster.start_validators();
+    let (members, validators) = (list_devnet_members(&cluster), cluster.list_validators());
+    let opening_balance = read_minor_units(cluster.run_command("balance --json bob"));
+    let payers = Payers::start(&cluster.get_path(""), "keys", &members[0]);
+    // Each line marks a later step of a change. All validators are killed once the first logs it.
+    let steps = [
+        "a change is approved",
+        "the boundary block is executed",
+        "entering an epoch",
+        "the node has started",
+    ];
+    for (index, step) in steps.into_iter().enumerate() {
+        payers.wait_for_payments();
+        let options = format!("--set max_clock_skew_ms={}", 1_001 + index);
+        let submit = prepare_devnet_change(&cluster, &options, &members[..2]);
+        let count_lines = |cluster: &Cluster| {
+            let outputs = cluster.processes.values().map(Process::read_output);
+            outputs
+                .map(|output| output.matches(step).count())
+                .sum::<usize>()
+        };
+        let previous_count = count_lines(&cluster);
+        let directory = cluster.get_path("");
+        std::thread::scope(|scope| {
+            scope.spawn(|| submit_change(&directory, &submit));
+            wait_until(step, || count_lines(&cluster) > previous_count);
+            (cluster.processes.values()).for_each(|process| process.send_signal(Signal::KILL));
+            cluster.processes.clear();
+            cluster.start_validators();
+        });
+    }
+
+    // One validator misses a change and comes back, and then loses its disk.
+    cluster.stop_node(&validators[2], Signal::KILL);
+    let submit = prepare_devnet_change(&cluster, "--set window_rounds=40", &members[..2]);
+    submit_change(&cluster.get_path(""), &submit);
+    cluster.start_node(&validators[2]);
+    wait_until("the validator votes in epoch 5", || {
+        is_voting(&cluster.processes[&validators[2]], 5)
+    });
+    cluster.stop_node(&validators[2], Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("validator-2/data")).unwrap();
+    cluster.start_node(&validators[2]);
+    wait_until("the empty validator votes in epoch 5", || {
+        is_voting(&cluster.processes[&validators[2]], 5)
+    });
+    cluster.assert_passes_audit(&validators[0]);
+    payers.wait_for_payments();
+
+    let settled_count = payers.stop();
+    wait_until("the balance has every payment once", || {
+        read_minor_units(cluster.run_command("balance --json bob"))
+            == opening_balance + settled_count
+    });
+    cluster.assert_passes_audit(&validators[2]);
+}

@@ -1,0 +1,92 @@
+//! The thread by which a validator learns of a change that it has missed, and that replaces its key.
+//!
+//! Its peers then refuse the old key, so it asks their client API. It does so only while it lacks a quorum
+//! of peers, and its directory has a key that is not yet in force.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
+use vatrena_runtime::{Supervisor, WatchReader, watch::ConnectedValidatorCount};
+use vatrena_types::{Genesis, Validator, decode};
+
+use crate::{
+    epochs::Restart,
+    identity::{Identity, has_unused_key},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) fn start_thread(
+    supervisor: &Supervisor,
+    identity: &Identity,
+    connected_count: WatchReader<ConnectedValidatorCount>,
+    restart: Restart,
+) -> Result<()> {
+    let Some(own_member) = identity.member else {
+        return Ok(());
+    };
+    let (genesis, directory) = (Arc::clone(&identity.genesis), identity.directory.clone());
+    let (quorum, transport_key) = (
+        identity.committee.get_quorum(),
+        identity.transport_key.clone(),
+    );
+    let grant = Grant {
+        scopes: Vec::new(),
+        ..Grant::create_unrestricted(
+            identity.committee.get_chain_id(),
+            genesis.validators[own_member].name,
+        )
+    };
+    let poll_validators = async move {
+        let peers: Vec<_> = (genesis.iter_active_members())
+            .filter(|&(member, _)| member != own_member)
+            .collect();
+        for (_, validator) in peers.iter().cycle() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if connected_count.get_value().0 >= quorum || !has_unused_key(&directory, &genesis) {
+                continue;
+            }
+            let credential =
+                Credential::issue_in_memory(grant.clone(), std::slice::from_ref(&transport_key));
+            let request = fetch_changes(&genesis, validator, credential);
+            if let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
+                && next.get_epoch() > genesis.get_epoch()
+            {
+                return restart.request_restart(next);
+            }
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    supervisor.spawn_thread("change-poller", move |supervisor| {
+        runtime.block_on(async {
+            tokio::select! {
+                () = poll_validators => {}
+                () = supervisor.wait_for_stop() => {}
+            }
+        });
+        // A pending DNS lookup must not delay the stop.
+        runtime.shutdown_background();
+        Ok(())
+    })
+}
+
+async fn fetch_changes(
+    genesis: &Genesis,
+    validator: &Validator,
+    credential: Credential,
+) -> Result<Genesis> {
+    let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
+    endpoint.set_credential(credential);
+    let after_epoch = genesis.get_epoch();
+    let response = (endpoint.connect().await?)
+        .get_changes(GetChangesRequest { after_epoch })
+        .await?;
+    let changes = response.get_ref().changes.iter().map(|bytes| decode(bytes));
+    let mut next = genesis.clone();
+    next.apply_changes(&changes.collect::<Result<Vec<_>, _>>()?)?;
+    Ok(next)
+}

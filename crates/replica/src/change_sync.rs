@@ -1,0 +1,129 @@
+//! Tells peers of an earlier epoch about the certified changes, and learns later ones from peers.
+//!
+//! A node in epoch 0 sends nothing unless a peer announces a later epoch.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use vatrena_flow::{RateLimit, RateLimiter};
+use vatrena_types::{CertifiedChange, Genesis, PeerIndex, decode, encode};
+
+/// The first byte of this protocol's frames on the bulk plane, and its version.
+const FRAME_PREFIX: [u8; 2] = [CHANNEL_TAG, 1];
+const CHANNEL_TAG: u8 = 0x80;
+/// The largest changes of the largest committee fit one frame.
+pub const MAX_CHANGES_PER_MESSAGE: usize = 8;
+/// How often the epoch is announced to a peer that has not confirmed it.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The messages of one peer that are answered or verified.
+const MESSAGE_LIMIT: RateLimit = RateLimit::per_second(2, 4);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    /// The sender's epoch.
+    Epoch(u64),
+    /// The changes after the receiver's epoch, oldest first.
+    Changes(Vec<Arc<CertifiedChange>>),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Sends a whole frame.
+    Send(PeerIndex, Bytes),
+    /// Store the network's changes, and start all machines again in its epoch.
+    EnterEpoch(Box<Genesis>),
+}
+
+#[derive(Debug, Clone)]
+struct Link {
+    /// `None` while the peer is disconnected, or known not to be behind.
+    announce_at: Option<Duration>,
+    limiter: RateLimiter,
+}
+
+pub struct ChangeSync {
+    genesis: Arc<Genesis>,
+    links: Vec<Link>,
+    actions: VecDeque<Action>,
+}
+
+impl ChangeSync {
+    pub fn new(genesis: Arc<Genesis>, peer_count: usize) -> Self {
+        let link = Link {
+            announce_at: None,
+            limiter: RateLimiter::new(MESSAGE_LIMIT),
+        };
+        Self {
+            genesis,
+            links: vec![link; peer_count],
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn owns_frame(frame: &[u8]) -> bool {
+        frame.first() == Some(&CHANNEL_TAG)
+    }
+
+    pub fn handle_connection(&mut self, now: Duration, peer: PeerIndex) {
+        if self.genesis.get_epoch() > 0 {
+            self.announce_epoch(now, peer);
+        }
+    }
+
+    pub fn handle_disconnection(&mut self, peer: PeerIndex) {
+        self.links[peer].announce_at = None;
+    }
+
+    pub fn handle_frame(&mut self, now: Duration, peer: PeerIndex, frame: &[u8]) {
+        if !self.links[peer].limiter.try_consume_tokens(now, 1) {
+            return;
+        }
+        let own_epoch = self.genesis.get_epoch();
+        match frame.strip_prefix(&FRAME_PREFIX).map(decode) {
+            Some(Ok(Message::Epoch(epoch))) if epoch < own_epoch => {
+                let mut changes = self.genesis.list_changes(epoch);
+                changes.truncate(MAX_CHANGES_PER_MESSAGE);
+                self.send_message(peer, &Message::Changes(changes));
+            }
+            Some(Ok(Message::Epoch(epoch))) => {
+                self.links[peer].announce_at = None;
+                if epoch > own_epoch {
+                    self.send_message(peer, &Message::Epoch(own_epoch));
+                }
+            }
+            Some(Ok(Message::Changes(changes))) => {
+                let mut genesis = Genesis::clone(&self.genesis);
+                if let Err(error) = genesis.apply_changes(&changes) {
+                    tracing::warn!(peer = peer.0, %error, "a peer sent an invalid change");
+                }
+                if genesis.get_epoch() > own_epoch {
+                    (self.actions).push_back(Action::EnterEpoch(Box::new(genesis)));
+                }
+            }
+            _ => tracing::debug!(peer = peer.0, "dropping a malformed message about changes"),
+        }
+    }
+
+    pub fn handle_timers(&mut self, now: Duration) {
+        for peer in PeerIndex::iter_below(self.links.len()) {
+            if (self.links[peer].announce_at).is_some_and(|time| time <= now) {
+                self.announce_epoch(now, peer);
+            }
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    fn announce_epoch(&mut self, now: Duration, peer: PeerIndex) {
+        self.links[peer].announce_at = Some(now + ANNOUNCEMENT_INTERVAL);
+        self.send_message(peer, &Message::Epoch(self.genesis.get_epoch()));
+    }
+
+    fn send_message(&mut self, peer: PeerIndex, message: &Message) {
+        let frame = encode(&(FRAME_PREFIX, message));
+        self.actions.push_back(Action::Send(peer, frame.into()));
+    }
+}

@@ -1,0 +1,157 @@
+//! Changes of a network's members, keys, parameters and currencies; see `docs/epochs.md`.
+
+use std::{fmt, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, BlockHeader, CurrencyCode, Digest, Parameters, PublicKey, ResultCertificate,
+};
+
+/// An encoded change fits the transaction that approves it.
+pub const MAX_CHANGE_BYTES: usize = 65_000;
+
+/// What a member may do.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberStatus {
+    Active,
+    /// Its node follows the log. It does not vote, sign transactions or issue credentials.
+    Suspended,
+    /// Like [`Self::Suspended`], but permanent, and its node is refused.
+    Removed,
+}
+
+/// The fields of [`Parameters`] that a change can set.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ParameterName {
+    DeltaMs,
+    BlockIntervalMs,
+    WindowRounds,
+    StartupTimeoutMs,
+    AvailabilityTtlMs,
+    MaxClockSkewMs,
+}
+
+impl ParameterName {
+    pub fn select_field(self, parameters: &mut Parameters) -> &mut u64 {
+        match self {
+            Self::DeltaMs => &mut parameters.delta_ms,
+            Self::BlockIntervalMs => &mut parameters.block_interval_ms,
+            Self::WindowRounds => &mut parameters.window_rounds,
+            Self::StartupTimeoutMs => &mut parameters.startup_timeout_ms,
+            Self::AvailabilityTtlMs => &mut parameters.availability_ttl_ms,
+            Self::MaxClockSkewMs => &mut parameters.max_clock_skew_ms,
+        }
+    }
+}
+
+impl fmt::Display for ParameterName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+impl fmt::Display for MemberStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+/// One step of a [`Change`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ChangeAction {
+    /// The member is active, and has the next index.
+    AddMember {
+        member: AccountId,
+        key: PublicKey,
+        transport_key: Option<PublicKey>,
+        admin_key: PublicKey,
+        /// Control, bulk and API.
+        addresses: [String; 3],
+    },
+    SetStatus {
+        member: AccountId,
+        status: MemberStatus,
+    },
+    /// Replaces the voting key.
+    SetValidatorKey {
+        member: AccountId,
+        key: PublicKey,
+    },
+    SetTransportKey {
+        member: AccountId,
+        key: PublicKey,
+    },
+    SetAddresses {
+        member: AccountId,
+        /// Control, bulk and API.
+        addresses: [String; 3],
+    },
+    /// Replaces the key of a member's or an issuer's account.
+    SetAccountKey {
+        account: AccountId,
+        key: PublicKey,
+    },
+    SetParameter {
+        name: ParameterName,
+        value: u64,
+    },
+    /// Overrides every node's `member_quota_mib_s` for one member.
+    SetQuota {
+        member: AccountId,
+        mib_s: u32,
+    },
+    AddCurrency {
+        code: CurrencyCode,
+        decimals: u8,
+        issuer: AccountId,
+        issuer_key: PublicKey,
+    },
+}
+
+/// What a majority of the members approves. Its actions apply in order, and take effect together.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    pub chain_id: Digest,
+    /// The epoch that the change begins. The genesis file describes epoch 0.
+    pub epoch: u64,
+    /// Unix time. No approval counts in a block with a later timestamp.
+    pub expires_at_ms: u64,
+    #[serde(rename = "action")]
+    pub actions: Vec<ChangeAction>,
+}
+
+impl Change {
+    /// Returns the value that a member's approval and the boundary block record.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("vatrena/4/change", self)
+    }
+
+    /// Iterates over the names of the accounts that the change creates.
+    pub fn iter_new_accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.actions.iter().filter_map(|action| match *action {
+            ChangeAction::AddMember { member, .. } => Some(member),
+            ChangeAction::AddCurrency { issuer, .. } => Some(issuer),
+            _ => None,
+        })
+    }
+}
+
+/// Proves that a change took effect. Decoding does not verify it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedChange {
+    pub change: Change,
+    /// The last block of the previous epoch. It has the change's digest.
+    pub boundary: BlockHeader,
+    /// The previous committee's certificate on the results of `boundary`.
+    pub certificate: Arc<ResultCertificate>,
+}

@@ -1,0 +1,395 @@
+//! How a [`Genesis`] advances from one epoch to the next; see `docs/epochs.md`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Deserializer, de::IgnoredAny};
+
+use crate::{
+    AccountId, CertificateError, CertifiedChange, Change, ChangeAction, Committee, Currency,
+    DecodeError, Digest, Genesis, GenesisError, Height, MAX_CHANGE_BYTES, MemberStatus, PublicKey,
+    Validator, ValidatorIndex, decode, encode,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ChangeError {
+    #[error("the change is for network {actual}, expected {expected}")]
+    WrongNetwork { actual: Digest, expected: Digest },
+    #[error("the change begins epoch {actual}, but the next epoch is {expected}")]
+    WrongEpoch { actual: u64, expected: u64 },
+    #[error("the change has no action")]
+    NoAction,
+    #[error("the encoded change has {0} bytes, the maximum is {MAX_CHANGE_BYTES}")]
+    TooLarge(usize),
+    #[error("{0} is not a member")]
+    UnknownMember(AccountId),
+    #[error("{0} has been removed, which is permanent")]
+    RemovedMember(AccountId),
+    #[error("{0} is neither a member nor an issuer")]
+    UnknownAccount(AccountId),
+    #[error("key {0} is or was a validator's key, and cannot be used again")]
+    ReusedKey(PublicKey),
+    #[error("the quota of {0} is 0 MiB/s, expected at least 1")]
+    ZeroQuota(AccountId),
+    #[error(
+        "the change leaves no live quorum: the next committee needs {quorum} validators, and only \
+         {unchanged_count} of its validators already run with their keys and addresses; split the \
+         change, or add a member as suspended first"
+    )]
+    NoQuorum {
+        quorum: usize,
+        unchanged_count: usize,
+    },
+    #[error("the resulting network is invalid: {0}")]
+    InvalidResult(Box<GenesisError>),
+    #[error("the certificate of epoch {0} is not for a boundary block with that change")]
+    WrongBoundary(u64),
+    #[error("the change of epoch {epoch} is not certified: {cause}")]
+    Certificate { epoch: u64, cause: CertificateError },
+    #[error("two different changes begin epoch {0}, so retired keys have forged one of them")]
+    Conflict(u64),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+impl From<GenesisError> for ChangeError {
+    fn from(error: GenesisError) -> Self {
+        Self::InvalidResult(Box::new(error))
+    }
+}
+
+/// The part of a [`Genesis`] that only changes can set. The default is that of epoch 0.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Epoch {
+    number: u64,
+    chain_id: Option<Digest>,
+    /// A member without an entry is active.
+    statuses: BTreeMap<ValidatorIndex, MemberStatus>,
+    quotas_mib_s: BTreeMap<ValidatorIndex, u32>,
+    retired_keys: Vec<(PublicKey, ValidatorIndex)>,
+    /// Absent in epoch 0, and in the result of [`Genesis::preview_change`].
+    history: Option<Arc<History>>,
+}
+
+#[derive(Debug)]
+struct History {
+    previous: Genesis,
+    change: Arc<CertifiedChange>,
+    committee: Arc<Committee>,
+}
+
+impl PartialEq for History {
+    fn eq(&self, other: &Self) -> bool {
+        self.change.boundary == other.change.boundary
+    }
+}
+
+impl Eq for History {}
+
+impl Epoch {
+    /// [`Genesis::parse_toml`] reads and verifies the `[[change]]` tables separately.
+    pub(crate) fn skip_tables<'de, D: Deserializer<'de>>(tables: D) -> Result<Self, D::Error> {
+        IgnoredAny::deserialize(tables).map(|_| Self::default())
+    }
+
+    pub(crate) fn get_chain_id(&self) -> Option<Digest> {
+        self.chain_id
+    }
+
+    pub(crate) fn get_committee(&self) -> Option<&Arc<Committee>> {
+        Some(&self.history.as_ref()?.committee)
+    }
+}
+
+#[derive(Deserialize)]
+struct ChangeTables {
+    #[serde(default)]
+    change: Vec<ChangeTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangeTable {
+    /// An encoded [`CertifiedChange`] in hexadecimal.
+    proof: String,
+}
+
+impl Genesis {
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch.number
+    }
+
+    pub fn get_member_status(&self, member: ValidatorIndex) -> MemberStatus {
+        let status = self.epoch.statuses.get(&member);
+        status.copied().unwrap_or(MemberStatus::Active)
+    }
+
+    pub fn is_active_member(&self, member: ValidatorIndex) -> bool {
+        self.get_member_status(member) == MemberStatus::Active
+    }
+
+    /// Iterates over the members whose validators form the committee.
+    pub fn iter_active_members(&self) -> impl Iterator<Item = (ValidatorIndex, &Validator)> {
+        ValidatorIndex::enumerate(&self.validators)
+            .filter(|&(member, _)| self.is_active_member(member))
+    }
+
+    /// Returns the quota that a change has set for `member`.
+    pub fn get_quota_mib_s(&self, member: ValidatorIndex) -> Option<u32> {
+        self.epoch.quotas_mib_s.get(&member).copied()
+    }
+
+    /// Returns the member whose validator has, or has had, `key` as its voting or transport key.
+    pub fn find_key_owner(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        let current_keys = ValidatorIndex::enumerate(&self.validators)
+            .flat_map(|(member, entry)| [(entry.key, member), (entry.get_transport_key(), member)]);
+        let mut keys = current_keys.chain(self.epoch.retired_keys.iter().copied());
+        keys.find_map(|(used_key, member)| (used_key == *key).then_some(member))
+    }
+
+    /// Returns the network as it was in the previous epoch.
+    pub fn get_previous_epoch(&self) -> Option<&Self> {
+        Some(&self.epoch.history.as_ref()?.previous)
+    }
+
+    /// Returns the change that began this epoch.
+    pub fn get_last_change(&self) -> Option<&Arc<CertifiedChange>> {
+        Some(&self.epoch.history.as_ref()?.change)
+    }
+
+    /// Iterates from this epoch back to epoch 0.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |genesis| genesis.get_previous_epoch())
+    }
+
+    /// Returns the network as it was in the block at `height`.
+    pub fn find_epoch(&self, height: Height) -> &Self {
+        let mut epochs = self.iter_epochs();
+        let contains_height = |genesis: &&Self| {
+            (genesis.get_last_change()).is_none_or(|change| change.boundary.height < height)
+        };
+        epochs.find(contains_height).expect("epoch 0 has no change")
+    }
+
+    /// Returns the changes that began the epochs after `epoch`, oldest first.
+    pub fn list_changes(&self, epoch: u64) -> Vec<Arc<CertifiedChange>> {
+        let changes = self.iter_epochs().filter_map(Self::get_last_change);
+        let mut changes: Vec<_> = (changes.take_while(|certified| certified.change.epoch > epoch))
+            .cloned()
+            .collect();
+        changes.reverse();
+        changes
+    }
+
+    /// Returns the network that `change` would make of this one. The result has no history and no
+    /// committee. Every node decides alike, whichever addresses its genesis file has.
+    pub fn preview_change(&self, change: &Change) -> Result<Self, ChangeError> {
+        let (chain_id, number) = (self.compute_chain_id(), self.epoch.number + 1);
+        let size_bytes = borsh::object_length(change).unwrap_or(usize::MAX);
+        if change.chain_id != chain_id {
+            return Err(ChangeError::WrongNetwork {
+                actual: change.chain_id,
+                expected: chain_id,
+            });
+        } else if change.epoch != number {
+            return Err(ChangeError::WrongEpoch {
+                actual: change.epoch,
+                expected: number,
+            });
+        } else if change.actions.is_empty() {
+            return Err(ChangeError::NoAction);
+        } else if size_bytes > MAX_CHANGE_BYTES {
+            return Err(ChangeError::TooLarge(size_bytes));
+        }
+        let mut next = self.clone();
+        (next.epoch.number, next.epoch.chain_id) = (number, Some(chain_id));
+        next.epoch.history = None;
+        for action in &change.actions {
+            next.apply_action(action)?;
+        }
+        next.validate_fields()?;
+        let quorum = next.iter_active_members().count() / 2 + 1;
+        let unchanged_count = self.iter_unchanged_members(&next, change).count();
+        if unchanged_count < quorum {
+            return Err(ChangeError::NoQuorum {
+                quorum,
+                unchanged_count,
+            });
+        }
+        Ok(next)
+    }
+
+    /// Iterates over the active members of `next` whose nodes need no new key or address for `change`.
+    pub fn iter_unchanged_members<'a>(
+        &'a self,
+        next: &'a Self,
+        change: &'a Change,
+    ) -> impl Iterator<Item = (ValidatorIndex, &'a Validator)> {
+        next.iter_active_members().filter(|&(index, validator)| {
+            let alters_node = |action: &ChangeAction| {
+                matches!(action, ChangeAction::SetValidatorKey { member, .. }
+                    | ChangeAction::SetTransportKey { member, .. }
+                    | ChangeAction::SetAddresses { member, .. } if *member == validator.name)
+            };
+            usize::from(index) < self.validators.len() && !change.actions.iter().any(alters_node)
+        })
+    }
+
+    fn apply_action(&mut self, action: &ChangeAction) -> Result<(), ChangeError> {
+        match action.clone() {
+            ChangeAction::AddMember {
+                member,
+                key,
+                transport_key,
+                admin_key,
+                addresses: [control_address, bulk_address, api_address],
+            } => {
+                (transport_key.iter().chain([&key])).try_for_each(|key| self.check_unused(key))?;
+                let validator = Validator {
+                    name: member,
+                    key,
+                    transport_key,
+                    admin_key,
+                    control_address,
+                    bulk_address,
+                    api_address,
+                };
+                validator.check_addresses()?;
+                self.validators.push(validator);
+            }
+            ChangeAction::SetStatus { member, status } => {
+                let member = self.find_changeable_member(member)?;
+                self.epoch.statuses.insert(member, status);
+            }
+            ChangeAction::SetValidatorKey { member, key } => {
+                let member = self.find_changeable_member(member)?;
+                self.check_unused(&key)?;
+                let retired_key = std::mem::replace(&mut self.validators[member].key, key);
+                self.epoch.retired_keys.push((retired_key, member));
+            }
+            ChangeAction::SetTransportKey { member, key } => {
+                let member = self.find_changeable_member(member)?;
+                self.check_unused(&key)?;
+                let retired_key = self.validators[member].transport_key.replace(key);
+                (self.epoch.retired_keys).extend(retired_key.map(|key| (key, member)));
+            }
+            ChangeAction::SetAddresses { member, addresses } => {
+                let member = self.find_changeable_member(member)?;
+                let validator = &mut self.validators[member];
+                [
+                    validator.control_address,
+                    validator.bulk_address,
+                    validator.api_address,
+                ] = addresses;
+                validator.check_addresses()?;
+            }
+            ChangeAction::SetAccountKey { account, key } => {
+                let members = (self.validators.iter_mut())
+                    .map(|validator| (validator.name, &mut validator.admin_key));
+                let issuers = (self.currencies.iter_mut())
+                    .map(|currency| (currency.issuer, &mut currency.issuer_key));
+                let entry = members.chain(issuers).find(|(name, _)| *name == account);
+                *entry.ok_or(ChangeError::UnknownAccount(account))?.1 = key;
+            }
+            ChangeAction::SetParameter { name, value } => {
+                *name.select_field(&mut self.parameters) = value;
+            }
+            ChangeAction::SetQuota { member, mib_s: 0 } => {
+                return Err(ChangeError::ZeroQuota(member));
+            }
+            ChangeAction::SetQuota { member, mib_s } => {
+                let member = self.find_changeable_member(member)?;
+                self.epoch.quotas_mib_s.insert(member, mib_s);
+            }
+            ChangeAction::AddCurrency {
+                code,
+                decimals,
+                issuer,
+                issuer_key,
+            } => self.currencies.push(Currency {
+                code,
+                decimals,
+                issuer,
+                issuer_key,
+            }),
+        }
+        Ok(())
+    }
+
+    fn find_changeable_member(&self, name: AccountId) -> Result<ValidatorIndex, ChangeError> {
+        let member = (self.find_member(&name)).ok_or(ChangeError::UnknownMember(name))?;
+        match self.get_member_status(member) {
+            MemberStatus::Removed => Err(ChangeError::RemovedMember(name)),
+            MemberStatus::Active | MemberStatus::Suspended => Ok(member),
+        }
+    }
+
+    fn check_unused(&self, key: &PublicKey) -> Result<(), ChangeError> {
+        (self.find_key_owner(key)).map_or(Ok(()), |_| Err(ChangeError::ReusedKey(*key)))
+    }
+
+    /// Verifies `changes`, oldest first, and advances through those that are new. After an error, the
+    /// changes before the invalid one have been applied.
+    pub fn apply_changes(&mut self, changes: &[Arc<CertifiedChange>]) -> Result<(), ChangeError> {
+        let known_changes = self.list_changes(0);
+        for certified in changes {
+            let epoch = certified.change.epoch;
+            let index = usize::try_from(epoch.wrapping_sub(1)).unwrap_or(usize::MAX);
+            match known_changes.get(index) {
+                None => *self = self.create_successor(certified)?,
+                Some(known) if known.boundary == certified.boundary => {}
+                Some(_) => return Err(ChangeError::Conflict(epoch)),
+            }
+        }
+        Ok(())
+    }
+
+    fn create_successor(&self, certified: &Arc<CertifiedChange>) -> Result<Self, ChangeError> {
+        let CertifiedChange {
+            change,
+            boundary,
+            certificate,
+        } = &**certified;
+        let (epoch, results) = (change.epoch, &certificate.statement);
+        let committee = (self.epoch.get_committee().cloned())
+            .unwrap_or_else(|| Arc::new(self.build_committee()));
+        if boundary.get_boundary_change() != Some(change.compute_digest())
+            || boundary.height <= committee.get_first_height()
+            || boundary.height == Height::MAX
+            || boundary.lanes.len() != committee.get_size()
+            || (results.height, results.block_hash) != (boundary.height, boundary.get_hash())
+        {
+            return Err(ChangeError::WrongBoundary(epoch));
+        }
+        let mut next = self.preview_change(change)?;
+        (certificate.verify_quorum(&committee))
+            .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
+        let keys = ValidatorIndex::enumerate(&next.validators)
+            .map(|(member, validator)| next.is_active_member(member).then_some(validator.key));
+        let committee = committee.create_successor(certified.clone(), keys.collect());
+        next.epoch.history = Some(Arc::new(History {
+            previous: self.clone(),
+            change: certified.clone(),
+            committee: Arc::new(committee),
+        }));
+        Ok(next)
+    }
+
+    /// Applies the `[[change]]` tables of a genesis file.
+    pub(crate) fn apply_change_tables(&mut self, text: &str) -> Result<(), GenesisError> {
+        let tables: ChangeTables = toml::from_str(text).map_err(GenesisError::Syntax)?;
+        let decode_table = |table: &ChangeTable| {
+            decode(&hex::decode(&table.proof).map_err(DecodeError::new::<CertifiedChange>)?)
+        };
+        let changes = tables.change.iter().map(decode_table);
+        let changes: Vec<_> = (changes.collect::<Result<_, _>>()).map_err(ChangeError::from)?;
+        Ok(self.apply_changes(&changes)?)
+    }
+
+    pub(crate) fn format_change_tables(&self) -> String {
+        let format_table = |certified: &Arc<CertifiedChange>| {
+            let (epoch, proof) = (certified.change.epoch, hex::encode(encode(certified)));
+            format!("\n# Begins epoch {epoch}.\n[[change]]\nproof = \"{proof}\"\n")
+        };
+        self.list_changes(0).iter().map(format_table).collect()
+    }
+}
