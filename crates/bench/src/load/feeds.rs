@@ -72,7 +72,11 @@ fn record_page(context: &LoadContext, page: &FeedPage, history: &mut FeedHistory
         block_time_s = context.clock.convert_timestamp(header.timestamp_ms);
         if let Ok(block_time) = Duration::try_from_secs_f64(block_time_s) {
             let lag = context.clock.get_elapsed(block_time_s);
-            (records.statistics.feed_lag).record_read(block_time, Some(lag));
+            let lags = match history.owner {
+                FeedOwner::Member(_) => &mut records.statistics.feed_lag,
+                FeedOwner::Account(_) => &mut records.statistics.account_feed_lag,
+            };
+            lags.record_read(block_time, Some(lag));
         }
     }
     history.next_height = page.next_cursor.height.0;

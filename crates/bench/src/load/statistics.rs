@@ -85,6 +85,7 @@ pub struct LoadStatistics {
     /// From a block's timestamp to the verification of a settlement receipt in it, and of a feed's entry.
     pub settlement_lag: ReadLatencies,
     pub feed_lag: ReadLatencies,
+    pub account_feed_lag: ReadLatencies,
     /// How far each feed reader is behind when the phases end.
     pub feed_backlog: LatencyHistogram,
     pub absence_lookup: ReadLatencies,
@@ -179,6 +180,7 @@ impl LoadStatistics {
         self.log_read_lag.merge_from(&other.log_read_lag);
         self.settlement_lag.merge_from(&other.settlement_lag);
         self.feed_lag.merge_from(&other.feed_lag);
+        self.account_feed_lag.merge_from(&other.account_feed_lag);
         self.feed_backlog.merge_from(&other.feed_backlog);
         self.absence_lookup.merge_from(&other.absence_lookup);
         self.timely_commit_count += other.timely_commit_count;

@@ -380,6 +380,8 @@ fn build_load_report(load: &LoadResult, plan: &Plan) -> LoadReport {
         feeds: (statistics.feed_backlog.get_finite_count() > 0).then(|| super::FeedReport {
             lag_ms: statistics.feed_lag.total.get_percentiles(),
             steady_lag_ms: statistics.feed_lag.steady.get_percentiles(),
+            account_lag_ms: statistics.account_feed_lag.total.get_percentiles(),
+            steady_account_lag_ms: statistics.account_feed_lag.steady.get_percentiles(),
             settlement_lag_ms: statistics.settlement_lag.total.get_percentiles(),
             steady_settlement_lag_ms: statistics.settlement_lag.steady.get_percentiles(),
             backlog_ms: statistics.feed_backlog.get_percentiles(),

@@ -146,8 +146,11 @@ pub struct LoadReport {
 /// The figures of a workload with feed readers. A lag runs from the block's timestamp.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct FeedReport {
+    /// That of the members' feeds.
     pub lag_ms: Percentiles,
     pub steady_lag_ms: Percentiles,
+    pub account_lag_ms: Percentiles,
+    pub steady_account_lag_ms: Percentiles,
     /// That of the payers' settlement receipts, which no feed can beat.
     pub settlement_lag_ms: Percentiles,
     pub steady_settlement_lag_ms: Percentiles,

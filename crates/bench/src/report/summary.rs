@@ -265,7 +265,12 @@ impl Display for Report {
                 ),
             )?;
             for (name, total, steady) in [
-                ("feed lag", feeds.lag_ms, feeds.steady_lag_ms),
+                ("member lag", feeds.lag_ms, feeds.steady_lag_ms),
+                (
+                    "account lag",
+                    feeds.account_lag_ms,
+                    feeds.steady_account_lag_ms,
+                ),
                 (
                     "receipt lag",
                     feeds.settlement_lag_ms,

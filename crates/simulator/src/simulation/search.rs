@@ -57,7 +57,7 @@ impl DelaySearch {
     }
 
     /// Tries `step_count` variations, each of the best attack so far, or stops at a failure. A flood
-    /// multiplies a run's cost, so a variation counts once per [`EVENTS_PER_STEP`] events.
+    /// multiplies a run's cost, so a variation counts once per `EVENTS_PER_STEP` events.
     pub fn climb(mut self, step_count: usize) -> WorstDelay {
         let mut spent_step_count = 0;
         while spent_step_count < step_count as u64 && self.worst.report.outcome.is_ok() {
