@@ -44,7 +44,11 @@ The last column is the price: that validator sees the same latency and the same 
 changed, so every deadline up to h = Δ/3 is as before. A completed owner poll no longer delays the next by 2.5h, which would have added 100 ms to the bound.
 
 On simulated noisy hosts, with f validators that withhold and blame, an honest leader was replaced in 0 of 100 runs at n = 16 and in 2 of 12 at n = 64, both before and after.
-No blame in those runs was for a complaint; the replacements were for late commits, and remain open.
+No blame in those runs was for a complaint; the replacements were for late commits.
+
+Both replacements hit the first leader after the start, on a starved host. Its own h was Δ, so it waited 300 ms for the `NewView` of the Byzantine validators. The others had seen no commit yet, so their h was the
+quorum's round trip, 44 ms, and their first deadline passed one hop before the commit. Keeping the start-up default out of the leader's h was the first guess, and left 3 of 12. With h = Δ in the first
+deadline until a commit or a timeout, none of the 12 runs replaces a leader. A Byzantine first leader costs up to 1.9 s for that, once.
 
 Two options were rejected without a measurement, since each removes one way to delay a vote and bounds no other. Abstaining only from the range of unrecorded rounds changes a
 safety rule, and two echoes span any range. Retrying a header fetch sooner still leaves up to four round trips.
@@ -80,7 +84,6 @@ delays of the real hosts, the simulator gives p50 / p99 of about 750 / 1,200 ms 
 
 ## Open
 
-- On 64 real hosts with 31 down, p50 is about 440 ms and p99 530 to 700 ms. The path is the wait for the open poll, a poll's round trip, Δ and three more hops, each to the slowest of 33.
-  Overlapping polls would remove part of the first wait only.
+- On 64 real hosts with 31 down, p50 is about 440 ms and p99 530 to 700 ms. [bare-quorum.md](bare-quorum.md) has the causes.
 - Under six control floods on those hosts, 1.5% of the messages exceeded Δ, by up to 1.1 s, and nine honest blames replaced an honest leader. That was before h used 3/4 of the commit exchange.
   The receive budget lets a peer send about 2,000 frames a second, and a muted peer is still read.

@@ -105,3 +105,16 @@ reading the draft, and the model confirmed it later. It needs three stalled fast
 with five has no fork. Small committees alone would again have approved an unsafe rule.
 
 **"Vote only above the highest certified round" looked like an optimization.** It is how a confirmer's lock stops the voter of a rival.
+
+## Elections and the send budget
+
+Both rules were added on the argument that they change nothing that the model has. The model now checks that.
+
+An election is a view of no rounds, from which each validator can enter any later view, so the adversary decides and splits it. There is no fork for five validators with rounds 1,0,1 or 0,1,1,
+or for three with 1,0,1,1. The mutation `wait-during-election` is a tempting optimization: it counts the 2Δ of the view change from the start of the election. It is safe with one elected view
+and forks with two, so it was not built.
+
+A frame that waits for the send budget is a write that has not happened, which the model already allows for any time. `no-send-budget` lets one honest validator exceed its peers' receive budgets,
+so that their barriers skip it. That forks with three and five validators and no stall, as it did in the product.
+
+Still outside the model: the state exchange after lost connections, and its early end on f + 1 current answers. Only the simulator runs them.

@@ -34,13 +34,12 @@ and the other Byzantine validators then choose when the certificate forms. Among
 The obstructed validator cannot simply say so: Byzantine validators would say the same under an honest leader, to keep h too low. These are the worst of a few hand-picked timings, not a search.
 With the author's limit on the time to order ([leader-bounds.md](leader-bounds.md)), the last of these leaders sustains 783 ms.
 
-## Open
+## Open at the time
 
-- **An interruption and a peer that hangs up.** A stall of Δ/2 is an interruption if any socket is half full, which a Byzantine peer can arrange. If that peer then closes its
-  connection, the validator waits 6.5 s, or for B without f + 1 current answers. With f silent validators nothing commits meanwhile: 66.5 s among 9 validators, from one injected interruption.
-  Bounding what an honest peer can have lost in a short stall would shorten it.
-- **A clock that is corrected forwards.** Its ledger time lags, so the validator rejects proposals although the wall clocks agree. With f others silent, leaders are replaced until
-  `startup_timeout_ms` has passed without finality (seed 92003767). The model and the simulator count that validator as faulty.
+- **An interruption and a peer that hangs up.** A stall of Δ/2 was an interruption if any socket was half full, which a Byzantine peer could arrange. If that peer then closed its
+  connection, nothing committed for 66.5 s among 9 validators with f silent.
+- **A clock that is corrected forwards.** Its ledger time lagged, and with f others silent, leaders were replaced for `startup_timeout_ms` (seed 92003767).
+  [interruptions-and-clocks.md](interruptions-and-clocks.md) has the fixes of both.
 - **Seeds that fail in the bulk plane,** where an honest batch does not reach every honest validator: 91002127, 92000149 (no Byzantine validator), 92003644 and 7010356.
   The first is the only failure among the 2,500 seeds from 91,000,000. [simulator.md](simulator.md) has the causes of the second and third.
 

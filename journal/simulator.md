@@ -232,6 +232,4 @@ other faults and so prove little. Each fix has a test in its crate. With all thr
 
 Open:
 
-- With f validators silent, one whose ledger time lags still stops finality for `startup_timeout_ms`.
-- The polls for lower batches are tested for their sequence only. No scenario forces a tip beyond the windows, by a restart or by false acknowledgements.
 - A source whose reliability a stall has lowered gets short ranges until it has completed up to eleven. With large batches that is still slow.
