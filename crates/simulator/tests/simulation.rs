@@ -421,3 +421,9 @@ fn a_lane_advances_after_its_held_batches_overflowed_the_control_queue() {
 fn a_partly_declined_range_does_not_stop_the_fetching_on_a_narrow_link() {
     run_passing_scenario(&Scenario::generate(310_016_608));
 }
+
+/// In this seed, the leader ends a recovery without the answers of some peers.
+#[test]
+fn a_leader_that_abstains_proposes_until_its_abstention_ends() {
+    run_passing_scenario(&Scenario::generate(320_049_165));
+}

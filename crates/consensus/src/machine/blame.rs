@@ -6,7 +6,7 @@ use vatrena_types::{Signature, SignatureCollector, ValidatorIndex, ValidatorSet}
 
 use super::Consensus;
 use crate::{
-    Blame, BlameReason, Event, IDLE_BLOCK_INTERVAL, Message, Violation, config::RemovedRule,
+    Blame, BlameReason, Event, IDLE_BLOCK_INTERVAL, Message, Phase, Violation, config::RemovedRule,
 };
 
 /// The blames of the current view and of the later ones of its term.
@@ -217,7 +217,8 @@ impl Consensus {
 
     /// Returns the number of live validators that do not abstain, this one included.
     fn count_voters(&self) -> usize {
-        (self.peers.get_live().subtract(&self.view.abstaining_peers)).len() + 1
+        (self.peers.get_live().subtract(&self.view.abstaining_peers)).len()
+            + usize::from(self.get_phase() != Phase::Abstaining)
     }
 
     pub(super) fn count_abstainers(&self) -> usize {
