@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use vatrena_consensus::{Action, Event, Input, Message, Phase, StateSource, WalRecord};
+use vatrena_consensus::{
+    Action, BlameReason, Event, Input, Message, Phase, StateSource, WalRecord,
+};
+use vatrena_types::{BatchId, Digest};
 
 use crate::{subject::Subject, voting::propose_first_block};
 
@@ -71,6 +74,39 @@ fn more_than_f_current_answers_end_a_recovery_early_with_an_abstention() {
         assert_eq!(measure_recovery_s(&mut subject), Some(expected_s));
         assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
     }
+}
+
+#[test]
+fn a_leader_that_must_abstain_resigns_if_a_quorum_needs_its_votes() {
+    let mut subject = Subject::start_in_view_one();
+    subject.apply_input(Input::InputInterrupted);
+    subject.apply_input(Input::Disconnected(subject.list_peers()[5]));
+    receive_answers(&mut subject, 5, StateSource::Current);
+    // The recovery ends in a view that is too new for any timeout.
+    subject.advance_time(5_600);
+    // An announcement for another lane mutes its sender, so only three peers stay live.
+    let batch = BatchId {
+        lane: subject.index,
+        height: 1,
+        digest: Digest::ZERO,
+    };
+    for &peer in &subject.list_peers()[3..] {
+        subject.apply_input(Input::Message {
+            peer,
+            message: Message::Announce(batch),
+        });
+    }
+    subject.enter_view(subject.network.committee.find_led_view(8, subject.index));
+    subject.actions.clear();
+    subject.advance_time(400);
+    assert_eq!(subject.machine.get_status().phase, Phase::Abstaining);
+    assert!(subject.actions.iter().any(|action| matches!(
+        action,
+        Action::Report(Event::Blamed {
+            reason: BlameReason::Abstention,
+            ..
+        })
+    )));
 }
 
 #[test]
