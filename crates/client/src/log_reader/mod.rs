@@ -21,7 +21,7 @@ use vatrena_types::{Height, ValidatorIndex, ValidatorSet};
 pub use self::block::VerifiedBlock;
 use self::{
     block::{assemble_block, verify_deliveries},
-    source::{BlockPace, Delivery, Source},
+    source::{BlockPace, Delivery, MAX_STALL_TIMEOUT, Source},
 };
 use crate::{
     Client, LogContent, NodeError, NodeIndex, ReadError, ValidatorHealth,
@@ -43,6 +43,8 @@ pub struct LogReader {
     /// The validators whose sources have most recently failed or lagged: at most half of all.
     avoided_validators: VecDeque<NodeIndex>,
     pace: BlockPace,
+    /// When the caller first asked for the next block.
+    requested_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -106,6 +108,7 @@ impl LogReader {
             excluded_validators: ValidatorSet::default(),
             avoided_validators: VecDeque::new(),
             pace: BlockPace::default(),
+            requested_at: None,
         }
     }
 
@@ -169,6 +172,7 @@ impl LogReader {
         })?;
         self.client.raise_high_water_mark(self.next_height);
         self.next_height += 1;
+        self.requested_at = None;
         for stripe in &mut self.stripes {
             stripe.has_failed = false;
         }
@@ -184,8 +188,9 @@ impl LogReader {
     /// Returns the next block, or the first failure with its stripe and its validator.
     async fn read_stripes(&mut self) -> Result<VerifiedBlock, (usize, NodeIndex, NodeError)> {
         self.open_missing_sources();
+        let requested_at = *self.requested_at.get_or_insert_with(Instant::now);
         while self.stripes.iter().any(|stripe| stripe.delivery.is_none()) {
-            let late_stripe = self.find_late_stripe();
+            let late_stripe = self.find_late_stripe(requested_at);
             let progress = poll_fn(|context| self.poll_stripes(context));
             match late_stripe {
                 None => progress.await?,
@@ -244,17 +249,22 @@ impl LogReader {
 
     /// Returns the stripe that gets a replacement first unless it delivers, and when. That is a
     /// quarter of the stall timeout after half of the stripes have delivered. A replacement has the
-    /// whole stall timeout.
-    fn find_late_stripe(&self) -> Option<(Instant, usize)> {
+    /// whole stall timeout. Until half have delivered, each source has [`MAX_STALL_TIMEOUT`], since
+    /// its own timeout applies to each item and a block may have thousands.
+    fn find_late_stripe(&self, requested_at: Instant) -> Option<(Instant, usize)> {
         let mut arrival_times: Vec<_> = (self.stripes.iter())
             .filter_map(|stripe| Some(stripe.delivery.as_ref()?.arrived_at))
             .collect();
         arrival_times.sort_unstable();
-        let median_time = *arrival_times.get((self.stripes.len() - 1) / 2)?;
+        let median_time = arrival_times.get((self.stripes.len() - 1) / 2);
         let stall_timeout = self.pace.stall_timeout;
-        let get_deadline = |stripe: &Stripe| match (&stripe.source, &stripe.next_source) {
-            (_, Some(next)) => Some(median_time.max(next.opened_at) + stall_timeout),
-            (source, None) => Some(median_time.max(source.as_ref()?.opened_at) + stall_timeout / 4),
+        let get_deadline = |stripe: &Stripe| {
+            let (start_time, time_limit) = match (median_time, &stripe.next_source) {
+                (None, _) => (requested_at, MAX_STALL_TIMEOUT),
+                (Some(&time), Some(_)) => (time, stall_timeout),
+                (Some(&time), None) => (time, stall_timeout / 4),
+            };
+            Some(start_time.max(stripe.iter_sources().last()?.opened_at) + time_limit)
         };
         (self.stripes.iter().enumerate())
             .filter(|(_, stripe)| stripe.delivery.is_none())

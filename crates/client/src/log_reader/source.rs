@@ -23,7 +23,7 @@ use crate::{
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 /// An idle network finalizes a block each second. A node is also left when it falls this far behind
 /// the pace of the block timestamps.
-const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
+pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// The decoded parts that wait for the reader. A larger part waits alone.
 const READ_AHEAD_BYTES: usize = 2 << 20;
 

@@ -331,3 +331,19 @@ async fn log_reader_passes_a_minority_of_stalled_stripes() {
     let mock = start_with_large_blocks(&[Behavior::StallLog { last_height: 3 }; 9]).await;
     assert_large_log(&mock, &mock.create_client()).await;
 }
+
+#[tokio::test]
+async fn log_reader_leaves_an_only_source_that_sends_each_item_just_in_time() {
+    // The first block takes this validator 22 s, and no item exceeds the stall timeout.
+    let mock = start_with_large_blocks(&[Behavior::Slow(Duration::from_secs(2))]).await;
+    let mut reader = mock.create_client().read_log(1, LogContent::Outcomes);
+    // A caller that cancels each read early must not keep the reader at that validator.
+    let block = loop {
+        if let Ok(block) =
+            tokio::time::timeout(Duration::from_millis(500), reader.read_block()).await
+        {
+            break block.unwrap();
+        }
+    };
+    assert_ne!(block.validator_index, 0);
+}
