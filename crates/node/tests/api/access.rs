@@ -10,8 +10,8 @@ use vatrena_client::{
     proto::{
         Absence, GetAccountRequest, GetAccountResponse, GetCertificateRequest, GetHeadRequest,
         GetSettlementRequest, GetSettlementResponse, GetStatusRequest, ReadLogRequest,
-        ReadLogResponse, get_account_response, get_settlement_response, read_log_response::Item,
-        submit_response::Event,
+        ReadLogResponse, RefusalCause, SubmitBatchesRequest, SubmitRequest, get_account_response,
+        get_settlement_response, read_log_response::Item, submit_response::Event,
     },
     transport::RpcClient,
 };
@@ -666,4 +666,35 @@ async fn a_submitter_does_not_read_another_payers_payment_by_reusing_its_referen
     assert_eq!(result.unwrap(), first);
     let result = submit_with(&[Scope::Submit], sign_payment("alice", "bob", 8)).await;
     assert_eq!(result.unwrap(), first);
+}
+
+#[tokio::test]
+async fn every_request_of_a_batch_needs_the_scope_submit() {
+    const REQUEST_COUNT: u64 = 3;
+    let cluster = Cluster::start().await;
+    let credential = cluster.issue_credential("member-0", &[Scope::ReadAll]);
+    let mut rpc_client = cluster.connect_with(0, &credential).await;
+    let create_request = |tag| SubmitRequest {
+        tag,
+        transaction: (cluster
+            .network
+            .sign_payment("alice", tag, "bob", 1)
+            .get_bytes())
+        .clone(),
+    };
+    let requests = (1..=REQUEST_COUNT).map(create_request).collect();
+    let call = rpc_client.submit_batches(stream::iter([SubmitBatchesRequest { requests }]));
+    let (mut batches, mut refused_tags) = (call.await.unwrap().into_inner(), Vec::new());
+    while let Some(batch) = batches.message().await.unwrap() {
+        for response in batch.responses {
+            match response.event.unwrap() {
+                Event::ExpectedDelayMs(_) => {}
+                Event::Refusal(refusal) if refusal.cause() == RefusalCause::NotPermitted => {
+                    refused_tags.push(response.tag);
+                }
+                event => panic!("unexpected answer {event:?}"),
+            }
+        }
+    }
+    assert_eq!(refused_tags, Vec::from_iter(1..=REQUEST_COUNT));
 }

@@ -5,12 +5,15 @@ use tokio::net::TcpStream;
 use tonic::Code;
 use vatrena_client::{
     LogContent, Scope,
-    proto::{GetSettlementRequest, GetStatusRequest, ReadLogRequest, get_settlement_response},
+    proto::{
+        GetSettlementRequest, GetStatusRequest, ReadLogRequest, get_settlement_response,
+        submit_response::Event,
+    },
 };
 use vatrena_node::config::NodeConfig;
 use vatrena_types::Outcome;
 
-use crate::cluster::{Cluster, wait_for_value};
+use crate::cluster::{Cluster, submit_directly, wait_for_value};
 
 #[tokio::test]
 async fn idle_connections_lock_out_no_client() {
@@ -138,9 +141,14 @@ async fn payments_and_other_readers_proceed_during_a_flood_of_reads() {
     }
     let mut rpc_client = cluster.connect_directly(0).await;
     for sequence in 1..=5 {
-        let settled = cluster
-            .settle_transaction(cluster.network.sign_payment("alice", sequence, "bob", 1))
-            .await;
+        // Only the flooded validator gets the payment, since a client would fail over to another.
+        let payment = cluster.network.sign_payment("alice", sequence, "bob", 1);
+        let answers = submit_directly(&mut rpc_client, std::slice::from_ref(&payment)).await;
+        assert!(
+            matches!(answers[0].last(), Some(Event::Settlement(_))),
+            "{answers:?}"
+        );
+        let settled = cluster.settle_transaction(payment).await;
         assert_eq!(settled.get_outcome(), Outcome::Settled);
         rpc_client
             .get_settlement(request_settlement())
