@@ -86,6 +86,23 @@ def test_an_added_id_names_the_settled_payment(devnet: Path, binary: str) -> Non
         assert client.get_balance("bob") == Decimal("1000002")
 
 
+def test_an_id_of_a_possible_repetition_has_no_outcome(devnet: Path, binary: str) -> None:
+    uetr = uuid.uuid4()
+    for columns, ids, exit_code in [
+        ("payment_id", "P-1", 0),
+        ("payment_id,uetr", f"P-1,{uetr}", 3),
+    ]:
+        (devnet / "rows.csv").write_text(f"payer,payee,amount,{columns}\nalice,bob,1,{ids}")
+        result = subprocess.run([binary, "pay-file", "rows.csv"], cwd=devnet, check=False)
+        assert result.returncode == exit_code
+    with Client(devnet / "genesis.toml") as client:
+        with pytest.raises(OutcomeUnknownError, match="the payment with the id P-1"):
+            send_payment(client, devnet, details=PaymentDetails(0, uetr))
+        with pytest.raises(OutcomeUnknownError, match="the payment with the id P-1"):
+            client.find_payment("member-0", uetr)
+        assert client.get_balance("bob") == Decimal("1000001")
+
+
 def test_validators_refuse_ids_that_a_client_has_not_checked(
     devnet: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -8,19 +8,20 @@ use vatrena_client::ReadError;
 use vatrena_keys::SigningKey;
 use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, SettlementReceipt, Transaction};
 
+use crate::describe::describe_claims;
 use crate::session::{Instruction, Resolution, Session};
 
 /// The remittance of the reservation, and the attributes that name the original. They are stored on the ledger.
 const ADDED_ID_KIND: &[u8] = b"an id that was added to a settled payment";
+/// The same for a row that is not known to be the original. Readers do not follow it.
+const UNCONFIRMED_ID_KIND: &[u8] = b"an id of a row that may repeat a settled payment";
 const ORIGINAL_UETR_ATTRIBUTE: &str = "original_uetr";
 const ORIGINAL_REFERENCE_ATTRIBUTE: &str = "original_reference";
 
 /// Returns the id of the original payment, if `transaction` is the reservation of an added id.
 pub fn parse_original_id(transaction: &Transaction) -> Option<PaymentId> {
-    if (
-        transaction.get_body().operation,
-        transaction.get_remittance(),
-    ) != (Operation::ReserveId, ADDED_ID_KIND)
+    if transaction.get_body().operation != Operation::ReserveId
+        || ![ADDED_ID_KIND, UNCONFIRMED_ID_KIND].contains(&transaction.get_remittance())
     {
         return None;
     }
@@ -30,6 +31,16 @@ pub fn parse_original_id(transaction: &Transaction) -> Option<PaymentId> {
         ORIGINAL_REFERENCE_ATTRIBUTE => text.parse().ok().map(PaymentId::Reference),
         _ => None,
     }
+}
+
+/// Returns why no outcome is known, if `receipt` is that of an added id which was not resolved.
+pub fn describe_unresolved_id(receipt: &SettlementReceipt) -> Option<String> {
+    let original_id = parse_original_id(&receipt.transaction)?;
+    Some(format!(
+        "{} is reserved, since it may belong to the payment with {original_id}; \
+         look that one up and, if it is another payment, send this one under new ids",
+        describe_claims(&receipt.transaction)
+    ))
 }
 
 impl Session {
@@ -44,6 +55,9 @@ impl Session {
         else {
             return Ok(receipt);
         };
+        if reservation.get_remittance() != ADDED_ID_KIND {
+            return Ok(receipt);
+        }
         let member = details.member;
         let lookup = (self.get_reader()).get_settlement_by_claim(Claim::Payment { member, id });
         let settled = match lookup.await {
@@ -59,10 +73,12 @@ impl Session {
     }
 
     /// Reserves each id of `repetition` other than `original_id`, which is an id of the settled payment.
+    /// With `is_confirmed`, the two are known to be one payment, so the new ids find its receipt.
     pub async fn reserve_added_ids(
         &self,
         repetition: Instruction<'_>,
         original_id: &PaymentId,
+        is_confirmed: bool,
         key: &SigningKey,
     ) -> Result<()> {
         let Some(own) = repetition.details else {
@@ -87,7 +103,10 @@ impl Session {
                 payer: repetition.payer,
                 operation: Operation::ReserveId,
                 details: Some(&details),
-                remittance: ADDED_ID_KIND,
+                remittance: match is_confirmed {
+                    true => ADDED_ID_KIND,
+                    false => UNCONFIRMED_ID_KIND,
+                },
             };
             let cause = match self.submit_instruction(reservation, 0, key).await {
                 Ok(Resolution::Expired(reason)) => reason.to_string(),

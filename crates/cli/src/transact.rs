@@ -9,6 +9,7 @@ use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
 use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SettlementReceipt};
 
+use crate::added_ids::describe_unresolved_id;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session};
@@ -153,7 +154,7 @@ pub async fn send_instruction(
         && let Some(original_id) = original_ids.first()
     {
         let result = tokio::select! {
-            result = session.reserve_added_ids(instruction, original_id, key) => result,
+            result = session.reserve_added_ids(instruction, original_id, true, key) => result,
             () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
         };
         if let Err(error) = result {
@@ -203,6 +204,13 @@ fn describe_resolution(
             (classify_outcome(receipt.proof.outcome).1, text, object)
         }
         Resolution::SequenceUsed(receipt) => {
+            if let Some(cause) = describe_unresolved_id(receipt) {
+                return (
+                    Exit::Unknown,
+                    format!("unknown: {cause}\nthis attempt has no effect"),
+                    json!({ "status": "unknown", "error": cause, "height": null, "sequence": sequence }),
+                );
+            }
             let reason = sequence.map_or(Outcome::IdUsed, |_| Outcome::SequenceUsed);
             let text = format!(
                 "rejected ({reason}): a different transaction has used {description}\n  {}",

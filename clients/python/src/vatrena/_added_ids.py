@@ -11,6 +11,8 @@ from .transaction import ReserveId
 
 # The remittance of the reservation, and the attributes that name the original payment.
 ADDED_ID_KIND = b"an id that was added to a settled payment"
+# The same for a row of a file that is not known to be the original. Readers do not follow it.
+_UNCONFIRMED_ID_KIND = b"an id of a row that may repeat a settled payment"
 _ORIGINAL_UETR_ATTRIBUTE = "original_uetr"
 _ORIGINAL_REFERENCE_ATTRIBUTE = "original_reference"
 
@@ -18,7 +20,8 @@ _ORIGINAL_REFERENCE_ATTRIBUTE = "original_reference"
 def parse_original_claim(receipt: SettlementReceipt) -> PaymentClaim | None:
     """Return a claim of the original payment, if `receipt` is that of an added id."""
     transaction, details = receipt.transaction, receipt.transaction.details
-    if transaction.body.operation != ReserveId() or transaction.remittance != ADDED_ID_KIND:
+    kinds = (ADDED_ID_KIND, _UNCONFIRMED_ID_KIND)
+    if transaction.body.operation != ReserveId() or transaction.remittance not in kinds:
         return None
     if details is None or not details.attributes:
         return None
@@ -36,7 +39,8 @@ def parse_original_claim(receipt: SettlementReceipt) -> PaymentClaim | None:
 def is_original_receipt(original: SettlementReceipt, reservation: SettlementReceipt) -> bool:
     """Only the payer can add an id, and a later use of a forgotten id is not the original."""
     return (
-        original.transaction.body.payer == reservation.transaction.body.payer
+        reservation.transaction.remittance == ADDED_ID_KIND
+        and original.transaction.body.payer == reservation.transaction.body.payer
         and original.proof.header.height < reservation.proof.header.height
     )
 

@@ -333,7 +333,10 @@ class Client:
             original = self._find_id(claim.member, claim.id)
             if original and is_original_receipt(original, receipt):
                 return original
-        return receipt
+        raise OutcomeUnknownError(
+            f"the id is reserved, since it may belong to the payment with the id {claim.id}; "
+            "look that one up and, if it is another payment, send this one under new ids"
+        )
 
     def sign_operation(
         self,

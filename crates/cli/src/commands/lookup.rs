@@ -10,6 +10,7 @@ use vatrena_types::{
     AccountId, Claim, PaymentId, Reference, Role, SettlementReceipt, Uetr, ValidatorIndex,
 };
 
+use crate::added_ids::describe_unresolved_id;
 use crate::commands::pay::ReferenceArgument;
 use crate::describe::{
     classify_outcome, convert_settlement_to_json, describe_details, describe_settlement,
@@ -67,8 +68,13 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         receipt = find_receipt(&session, &claims).await?;
     }
     session.save_high_water_mark();
-    let (exit, text, object) = match receipt {
-        Some(receipt) => {
+    let (exit, text, object) = match (receipt.as_ref().and_then(describe_unresolved_id), receipt) {
+        (Some(cause), _) => (
+            Exit::Unknown,
+            format!("unknown: {cause}"),
+            json!({ "status": "unknown", "error": cause, "height": null, "sequence": null }),
+        ),
+        (None, Some(receipt)) => {
             if let Some(path) = &arguments.receipt {
                 write_receipt(path, &receipt, &session.genesis)?;
             }
@@ -79,7 +85,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                 convert_settlement_to_json(&session.genesis, &receipt),
             )
         }
-        None => (
+        (None, None) => (
             Exit::Unknown,
             match &claims[0] {
                 Claim::Sequence { payer, sequence } => {

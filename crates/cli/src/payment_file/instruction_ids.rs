@@ -6,6 +6,9 @@
 //!
 //! Every customer of a member can make that reservation. So one for transactions with only an `InstrId`
 //! binds only its own payer, and any other payer goes on to a reservation of its own.
+//!
+//! An edit may also change the `EndToEndId` or the payer. So a second reservation, which binds every payer,
+//! has the `InstrId` within the payee and the amount.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -31,8 +34,16 @@ use crate::session::{Instruction, Session};
 const SOLE_ID_KIND: &[u8] = b"transactions with only an InstrId";
 const OTHER_ID_KIND: &[u8] = b"transactions with a UETR or a TxId";
 
+/// Within what an `InstrId` is reserved.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum ReservationScope {
+    EndToEndId,
+    Transfer,
+}
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct ReservationKey {
+    scope: ReservationScope,
     payer: AccountId,
     member: ValidatorIndex,
     reference: Reference,
@@ -48,23 +59,40 @@ struct ReservationState {
     has_other_payer: bool,
 }
 
-/// Reserves the `InstrId` of each row that will be sent, and sets the status of each row whose `InstrId`
-/// is reserved for the other kind. For a refused row, and in a dry run, it only looks.
+/// Reserves the `InstrId` of each row that will be sent or has settled, and sets the status of each row
+/// whose `InstrId` is reserved for the other kind. For a refused row, and in a dry run, it only looks.
 pub async fn reserve_instruction_ids(
     session: &Arc<Session>,
     plan: &mut Plan,
     messages: &[Message],
     options: RunOptions<'_>,
 ) -> Result<()> {
+    // One after the other, so that two concurrent runs do not each obtain one reservation.
+    for scope in [ReservationScope::EndToEndId, ReservationScope::Transfer] {
+        reserve_in_scope(session, plan, messages, scope, options).await?;
+    }
+    Ok(())
+}
+
+async fn reserve_in_scope(
+    session: &Arc<Session>,
+    plan: &mut Plan,
+    messages: &[Message],
+    scope: ReservationScope,
+    options: RunOptions<'_>,
+) -> Result<()> {
     let iter_ids = || messages.iter().flat_map(|message| &message.transfers);
     let (mut reservations, mut lookups) = (HashMap::new(), HashMap::new());
     for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
-        if let Some((payment, _, key)) = derive_key(session, entry, ids) {
+        if let Some((payment, _, key)) = derive_key(session, entry, ids, scope) {
+            // The `InstrId` of a settled row may have been added since its payment.
+            let is_reserving = !options.is_dry_run && !matches!(entry.status, Status::Refused(_));
             match &plan.payers[&payment.payer].key {
-                Ok(secret_key) if entry.is_unsent() && !options.is_dry_run => {
+                Ok(secret_key) if is_reserving => {
                     let request = (has_sole_id(&payment.details), secret_key);
                     reservations.entry(key).or_insert(Some(request))
                 }
+                _ if entry.status.is_final() => continue,
                 _ => lookups.entry(key).or_insert(None),
             };
         }
@@ -85,7 +113,8 @@ pub async fn reserve_instruction_ids(
     }
 
     let update_entry = async |(entry, ids): (&mut Entry, &TransferIds)| {
-        if let Some((payment, instruction_id, key)) = derive_key(session, entry, ids)
+        if !entry.status.is_final()
+            && let Some((payment, instruction_id, key)) = derive_key(session, entry, ids, scope)
             && let Some(status) =
                 find_status(session, payment, instruction_id, states[&key], options).await?
         {
@@ -109,13 +138,22 @@ fn create_claim(member: ValidatorIndex, reference: Reference) -> Claim {
     Claim::Payment { member, id }
 }
 
-/// Returns the payment, the `InstrId` and the reservation of a row that has no outcome and needs one.
+/// Returns the payment, the `InstrId` and the reservation of a row that needs one.
 fn derive_key<'a>(
     session: &Session,
     entry: &'a Entry,
     ids: &TransferIds,
+    scope: ReservationScope,
 ) -> Option<(&'a Payment, Reference, ReservationKey)> {
-    let (Some(payment), Status::NotSent | Status::Refused(_)) = (&entry.payment, &entry.status)
+    let (
+        Some(payment),
+        Status::NotSent
+        | Status::Refused(_)
+        | Status::Final {
+            outcome: Outcome::Settled,
+            ..
+        },
+    ) = (&entry.payment, &entry.status)
     else {
         return None;
     };
@@ -124,11 +162,21 @@ fn derive_key<'a>(
     if !has_sole_id(details) && details.reference.as_ref() == Some(&instruction_id) {
         return None;
     }
-    let content = encode(&(&instruction_id, &details.end_to_end_id));
+    let reference = match scope {
+        ReservationScope::EndToEndId => derive_reference(
+            "instrid",
+            &encode(&(&instruction_id, &details.end_to_end_id)),
+        ),
+        ReservationScope::Transfer => {
+            let operation = payment.get_instruction().operation;
+            derive_reference("instrid-transfer", &encode(&(&instruction_id, operation)))
+        }
+    };
     let key = ReservationKey {
+        scope,
         payer: payment.payer,
         member: details.member,
-        reference: derive_reference("instrid", &content),
+        reference,
         business_date: session.get_business_date(details),
     };
     Some((payment, instruction_id, key))
@@ -172,7 +220,10 @@ async fn resolve_reservation(
             break request.map(|(is_sole_id, _)| is_sole_id);
         };
         let is_sole_id = first.get_remittance() == SOLE_ID_KIND;
-        if !is_sole_id || first.get_body().payer == key.payer {
+        if !is_sole_id
+            || key.scope == ReservationScope::Transfer
+            || first.get_body().payer == key.payer
+        {
             break Some(is_sole_id);
         }
         has_other_payer = true;
@@ -214,17 +265,21 @@ async fn find_status(
             receipt.transaction.get_body().payer,
         );
         // A payer whose key is elsewhere belongs to another sender, whose `InstrId`s are its own.
-        let is_paid = first.outcome == Outcome::Settled
-            && (payer == payment.payer || session.keys.check_key_exists(payer).is_ok())
+        let has_same_sender_ids = (payer == payment.payer
+            || session.keys.check_key_exists(payer).is_ok())
             && (first.transaction.get_details())
                 .is_some_and(|other| other.end_to_end_id == own.end_to_end_id);
+        let has_same_operation =
+            first.transaction.get_body().operation == payment.get_instruction().operation;
+        let is_paid =
+            first.outcome == Outcome::Settled && (has_same_sender_ids || has_same_operation);
         return Ok(
             is_paid.then(|| payment.classify_substitute(&session.genesis, &first, "InstrId"))
         );
     }
     let other_ids = if has_sole_id(own) { "with" } else { "without" };
     let description = format!(
-        "a transaction {other_ids} a UETR or a TxId has its InstrId and EndToEndId, and may be this \
+        "a transaction {other_ids} a UETR or a TxId has its InstrId, and may be this \
          one; rerun that file to see its outcome or, if this one is new, give it another InstrId"
     );
     Ok(is_other_kind.then(|| Status::Duplicate(Duplication::Possible, description.into())))

@@ -174,7 +174,7 @@ impl Payment {
             ),
             Outcome::Settled if parse_original_id(first.transaction).is_some() => (
                 Duplication::Possible,
-                "a settled payment to which it was added, and which may be this one",
+                "a version of a settled payment, which may be this one",
             ),
             Outcome::Settled => (Duplication::OtherSettled, "another payment"),
             _ => (
@@ -190,7 +190,7 @@ impl Payment {
     }
 
     /// Returns an id of `first` if that has settled, and lacks one of this payment's ids. Another UETR is
-    /// not an added one.
+    /// not an added one, nor is one that comes with another `EndToEndId`.
     fn find_original_id(&self, first: &FirstOutcome) -> Option<Box<PaymentId>> {
         let (own, other) = (&*self.details, first.transaction.get_details()?);
         let other_references = [
@@ -199,7 +199,7 @@ impl Payment {
         ];
         let has_added_id = match (own.uetr, other.uetr) {
             (Some(own_uetr), Some(other_uetr)) if own_uetr != other_uetr => false,
-            (Some(_), None) => true,
+            (Some(_), None) => compare_ids(&own.end_to_end_id, &other.end_to_end_id) != Some(true),
             _ => (own.reference.as_ref())
                 .is_some_and(|reference| !other_references.contains(&Some(reference.as_str()))),
         };
@@ -260,9 +260,6 @@ impl Payment {
         let (own, Some(other)) = (&*self.details, first.get_details()) else {
             return false;
         };
-        // An id that one of the two omits does not tell them apart.
-        let compare_ids =
-            |own: &str, other: &str| (!own.is_empty() && !other.is_empty()).then_some(own != other);
         let own_date = get_attribute(own, SETTLEMENT_DATE_ATTRIBUTE).unwrap_or_default();
         let has_other_date = match get_attribute(other, SETTLEMENT_DATE_ATTRIBUTE) {
             Some(other_date) => compare_ids(own_date, other_date).unwrap_or(false),
@@ -288,6 +285,11 @@ impl Payment {
         (details.attributes).push((REUSED_REFERENCE_ATTRIBUTE.to_owned(), reference.to_string()));
         self.is_reference_reusable = false;
     }
+}
+
+/// Returns whether two ids differ, or `None` if one is omitted, which tells no two payments apart.
+fn compare_ids(own: &str, other: &str) -> Option<bool> {
+    (!own.is_empty() && !other.is_empty()).then_some(own != other)
 }
 
 pub fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Option<&'a str> {

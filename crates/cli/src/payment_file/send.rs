@@ -7,18 +7,22 @@ use futures_util::{StreamExt, stream};
 use tokio::task::JoinSet;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
-use vatrena_types::encode;
+use vatrena_types::{Operation, PaymentDetails, PaymentId, encode};
 
+use super::identity::{derive_reference, submit_reservation};
 use super::lookups::look_up_payment;
-use super::payment::{Entry, FirstOutcome, Payment, Status};
+use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan};
 use crate::output::{create_progress_bar, print_diagnostic};
-use crate::session::{Resolution, Session};
+use crate::session::{Instruction, Resolution, Session};
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may
 /// leave a gap.
 pub const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
 const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
+/// The remittances of the reservations of [`reserve_qualifier`]. They are stored on the ledger.
+const END_TO_END_QUALIFIER_KIND: &[u8] = b"a reused TxId with an EndToEndId";
+const DATE_QUALIFIER_KIND: &[u8] = b"a reused TxId without an EndToEndId";
 
 /// Sends every payment that has no status yet, and records what became of it.
 ///
@@ -107,7 +111,8 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
             return;
         };
         if stop_cause.get().is_none() {
-            match (session.reserve_added_ids(payment.get_instruction(), original_id, key)).await {
+            let is_confirmed = entry.status.is_final();
+            match reserve_payment_ids(session, payment, original_id, is_confirmed, key).await {
                 Ok(()) => return,
                 Err(error) => _ = stop_cause.set(format!("line {}: {error}", entry.line)),
             }
@@ -120,6 +125,54 @@ pub async fn reserve_added_ids(session: &Session, plan: &mut Plan) {
     if let Some(cause) = stop_cause.get() {
         print_diagnostic(format_args!("stopped: {cause}"));
     }
+}
+
+async fn reserve_payment_ids(
+    session: &Session,
+    payment: &Payment,
+    original_id: &PaymentId,
+    is_confirmed: bool,
+    key: &SigningKey,
+) -> Result<()> {
+    let mut version = payment.clone();
+    (session.reserve_added_ids(version.get_instruction(), original_id, is_confirmed, key)).await?;
+    // Another payment may have the added `TxId`. A resending then claims its qualified form.
+    if version.is_reference_reusable
+        && matches!(original_id, PaymentId::Uetr(_))
+        && version.details.reference.is_some()
+    {
+        reserve_qualifier(session, &version, key).await?;
+        version.qualify_reference();
+        (session.reserve_added_ids(version.get_instruction(), original_id, is_confirmed, key))
+            .await?;
+    }
+    Ok(())
+}
+
+/// A reused `TxId` is qualified by the `EndToEndId` or else by the date, so a resending that adds or drops
+/// the `EndToEndId` would claim another reference. This reserves the `TxId`, within the payee and the
+/// amount, for one of the two qualifiers, and returns whether that is the one of `payment`.
+async fn reserve_qualifier(session: &Session, payment: &Payment, key: &SigningKey) -> Result<bool> {
+    let own = &*payment.details;
+    let content = encode(&(&own.reference, payment.get_instruction().operation));
+    let details = PaymentDetails {
+        member: own.member,
+        reference: Some(derive_reference("txid-transfer", &content)),
+        business_date: session.get_business_date(own),
+        ..PaymentDetails::default()
+    };
+    let kind = match own.end_to_end_id.is_empty() {
+        true => DATE_QUALIFIER_KIND,
+        false => END_TO_END_QUALIFIER_KIND,
+    };
+    let instruction = Instruction {
+        payer: payment.payer,
+        operation: Operation::ReserveId,
+        details: Some(&details),
+        remittance: kind,
+    };
+    let first = submit_reservation(session, instruction, 0, key, "TxId").await?;
+    Ok(first.is_none_or(|first| first.transaction.get_remittance() == kind))
 }
 
 /// Returns the final status of `payment`, or its provisional status and why it has no other.
@@ -146,6 +199,14 @@ async fn send_payment(
             Resolution::Repeated(receipt) | Resolution::SequenceUsed(receipt) => {
                 let first = FirstOutcome::from_receipt(&receipt);
                 if payment.has_reused_reference(first.transaction, is_unpaid_before_upgrade) {
+                    let is_reserved = (reserve_qualifier(&session, &payment, &key).await)
+                        .map_err(|error| (Status::Unknown, error.to_string()))?;
+                    if !is_reserved {
+                        let description = "a transaction with its TxId, payee and amount may be this \
+                            one, since only one of the two has an EndToEndId; if this one is new, \
+                            give it another TxId";
+                        return Ok(Status::Duplicate(Duplication::Possible, description.into()));
+                    }
                     payment.qualify_reference();
                     continue;
                 }

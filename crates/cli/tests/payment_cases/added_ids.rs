@@ -102,3 +102,106 @@ fn the_instruction_id_of_a_customer_with_its_own_key_blocks_no_other_payer() {
     network.assert_message(&[(sole_id, 2)], "", &["PDNG"]);
     network.assert_credits(&[("emma", 2)]);
 }
+
+#[test]
+fn a_payment_is_not_paid_again_after_several_edits_that_keep_an_id() {
+    let mut network = Network::start();
+    add_a_reused_transaction_id(&mut network);
+    add_or_drop_the_end_to_end_id(&mut network);
+    add_instruction_ids_to_a_large_file(&mut network);
+    report_no_outcome_for_an_unconfirmed_id(&mut network);
+    change_the_payer_on_a_second_machine(&mut network);
+}
+
+fn format_end_to_end_id(number: u64) -> String {
+    format!("<EndToEndId>E-{number}</EndToEndId>")
+}
+
+fn add_a_reused_transaction_id(network: &mut Network) {
+    let [first, second] = [1, 2].map(format_end_to_end_id);
+    for (ids, amount, status) in [
+        (first + &format_ids("T-1", 1), 1, "ACSC"),
+        (
+            format!("{second}<UETR>{}</UETR>", create_uetr(2)),
+            2,
+            "ACSC",
+        ),
+        (second.clone() + &format_ids("T-1", 2), 2, "ACSC"),
+        (format!("{second}<TxId>T-1</TxId>"), 2, "ACSC"),
+        (second + &format_ids("T-1", 3), 2, "PDNG"),
+    ] {
+        network.assert_message(&[(&ids, amount)], "", &[status]);
+    }
+    network.assert_credits(&[("emma", 3)]);
+}
+
+fn add_or_drop_the_end_to_end_id(network: &mut Network) {
+    let end_to_end_id = format_end_to_end_id(3);
+    for number in [0, 1] {
+        let sole_id = format!("<InstrId>I-{number}</InstrId>");
+        let all_ids = format!("{sole_id}{end_to_end_id}<TxId>T-1{number}</TxId>");
+        let versions = [sole_id, all_ids];
+        network.assert_message(&[(&versions[number], 1)], "", &["ACSC"]);
+        for options in ["--dry-run", ""] {
+            network.assert_message(&[(&versions[1 - number], 1)], options, &["PDNG"]);
+        }
+    }
+    // The next day's payment reuses T-1, and is resent with a new UETR.
+    for (ids, status) in [
+        (end_to_end_id + &format_ids("T-1", 4), "ACSC"),
+        (format_ids("T-1", 5), "PDNG"),
+    ] {
+        let message = create_message(&[(&ids, 5)]).replace("2024-01-08", "2024-01-09");
+        network.pay_text(&message, "");
+        assert_eq!(network.read_report_fields("TxSts"), [status]);
+    }
+    network.assert_credits(&[("emma", 7)]);
+}
+
+fn add_instruction_ids_to_a_large_file(network: &mut Network) {
+    // The rerun of this many rows reads their outcomes from the log.
+    const ROW_COUNT: usize = 150;
+    for (template, status) in [
+        ("<TxId>LT-#</TxId>", "ACSC"),
+        ("<InstrId>LI-#</InstrId><TxId>LT-#</TxId>", "ACSC"),
+        ("<InstrId>LI-#</InstrId>", "PDNG"),
+    ] {
+        let ids =
+            Vec::from_iter((0..ROW_COUNT).map(|index| template.replace('#', &index.to_string())));
+        let transactions = Vec::from_iter(ids.iter().map(|ids| (ids.as_str(), 1)));
+        network.assert_message(&transactions, "", &[status; ROW_COUNT]);
+    }
+    network.assert_credits(&[("emma", ROW_COUNT as u64)]);
+}
+
+fn report_no_outcome_for_an_unconfirmed_id(network: &mut Network) {
+    // The next month's file repeats the id and the amount, and has UETRs.
+    let uetr = create_uetr(6);
+    let header = "payer,payee,amount,payment_id";
+    (network.pay_text(&format!("{header}\nacme,emma,6,P-6"), "")).assert_exit(0);
+    (network.pay_text(&format!("{header},uetr\nacme,emma,6,P-6,{uetr}"), "")).assert_exit(3);
+    for command in ["lookup", "pay --from acme --to emma --amount 6"] {
+        (network
+            .devnet
+            .run_command(&format!("{command} --uetr {uetr}"))
+            .assert_exit(4))
+        .assert_contains("may belong to the payment with reference \"P-6\"");
+    }
+    // A transaction with another EndToEndId keeps its UETR, and is paid under a new TxId.
+    let [first, second] = [7, 8].map(format_end_to_end_id);
+    network.assert_message(&[(&format!("{first}<TxId>T-7</TxId>"), 7)], "", &["ACSC"]);
+    for (transaction_id, status) in [("T-7", "PDNG"), ("T-8", "ACSC")] {
+        let ids = second.clone() + &format_ids(transaction_id, 8);
+        network.assert_message(&[(&ids, 7)], "", &[status]);
+    }
+    network.assert_credits(&[("emma", 20)]);
+}
+
+fn change_the_payer_on_a_second_machine(network: &mut Network) {
+    let sole_id = "<InstrId>I-9</InstrId>";
+    let message = create_message(&[(sole_id, 9)]).replace(">acme<", ">acme2<");
+    network.pay_text(&message, "").assert_exit(0);
+    std::fs::remove_file(network.devnet.get_directory().join("keys/acme2.key")).unwrap();
+    network.assert_message(&[(&format!("{sole_id}<TxId>T-9</TxId>"), 9)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 9)]);
+}
