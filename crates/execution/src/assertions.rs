@@ -286,14 +286,19 @@ fn run_witness(
                 };
                 break;
             };
-            let assertion = match settlements.answer_query(context, &query) {
-                Ok(Some(assertion)) => assertion,
+            let started_at = Instant::now();
+            let answer = (settlements.answer_query(context, &query)).map(|answer| {
+                answer.map(|assertion| (signer.sign_statement(&assertion), assertion))
+            });
+            queue.charge_time(peer, started_at.elapsed());
+            let (signature, assertion) = match answer {
+                Ok(Some(signed)) => signed,
                 result => {
                     tracing::debug!(peer = peer.0, ?query, ?result, "not signing");
                     continue;
                 }
             };
-            let (digest, signature) = (query.compute_digest(), signer.sign_statement(&assertion));
+            let digest = query.compute_digest();
             signatures
                 .entry(peer)
                 .or_default()

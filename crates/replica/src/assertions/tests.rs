@@ -161,7 +161,12 @@ fn push_request(queue: &mut WitnessQueue, peer: usize, request: Request, finaliz
 }
 
 fn drain_heights(queue: &mut WitnessQueue, now: Duration) -> Vec<u64> {
-    let heights = std::iter::from_fn(|| queue.pop_query(now)).map(|(_, query)| match query {
+    let queries = std::iter::from_fn(|| {
+        let (peer, query) = queue.pop_query(now)?;
+        queue.charge_time(peer, Duration::from_millis(1));
+        Some(query)
+    });
+    let heights = queries.map(|query| match query {
         Query::Check(Assertion { height, .. }) | Query::Block { height, .. } => height.0,
     });
     heights.collect()
@@ -260,4 +265,19 @@ fn follower_ignores_the_certificate_of_another_block() {
         collector.handle_message(START, PeerIndex(upstream), message);
         assert_eq!(drain_actions(&mut collector, START).1, expected);
     }
+}
+
+#[test]
+fn cheap_queries_go_before_those_of_peers_that_keep_the_witness_busy() {
+    let (mut queue, light_peer) = (WitnessQueue::new(VALIDATOR_COUNT), VALIDATOR_COUNT - 1);
+    queue.release_requests(START, create_progress(9));
+    for index in 0..100 {
+        push_request(&mut queue, index % light_peer, create_request(0, 1, 0), 0);
+    }
+    for _ in 0..50 {
+        let (peer, _) = queue.pop_query(START).unwrap();
+        queue.charge_time(peer, Duration::from_millis(60));
+    }
+    (0..20).for_each(|_| push_request(&mut queue, light_peer, create_request(0, 2, 0), 0));
+    assert_eq!(drain_heights(&mut queue, START)[..20], [2; 20]);
 }

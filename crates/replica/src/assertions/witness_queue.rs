@@ -1,7 +1,7 @@
-//! The order in which a validator checks assertions: in turns by peer, and within a peer's turns by
-//! the member that asks. So neither a Byzantine validator nor one member's clients starve the others.
+//! The order in which a validator answers queries. Peers share its time equally, since a query that reads the
+//! disk costs a thousand times as much as another. The members that ask through one peer take turns.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use vatrena_flow::FairScheduler;
 use vatrena_types::{Height, PeerIndex, Predicate, ValidatorIndex};
@@ -10,6 +10,9 @@ use super::{MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request};
 
 /// How long an absence waits for this node to execute the blocks that it has finalized.
 const MAX_EXECUTION_WAIT: Duration = Duration::from_secs(1);
+
+/// A peer that has used less than its share may catch up by this much, so it goes first.
+const MAX_TIME_CREDIT: Duration = Duration::from_millis(100);
 
 /// How far this node has processed the log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -46,13 +49,14 @@ struct PeerQueue {
     waiting: Vec<Entry>,
     ready: FairScheduler<ValidatorIndex, Entry>,
     entry_count: usize,
+    used_time: Duration,
 }
 
 pub struct WitnessQueue {
     /// By validator.
     peers: Vec<PeerQueue>,
-    /// The peers that have ready entries, in the order of their turns.
-    turns: VecDeque<PeerIndex>,
+    /// The greatest `used_time` with which a peer has had its turn.
+    virtual_time: Duration,
     progress: Progress,
     released_at: Duration,
 }
@@ -61,7 +65,7 @@ impl WitnessQueue {
     pub fn new(validator_count: usize) -> Self {
         Self {
             peers: (0..validator_count).map(|_| PeerQueue::default()).collect(),
-            turns: VecDeque::new(),
+            virtual_time: Duration::ZERO,
             progress: Progress::default(),
             released_at: Duration::ZERO,
         }
@@ -104,20 +108,24 @@ impl WitnessQueue {
         }
     }
 
-    /// Returns the next query to answer, and the peer that asked.
+    /// Returns the next query to answer, and the peer that asked. Call [`Self::charge_time`] after it.
     pub fn pop_query(&mut self, now: Duration) -> Option<(PeerIndex, Query)> {
         loop {
-            let peer = self.turns.pop_front()?;
+            let peer = PeerIndex::iter_below(self.peers.len())
+                .filter(|&peer| !self.peers[peer].ready.is_empty())
+                .min_by_key(|&peer| self.peers[peer].used_time)?;
             let queue = &mut self.peers[peer];
+            self.virtual_time = self.virtual_time.max(queue.used_time);
             let entry = queue.ready.pop_item().expect("the peer has a ready entry");
             queue.entry_count -= 1;
-            if !queue.ready.is_empty() {
-                self.turns.push_back(peer);
-            }
             if now < entry.received_at + REQUEST_TIMEOUT {
                 return Some((peer, entry.request.query));
             }
         }
+    }
+
+    pub fn charge_time(&mut self, peer: PeerIndex, elapsed: Duration) {
+        self.peers[peer].used_time += elapsed;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -129,9 +137,8 @@ impl WitnessQueue {
         if now >= entry.received_at + REQUEST_TIMEOUT {
             queue.entry_count -= 1;
         } else if entry.is_ready(now, self.progress) {
-            if queue.ready.is_empty() {
-                self.turns.push_back(peer);
-            }
+            queue.used_time =
+                (queue.used_time).max(self.virtual_time.saturating_sub(MAX_TIME_CREDIT));
             queue.ready.push_item(entry.request.requester, 1, entry);
         } else {
             queue.waiting.push(entry);
