@@ -42,6 +42,8 @@ struct Survey {
     /// Set once a source is connected.
     deadline: Option<Duration>,
     next_request_times: BTreeMap<PeerIndex, Duration>,
+    /// The sources whose next answer is examined.
+    asked_sources: BTreeSet<PeerIndex>,
     heights: BTreeMap<PeerIndex, Vec<Height>>,
     offers: BTreeMap<Height, Offer>,
 }
@@ -157,6 +159,7 @@ impl Download {
             let due_at = self.survey.next_request_times.entry(peer).or_insert(now);
             if *due_at <= now && !self.survey.heights.contains_key(&peer) {
                 *due_at = now + OFFER_REQUEST_INTERVAL;
+                self.survey.asked_sources.insert(peer);
                 self.send_request(peer, Request::Offers);
             }
         }
@@ -164,11 +167,11 @@ impl Download {
 
     fn record_offers(&mut self, peer: PeerIndex, encoding: &[u8]) {
         let survey = &mut self.survey;
-        if !survey.next_request_times.contains_key(&peer) || survey.heights.contains_key(&peer) {
+        if !survey.asked_sources.remove(&peer) {
             return;
         }
-        let heights = survey.heights.entry(peer).or_default();
         let offers: Vec<Offer> = decode(encoding).unwrap_or_default();
+        let (has_offers, mut heights) = (!offers.is_empty(), Vec::new());
         for offer in offers.into_iter().take(MAX_OFFER_COUNT) {
             let height = offer.header.height;
             // Only one state has a certificate at a height.
@@ -176,6 +179,10 @@ impl Download {
                 survey.offers.insert(height, offer);
             }
             heights.extend(survey.offers.contains_key(&height).then_some(height));
+        }
+        // Such offers may be of an epoch that this node is about to learn of, so they are no denial.
+        if !(has_offers && heights.is_empty()) {
+            survey.heights.insert(peer, heights);
         }
     }
 

@@ -233,7 +233,6 @@ fn execution_starts_at_genesis_if_no_source_has_a_snapshot() {
     let state = State::new();
     for (sources, timeout) in [
         ([OfferingLater, WithoutSnapshot, WithoutSnapshot], 2 * STEP),
-        ([OfferingUncertified, Silent, WithoutSnapshot], 2 * STEP),
         ([Silent, Silent, WithoutSnapshot], STALL_TIMEOUT),
     ] {
         let (action, time) = state.run_download(&sources, 0);
@@ -344,4 +343,12 @@ fn only_the_certified_outcomes_are_stored() {
         assert_eq!(fetcher.store_answer(now, &mut store, &log), Ok(true));
     }
     assert_eq!(store.0[&Height(1)].batches[0].outcomes, [Outcome::IdUsed]);
+}
+
+/// That leaves the node time to learn of the committee that has certified them.
+#[test]
+fn offers_that_do_not_verify_are_declined_only_after_the_timeout() {
+    let (action, time) = State::new().run_download(&[Behavior::OfferingUncertified; 3], 0);
+    assert!(matches!(action, DownloadAction::Declined));
+    assert_eq!(time, STALL_TIMEOUT);
 }
