@@ -81,7 +81,7 @@ mixes the payments of strangers, and compressed sizes would let someone who subm
 ### A dedicated leader
 
 The leader sends 21 MB/s of control messages, the others 4, and an earlier experiment without its clients won twice (`ordering-latency.md`). No API signal is needed, since a commit certificate names its view. A leader with an idle
-lane would be the preferred relay, and a non-contributor that serves the slow members, so owners exempt it. In virtual time it relays nothing, and the other validators 18 MB/s each. Below 32 validators its uplink is too large a part of the byte budget.
+lane would be the preferred relay, and a non-contributor that serves the slow members, so owners exempt it. In virtual time it relays nothing, and the other validators 18 MB/s each. With 32 processes, the leader sent 3 MB of its own batches in 10 s, and the next lane 56. Below 32 validators its uplink is too large a part of the byte budget.
 
 ### The verifier
 
@@ -99,9 +99,20 @@ Deferred checks now run on at most two threads. One run each:
 | 1 | 629 / 855 | 125 / 158 |
 
 `main` needs 1.1 cores of verification, so one thread would delay its quorums. A later series did not confirm the gain: p99 was 5,100, 1,142 and 1,319 before all changes and 2,472, 2,228 and 1,016 after, in step with the
-contention on the machine's host. At 100,000 a second, `unshaped-16` carries 62,000-64,000, and carried 56,500.
+contention on the machine's host. At 100,000 a second, `unshaped-16` carried 56,500 before, 62,300 and 63,600 with earlier variants, and 54,600 with the final code on another machine: no gain is shown.
 
-`local` for 15 s, alternating with 0.1.0, with four threads: a p99 of 191, 167 and 152 against 320, 177 and 167. After 2 s of 400 ms extra bulk delay, its p99 was 139 in the second second after the end, and 129-138 before the fault.
+## The targets on one machine
+
+`local` for 15 s without IFMA, alternating with 0.1.0. The target is a p99 of 170, and the worst run misses it.
+
+| Series | 0.1.0 | Now |
+|---|---|---|
+| Four threads for deferred checks | 320, 177, 167 | 191, 167, 152 |
+| Final code, another machine | 315, 239, 199 | 185, 209, 176 |
+
+`local-64` still overloads that CPU: the final code committed 2,800 of 5,000 a second, with 17 cores in the control threads.
+
+After 2 s of 400 ms extra bulk delay, `local` at 20,000 a second had a p99 of 643 in the next second and 139 in the one after, against 129-138 before. So the leader's learned age falls again.
 
 ## Considered and not built
 
