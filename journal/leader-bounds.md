@@ -73,6 +73,7 @@ Ranking the last leader and passive validators last is local knowledge. In seed 
 After a failed election only the tickets count.
 
 In 239 losses of an honest leader, with 460 elections, the outage was 0.51 s at the median, 1.01 s on average, 3.8 s at p99 and 5.3 s at most.
+In 5,200 more, with 10,013 elections, it was 1.07 s on average and 7.1 s at most; 28 outages, or 0.54%, lasted over 5 s.
 
 ## Two faults measured on real hosts
 

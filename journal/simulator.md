@@ -233,3 +233,27 @@ other faults and so prove little. Each fix has a test in its crate. With all thr
 Open:
 
 - A source whose reliability a stall has lowered gets short ranges until it has completed up to eleven. With large batches that is still slow.
+
+### An audit of the allowances, and 100,000 more seeds
+
+A model that had written none of them checked each allowance that was relaxed with the send budget and the lottery.
+
+| Allowance | Verdict |
+|---|---|
+| Blames are excused while a ledger time lags | Removed, with [its cause](interruptions-and-clocks.md). A lag of over ten minutes before the first block is still excused |
+| Any recovery postpones the progress check by up to a minute | Now only with a Byzantine validator |
+| Any blame of a leader that has blamed its own term is excused | Now only its resignation |
+| The slow leader need not be blamed | It hid a fault of the simulator: the coordinator served the delayed headers at once. Fixed, and a blame is required again |
+| Four bulk delays more for the progress check | Kept. Links of 2 s need them, and no promise bounds bulk data |
+| The payment bound grows with every term; a failed election is excused with a Byzantine validator; a lost disk counts as a fault for longer | Kept, as Theorems 3, 5 and 6 state |
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 310000004 | A lane stopped for good | A full control queue dropped the owner's own held batches up to the end of the holders' windows. The bulk plane now repeats them |
+| 310016608 | Settlement stopped for over 20 s | A range estimated at 64 KiB per batch was partly declined, and stayed charged in full on a link of 200 kB/s |
+| 320049165 | A timely leader was blamed | It abstained after a recovery, and did not count itself among the abstainers, so it proposed only idle blocks |
+| 320023999 | Nothing settled within 87 s | Open, in the check. The rigged lottery gives 31 silent leaders in a row, so the hop allowance doubles as documented; the progress check assumes a fixed term |
+
+Of the 100,000 seeds from 320,000,000, only the last two failed. They ran before the fixes of the second and third row.
+
+Under all attacks among 64 validators, `cpu` found no iteration above 4.9 ms of measured CPU time, against a limit of 10. `search --objective sustained` sustains 543 ms among 7; its leaders do not inflate the hop allowance.
