@@ -31,6 +31,7 @@ Decisions within it:
 - **A nonce in each absence.** Without it, a node could replay "absent" for several seconds after a settlement, which 32 direct calls did not allow.
 - **One signature per assertion.** A signed Merkle root over many would be cheaper, but one lookup that races with its settlement would void the rest.
 - **Ask all validators.** Asking f + 1 and hedging would halve the messages, and add a timer and a score.
+- **Witnesses share time, not turns.** With equal turns, 31 peers that each ask for a cold history (60 ms) would delay every other assertion by 2 s. A query is still not preempted.
 - **No refusal message.** A node that waits for signatures on an absence repeats its lookup at each block instead.
 
 ## The lag of a feed
@@ -47,7 +48,9 @@ node requests a followed member's next 8 to 12 blocks in advance, and validators
 
 The machine stalled in the first run of the second row, as its receipts show. The price is 1.25 messages per block from each validator to each node that serves a member's feed. With 16
 validators that each served one, TCP segments per block rose by about 30% (one run each). If that matters on real hosts, the root in the result header is the next step.
-An absence took 99 to 110 ms at p50 in these runs. Nothing here was measured at 150,000 payments a second.
+With 16 validators and 15,000 payments a second, on the same overloaded machine and with all 20 readers on two threads, members' feeds had a p50 of 106 and 112 ms and a p99 of 459 and
+815 ms, while the receipts' p99 was 154 and 279 ms. Account feeds had a p50 of 273 ms.
+An absence took 99 to 110 ms at p50 in the runs of the table. Nothing here was measured at 150,000 payments a second.
 
 ## The index
 

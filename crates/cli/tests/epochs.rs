@@ -320,6 +320,11 @@ fn every_validator_is_replaced_while_clients_pay() {
     assert_eq!(balance, settled_count);
     (network.run_as("bank-a", "change list").assert_exit(0)).assert_contains("epoch 7 began");
     network.run_as("bank-a", "log").assert_exit(0);
+    // The present validators certify feeds and absences over the blocks of all epochs.
+    (network.run_as("bank-a", "statement bob").assert_exit(0))
+        .assert_contains(&format!("{settled_count} entries; opening balance 0.00"));
+    (network.run_as("bank-f", "feed").assert_exit(0)).assert_contains("issues 5.00 USD to carol");
+    (network.run_as("bank-a", "lookup --payer bob --sequence 999")).assert_exit(4);
     for genesis in ["genesis.toml", "bank-d-new/genesis.toml"] {
         for receipt in ["first.receipt", "last.receipt"] {
             network.run(&format!("verify --genesis {genesis} {receipt}"));
