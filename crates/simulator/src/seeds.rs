@@ -60,6 +60,9 @@ pub struct SeedArguments {
     /// Rule to remove, which must cause failures.
     #[arg(long = "remove-rule", value_enum)]
     removed_rule: Option<RuleName>,
+    /// Ends the epoch of every run with a change.
+    #[arg(long = "change")]
+    has_change: bool,
     /// Prints every event of the first seed, and runs no other.
     #[arg(long = "trace")]
     is_traced: bool,
@@ -135,9 +138,13 @@ impl Summary {
 
 impl SeedArguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
-        Scenario {
+        let scenario = Scenario {
             removed_rules: self.removed_rule.map_or(&[], RuleName::get_rules),
             ..Scenario::generate(seed)
+        };
+        match self.has_change {
+            true => scenario.add_change(),
+            false => scenario,
         }
     }
 

@@ -427,3 +427,35 @@ fn a_partly_declined_range_does_not_stop_the_fetching_on_a_narrow_link() {
 fn a_leader_that_abstains_proposes_until_its_abstention_ends() {
     run_passing_scenario(&Scenario::generate(320_049_165));
 }
+
+const BOUNDARY_MARKS: [Mark; 2] = [Mark::BoundaryCommitted, Mark::PaddingCommitted];
+
+#[test]
+fn generated_scenarios_end_their_epoch_at_one_block() {
+    assert_seeds_pass(0..300, &BOUNDARY_MARKS, |seed| {
+        Scenario::add_change(Scenario::generate(seed))
+    });
+}
+
+#[test]
+fn byzantine_leaders_neither_forge_nor_prevent_a_boundary() {
+    assert_seeds_pass(0..200, &BOUNDARY_MARKS, |seed| {
+        Scenario::add_change(build_forking_scenario(seed, 3 + seed as usize % 3 * 2))
+    });
+}
+
+#[test]
+fn power_loss_of_all_loses_no_boundary() {
+    assert_seeds_pass(0..100, &BOUNDARY_MARKS, |seed| {
+        Scenario::add_change(Scenario {
+            fault_kinds: vec![FaultKind::TotalPowerLoss, FaultKind::PowerLoss],
+            ..build_forking_scenario(seed, 5)
+        })
+    });
+}
+
+/// In this seed, only padding certifies the boundary block, and a full queue drops it.
+#[test]
+fn a_dropped_boundary_block_is_stored() {
+    run_passing_scenario(&Scenario::generate(2373).add_change());
+}

@@ -176,6 +176,11 @@ impl Consensus {
         });
     }
 
+    /// Returns the certificate of the last finalized block, which may be padding.
+    pub fn get_commit_certificate(&self) -> Option<&Arc<CommitCertificate>> {
+        self.finality.certificate.as_ref()
+    }
+
     /// Finalizes every pending certificate whose headers are at hand, lowest first.
     pub(super) fn finalize_blocks(&mut self) {
         let mut next_height = Height(0);

@@ -8,14 +8,16 @@ mod envelope;
 mod interface;
 mod outbox;
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatrena_consensus::{
     Action, BarrierToken, Config, Consensus, ConsensusStatus, Event, Input, Message, Now, Urgency,
     WalRecord,
 };
-use vatrena_types::{FinalizedBlock, Height, Signer, ValidatorIndex, ValidatorSet};
+use vatrena_types::{
+    CommitCertificate, FinalizedBlock, Height, Signer, ValidatorIndex, ValidatorSet,
+};
 
 use self::outbox::Outbox;
 pub use self::{
@@ -51,6 +53,8 @@ pub struct ControlPlane {
     round_trips_passed_at: Duration,
     /// Spans the finalized blocks that the block store's queue refused and the store still lacks.
     dropped_heights: Option<RangeInclusive<Height>>,
+    /// A refused boundary block. Header sync cannot fetch one that only its padding certifies.
+    dropped_boundary: Option<FinalizedBlock>,
 }
 
 impl ControlPlane {
@@ -84,12 +88,17 @@ impl ControlPlane {
             links_checked_at: now.monotonic,
             round_trips_passed_at: now.monotonic,
             dropped_heights: None,
+            dropped_boundary: None,
             consensus: Consensus::new(config, signer, records, nonce, now),
         }
     }
 
     pub fn get_status(&self) -> ConsensusStatus {
         self.consensus.get_status()
+    }
+
+    pub fn get_commit_certificate(&self) -> Option<&Arc<CommitCertificate>> {
+        self.consensus.get_commit_certificate()
     }
 
     /// Returns the budget that the transport must apply to each peer's input.
@@ -123,6 +132,11 @@ impl ControlPlane {
         {
             self.handle_event(io, now, event);
             now = io.read_clock();
+        }
+        if now.monotonic >= self.links_checked_at + self.delta / 2
+            && let Some(boundary) = self.dropped_boundary.take()
+        {
+            self.publish_block(io, &boundary);
         }
         self.check_links(io, now);
         if self.consensus.get_next_deadline() <= now.monotonic {
@@ -300,6 +314,7 @@ impl ControlPlane {
             let first_height =
                 (self.dropped_heights.take()).map_or(height, |heights| *heights.start());
             self.dropped_heights = Some(first_height..=height);
+            self.dropped_boundary = block.header.ends_epoch().then(|| block.clone());
         }
     }
 }

@@ -227,6 +227,7 @@ impl World {
         }
         for child in new_headers.into_iter().rev() {
             self.check_block_content(&child, &header);
+            self.check_epoch_end(&child, &header);
             self.checker.chain.push(child.clone());
             header = child;
         }
@@ -270,6 +271,9 @@ impl World {
             return;
         }
         let (validator, reference) = (self.hosts[host].get_validator(), block.header.get_ref());
+        if block.header.is_padding() {
+            return self.report_failure(Failure::FinalizedPadding(validator, reference));
+        }
         if let Some(certificate) = &block.certificate {
             if certificate.statement.0 != reference
                 || certificate.verify_quorum(&self.committee).is_err()
@@ -285,6 +289,13 @@ impl World {
                 self.report_failure(Failure::Fork(committed, reference));
             }
             Some(_) => {}
+        }
+    }
+
+    /// Records the certificate by which `host` finalizes a boundary block that has none of its own.
+    pub fn check_padding_certificate(&mut self, host: HostIndex, certificate: &CommitCertificate) {
+        if !self.hosts[host].is_byzantine && certificate.verify_quorum(&self.committee).is_ok() {
+            self.record_commit_certificate(certificate);
         }
     }
 

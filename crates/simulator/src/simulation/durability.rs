@@ -47,7 +47,8 @@ impl World {
             .map(|batch| batch.get_id())
             .filter(|id| id.height > complete.lanes[usize::from(id.lane)].height)
             .collect();
-        remainder.iter().find_map(|header| {
+        let mut headers = remainder.iter().filter(|header| !header.is_padding());
+        headers.find_map(|header| {
             let block = header.get_ref();
             if !hashes.contains(&block.hash) {
                 return Some(Failure::LostHeader(block));

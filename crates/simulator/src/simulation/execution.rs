@@ -96,6 +96,10 @@ impl ExecutionThread {
         };
         let stored_height =
             (host.disk.results.get_length()).min(host.disk.assembled.get_length()) as u64;
+        // A boundary block is no checkpoint.
+        let has_boundary = (stored_height.checked_sub(1))
+            .is_some_and(|index| host.disk.assembled.get_entry(index as usize).0.ends_epoch());
+        let stored_height = stored_height - u64::from(has_boundary);
         let height = Height(stored_height - stored_height % CHECKPOINT_PERIOD);
         Self {
             certifier: Certifier::new(config.clone(), height),
@@ -136,9 +140,15 @@ impl World {
                 < assembled_height.min(thread.complete_height + MAX_BACKLOG_BLOCKS as u64)
         {
             let index = thread.executed_height.0 as usize;
-            thread.executed_height += 1;
+            let has_earlier_results = thread.complete_height == thread.executed_height;
+            let block = &self.hosts[host].disk.assembled.get_entry(index).0.clone();
+            if block.ends_epoch() && !has_earlier_results {
+                return;
+            }
+            self.get_process(host).execution.executed_height += 1;
+            self.prepare_result_signature(host, block);
             let disk = &self.hosts[host].disk;
-            let (block, locations) = disk.assembled.get_entry(index);
+            let (_, locations) = disk.assembled.get_entry(index);
             let execute_batch = |&location| {
                 let batch: &Arc<Batch> = disk.batches.get_entry(location);
                 BatchResults::new(
@@ -147,7 +157,8 @@ impl World {
                     false,
                 )
             };
-            let is_checkpoint = block.height.is_multiple_of(CHECKPOINT_PERIOD);
+            let is_checkpoint =
+                block.height.is_multiple_of(CHECKPOINT_PERIOD) && !block.ends_epoch();
             let state = is_checkpoint.then(|| create_state_header(block, Digest::ZERO));
             let input = Input::Executed {
                 block: block.clone(),

@@ -59,6 +59,7 @@ impl Scenario {
             fault_period: 80 * delta,
             time_limit: None,
             outage_start: None,
+            change_time: None,
             quorum_outage: None,
             behaviors: Vec::new(),
             leader_strategies: vec![LeaderStrategy::Genuine],
@@ -151,6 +152,14 @@ impl Scenario {
         Self::generate_focus(seed)
             .vary_stalls(random)
             .vary_strategies(random)
+    }
+
+    /// Approves a change at a time within the period of faults.
+    pub fn add_change(self) -> Self {
+        Self {
+            change_time: Some(self.fault_period * (1 + (self.seed % 7) as u32) / 8),
+            ..self
+        }
     }
 
     fn vary_strategies(mut self, random: &mut Random) -> Self {

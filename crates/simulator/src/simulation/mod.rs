@@ -6,6 +6,7 @@
 //! function of its [`Scenario`], which is a pure function of a seed.
 
 mod adversary;
+mod boundary;
 mod bulk;
 mod chain;
 mod checker;

@@ -149,7 +149,10 @@ impl World {
         self.review_fault_count();
         self.review_clock_steps();
         self.review_disturbance();
-        self.check_payment_deadlines();
+        // The next epoch orders the remaining batches.
+        if !self.is_epoch_ending() {
+            self.check_payment_deadlines();
+        }
         if self.now <= self.progress.fault_end {
             return;
         }
@@ -167,6 +170,19 @@ impl World {
             + self.get_max_term() * self.byzantine.len() as u32
             + self.scenario.max_bulk_delay * FETCH_BULK_DELAYS
             + self.get_transfer_time();
+        if self.scenario.change_time.is_some() {
+            match self.find_validator_without_handover() {
+                None => {
+                    self.check_durability();
+                    self.progress.recovery_time = Some(elapsed);
+                }
+                Some(validator) if elapsed > timeout => {
+                    self.report_failure(Failure::NoHandover(validator, timeout));
+                }
+                Some(_) => {}
+            }
+            return;
+        }
         match self.find_unsettled_lane() {
             None => {
                 self.check_durability();
@@ -236,6 +252,7 @@ impl World {
             false => self.honest.contains(leader),
         };
         if is_honest
+            && !self.is_epoch_ending()
             && self.scenario.leaves_time_to_handle_messages()
             && is_timely(leader.into())
             && is_timely(host)

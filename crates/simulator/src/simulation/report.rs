@@ -36,6 +36,12 @@ pub enum Failure {
     },
     #[error("committed {block:?} orders {batch:?}, which is invalid or does not exist")]
     InvalidBatch { block: BlockRef, batch: BatchId },
+    #[error("committed {0:?} is neither the boundary block of the approved change nor its padding")]
+    InvalidEpochEnd(BlockRef),
+    #[error("validator {0} finalized the padding block {1:?}")]
+    FinalizedPadding(ValidatorIndex, BlockRef),
+    #[error("validator {0} has not settled the boundary block {1:?} after the last fault")]
+    NoHandover(ValidatorIndex, Duration),
     #[error("no honest disk has the header of committed {0:?}")]
     LostHeader(BlockRef),
     #[error("no honest disk has {batch:?} of committed {block:?}")]
@@ -140,6 +146,9 @@ pub enum Mark {
     BatchRelayed,
     BatchFetched,
     BatchRejected,
+    BoundaryCommitted,
+    PaddingCommitted,
+    MissingBoundaryBlamed,
 }
 
 /// How often each [`Mark`] occurred.
@@ -165,6 +174,7 @@ impl Coverage {
         match reason {
             BlameReason::Censorship(_) => self.add_mark(Mark::CensorshipBlamed),
             BlameReason::NoProgress => self.add_mark(Mark::LateCommitBlamed),
+            BlameReason::NoBoundary => self.add_mark(Mark::MissingBoundaryBlamed),
             _ => {}
         }
     }

@@ -216,6 +216,8 @@ pub struct Scenario {
     pub time_limit: Option<Duration>,
     /// Ends the term and starts the load at this time. The run ends when a batch has committed.
     pub outage_start: Option<Duration>,
+    /// The first block with this time or a later one approves a change, which ends the epoch and the run.
+    pub change_time: Option<Duration>,
     /// After `fault_period`, more than f validators are down for this long.
     pub quorum_outage: Option<Duration>,
     pub behaviors: Vec<Behavior>,

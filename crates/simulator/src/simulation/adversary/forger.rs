@@ -179,6 +179,7 @@ impl World {
             child_setting: (self.random).choose_item(&[VoteSetting::Wide, VoteSetting::Narrow]),
             ..build_child_fields(&parent, view, now_ms)
         };
+        self.forge_end_marker(&mut fields, &parent);
         if self.random.draw_percent(40) {
             self.order_polled_tips(&mut fields, &mut messages);
         }

@@ -177,7 +177,8 @@ impl ControlIo for IterationIo<'_> {
     fn publish_block(&mut self, block: &FinalizedBlock) -> bool {
         let is_accepted = !self.world.drops_queue_item(self.host, Queue::Chain);
         self.finalized_blocks.push((block.clone(), is_accepted));
-        if block.certificate.is_some() {
+        // The certificate of a boundary block may be that of its padding.
+        if block.certificate.is_some() || block.header.ends_epoch() {
             let blocks = std::mem::take(&mut self.finalized_blocks);
             self.record_effect(Effect::Finalize(blocks));
         }

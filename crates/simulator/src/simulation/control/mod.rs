@@ -230,6 +230,11 @@ impl World {
 
     fn publish_blocks(&mut self, host: HostIndex, blocks: Vec<(FinalizedBlock, bool)>) {
         self.get_process(host).finalized_at = self.now;
+        if (blocks.last()).is_some_and(|(block, _)| block.certificate.is_none()) {
+            let plane = &self.get_control_thread(host).plane;
+            let certificate = plane.get_commit_certificate().cloned();
+            self.check_padding_certificate(host, &certificate.expect("a block is finalized"));
+        }
         for (block, _) in blocks.iter().rev() {
             self.check_finalized_block(host, block);
         }
