@@ -29,8 +29,12 @@ Only the chosen ones were built. The others were rejected on paper.
 - One run in six of the upgrade test hung. The validator whose transport key was replaced had not formed the handover certificate when its peers restarted, and they no longer accepted its key.
   Keeping the old key as a peer fails because only the higher index dials, and a second dial looks like a stolen key. Serving changes to anyone breaks P10. So the old key authorizes `GetChanges` alone.
 - The rank of "the genesis block" was recognized by height 0. It is now view 0, which is an election in every epoch.
+- The simulator found one stall in 10,000 runs with a change (seed 2373). A full queue dropped a boundary block that only its padding certified, and header sync fetches nothing without a certificate above it. The control plane now retries that block, and 30,000 seeds pass.
 
 ## Open
 
+- The pause was not measured at 150,000 payments a second. On an idle debug build with three validators and Δ = 100 ms, it is about 0.65 s from the approval to the first active view.
+- The simulator ends at the handover certificate, and the model checker has no boundary.
+- A follower whose only upstream replaces its transport key stops until it gets a new genesis file, and its log only says that the key is unexpected.
 - The pause grows with the replay since the last snapshot. Keeping the executed state across the restart would remove that.
 - A validator that is down costs `startup_timeout_ms` at every change. Keeping the control connections open across the boundary would let C7 end early.

@@ -6,6 +6,7 @@ use vatrena_types::Height;
 
 use std::time::{Duration, Instant};
 
+use harness::changes::{prepare_change, submit_change};
 use harness::cluster::Cluster;
 use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
 
@@ -138,6 +139,52 @@ fn unknown_upstream_is_a_usage_error() {
             .assert_contains("invalid upstream");
     }
     assert!(!cluster.get_path("follower").exists());
+}
+
+#[test]
+fn followers_follow_changes_of_their_upstream_by_proof() {
+    let mut cluster = Cluster::create_stopped(3);
+    let base_port = reserve_ports(3 * PORTS_PER_NODE);
+    add_follower(
+        &cluster,
+        "parent",
+        base_port,
+        &["validator-0", "validator-1"],
+    );
+    add_follower(&cluster, "child", base_port + PORTS_PER_NODE, &["parent"]);
+    let single_port = base_port + 2 * PORTS_PER_NODE;
+    add_follower(&cluster, "single", single_port, &["validator-0"]);
+    cluster.start_validators();
+    for name in ["parent", "child", "single"] {
+        cluster.start_node(name);
+    }
+    let [key, transport_key] = ["node-2", "transport-2"].map(|name| {
+        let output = cluster.run_command(&format!("key generate validator-0/{name}.key"));
+        output.assert_exit(0).stdout.trim().to_owned()
+    });
+    let members = ["member-0", "member-1"].map(|member| (member, "client.toml".to_owned()));
+    let directory = cluster.get_path("");
+    for options in [
+        "--set delta_ms=60".to_owned(),
+        format!("--validator-key member-0={key} --transport-key member-0={transport_key}"),
+    ] {
+        submit_change(&directory, &prepare_change(&directory, &options, &members));
+        cluster.send_payments(20);
+        cluster.assert_serves_payments("child");
+    }
+    cluster.stop_node("validator-1", Signal::KILL);
+    cluster.send_payments(20);
+    cluster.assert_serves_payments("child");
+    cluster.assert_passes_audit("child");
+
+    // Its only upstream has a transport key that it may not know.
+    cluster.stop_node("single", Signal::TERM);
+    let export = "change export --output current.toml";
+    cluster.run_command(export).assert_exit(0);
+    let genesis_path = cluster.get_path("single/genesis.toml");
+    std::fs::rename(cluster.get_path("current.toml"), genesis_path).unwrap();
+    cluster.start_node("single");
+    cluster.assert_serves_payments("single");
 }
 
 /// Each of four validators feeds one follower, and each follower up to eight more.
