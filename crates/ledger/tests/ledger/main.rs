@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public interface.
 
 mod accounts_file;
+mod changes;
 mod directory;
 mod payment_ids;
 mod properties;

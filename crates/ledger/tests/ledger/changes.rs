@@ -1,0 +1,106 @@
+//! The approval of a change by a majority of members.
+
+use vatrena_ledger::{Ledger, UsedIds};
+use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
+use vatrena_types::{
+    Change, ChangeAction, MemberStatus, Operation, Outcome, Transaction, TransactionBody, encode,
+};
+
+use crate::{SIGNING_KEY, create_body};
+
+/// Five members, so a change needs three approvals.
+struct Network {
+    ledger: Ledger,
+    network: TestNetwork,
+    next_sequence: u64,
+}
+
+impl Network {
+    fn new() -> Self {
+        let network = TestNetwork::new(5);
+        Self {
+            ledger: Ledger::create_genesis(&network.genesis, None).unwrap(),
+            network,
+            next_sequence: 0,
+        }
+    }
+
+    fn create_suspension(&self, epoch: u64, member: &str) -> Change {
+        Change {
+            chain_id: self.network.committee.get_chain_id(),
+            epoch,
+            expires_at_ms: 1_000,
+            actions: vec![ChangeAction::SetStatus {
+                member: parse_account(member),
+                status: MemberStatus::Suspended,
+            }],
+        }
+    }
+
+    fn approve_change(&mut self, payer: &str, change: &Change, expires_at_ms: u64) -> Outcome {
+        self.next_sequence += 1;
+        let body = TransactionBody {
+            key: derive_key(payer).get_public_key(),
+            expires_at_ms,
+            ..create_body(payer, self.next_sequence, Operation::ApproveChange)
+        };
+        let transaction = Transaction::sign_body(body, &encode(change), &SIGNING_KEY).unwrap();
+        (self
+            .ledger
+            .execute_transaction(&transaction, 1, &mut UsedIds::default()))
+        .outcome
+    }
+
+    #[track_caller]
+    fn add_approvals(&mut self, members: &[u8], change: &Change) {
+        for member in members {
+            let outcome = self.approve_change(&format!("member-{member}"), change, 1_000);
+            assert_eq!(outcome, Outcome::Settled);
+        }
+    }
+}
+
+#[test]
+fn only_a_majority_of_distinct_members_approves_a_change() {
+    let mut network = Network::new();
+    let [change, rival] = ["member-4", "member-3"].map(|name| network.create_suspension(1, name));
+    network.add_approvals(&[0, 0, 0, 1], &change);
+    network.add_approvals(&[2, 4], &rival);
+    let outcome = network.approve_change("issuer-eur", &change, 1_000);
+    assert_ne!(outcome, Outcome::Settled);
+    assert_eq!(network.ledger.get_approved_change(), None);
+
+    network.add_approvals(&[3], &change);
+    assert_eq!(network.ledger.get_approved_change(), Some(&change));
+    for member in ["member-0", "member-1", "member-3"] {
+        let outcome = network.approve_change(member, &rival, 1_000);
+        assert_eq!(outcome, Outcome::InvalidChange);
+    }
+    assert_eq!(network.ledger.get_approved_change(), Some(&change));
+}
+
+#[test]
+fn an_approval_is_bound_to_the_epoch_and_expiry_of_its_change() {
+    let mut network = Network::new();
+    for (epoch, expires_at_ms) in [(0, 1_000), (2, 1_000), (1, 1_001)] {
+        let change = network.create_suspension(epoch, "member-4");
+        let outcome = network.approve_change("member-0", &change, expires_at_ms);
+        assert_eq!(outcome, Outcome::InvalidChange);
+    }
+}
+
+#[test]
+fn a_suspended_member_approves_nothing() {
+    let mut network = Network::new();
+    let first = network.create_suspension(1, "member-4");
+    network.add_approvals(&[0, 1, 2], &first);
+    network.ledger.begin_epoch();
+
+    let second = network.create_suspension(2, "member-3");
+    network.add_approvals(&[0, 1], &second);
+    let outcome = network.approve_change("member-4", &second, 1_000);
+    assert_ne!(outcome, Outcome::Settled);
+    assert_eq!(network.ledger.get_approved_change(), None);
+    network.add_approvals(&[2], &second);
+    assert_eq!(network.ledger.get_approved_change(), Some(&second));
+}
