@@ -21,6 +21,7 @@ use vatrena_types::{Parameters, Transaction};
 
 use crate::{
     ApiState,
+    own_lane::LaneBacklog,
     session::{Session, SessionTotals, Ticket},
 };
 
@@ -87,14 +88,12 @@ struct NodeLoad {
     time_since_finality: Option<Duration>,
     unexecuted_block_count: u64,
     bulk_round_trip: Duration,
-    oldest_unfinalized_age: Duration,
-    ordering_age: Duration,
+    backlog: LaneBacklog,
 }
 
 impl NodeLoad {
     fn measure_load(api: &ApiState) -> Self {
         let context = &api.context;
-        let backlog = context.own_lane.get_backlog();
         Self {
             is_lane_ready: context.own_lane.is_ready(),
             connected_count: context.connected_count.get_value().0,
@@ -106,8 +105,7 @@ impl NodeLoad {
                 .0
                 .saturating_sub(context.executed_height.get_value().0),
             bulk_round_trip: Duration::from_micros(context.bulk_round_trip.get_value().0),
-            oldest_unfinalized_age: backlog.oldest_age,
-            ordering_age: backlog.ordering_age,
+            backlog: context.own_lane.get_backlog(),
         }
     }
 
@@ -137,10 +135,10 @@ impl NodeLoad {
                 "the validator is catching up, {} blocks behind",
                 self.unexecuted_block_count
             ))
-        } else if self.oldest_unfinalized_age > stall_timeout {
+        } else if self.backlog.oldest_age > stall_timeout {
             refuse_as_overloaded(format!(
                 "the validator's lane has waited {:.1?} for finality",
-                self.oldest_unfinalized_age
+                self.backlog.oldest_age
             ))
         } else {
             return None;
@@ -167,9 +165,9 @@ impl AdmissionController {
     pub fn renew_limits(&mut self, api: &ApiState) {
         let (load, totals) = (NodeLoad::measure_load(api), &api.admission.totals);
         let lane = LaneProgress {
-            committed_bytes: totals.committed_bytes.load(Relaxed),
+            disseminated_bytes: load.backlog.disseminated_bytes,
             uncommitted_bytes: totals.uncommitted_bytes.load(Relaxed),
-            ordering_age: load.ordering_age,
+            ordering_bytes: load.backlog.ordering_bytes,
             bulk_round_trip: load.bulk_round_trip,
         };
         *api.admission.limits.write() = Limits {
@@ -358,7 +356,7 @@ mod tests {
             "999 blocks",
         );
         assert_refusal(
-            find_refusal_with(|load| load.oldest_unfinalized_age = delay),
+            find_refusal_with(|load| load.backlog.oldest_age = delay),
             Overloaded,
             "lane has waited 7.0s",
         );
@@ -367,12 +365,12 @@ mod tests {
     #[test]
     fn stays_open_during_a_view_change_and_on_slow_links() {
         assert_eq!(
-            find_refusal_with(|load| load.oldest_unfinalized_age = Duration::from_millis(700)),
+            find_refusal_with(|load| load.backlog.oldest_age = Duration::from_millis(700)),
             None
         );
         let apply_slow_links = |load: &mut NodeLoad| {
             load.bulk_round_trip = Duration::from_secs(6);
-            load.oldest_unfinalized_age = Duration::from_secs(4);
+            load.backlog.oldest_age = Duration::from_secs(4);
         };
         assert_eq!(find_refusal_with(apply_slow_links), None);
     }

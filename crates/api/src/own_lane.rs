@@ -8,6 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use vatrena_lanes::{OWN_LANE_QUOTA_BYTES, get_quota_charge};
+use vatrena_load_control::TRANSACTION_OVERHEAD_BYTES;
 use vatrena_runtime::{
     QueueSender,
     stages::{Stage, StageLatencies},
@@ -32,13 +33,16 @@ pub enum AppendError {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct LaneBacklog {
     pub oldest_age: Duration,
-    /// The time since a quorum acknowledged the oldest one, or zero.
-    pub ordering_age: Duration,
+    /// What admission has charged for those that a quorum has acknowledged.
+    pub ordering_bytes: usize,
+    /// The same for all such batches since the start, finalized ones included.
+    pub disseminated_bytes: u64,
 }
 
 struct UnfinalizedBatch {
     height: u64,
     charged_bytes: usize,
+    admitted_bytes: usize,
     sealed_at: Instant,
     disseminated_at: Option<Instant>,
 }
@@ -47,6 +51,7 @@ struct UnfinalizedBatch {
 struct Backlog {
     batches: VecDeque<UnfinalizedBatch>,
     charged_bytes: usize,
+    finalized_bytes: u64,
 }
 
 /// The API appends to it, and the bulk thread reports its progress.
@@ -97,11 +102,14 @@ impl OwnLane {
         self.sealed_batches
             .try_push(batch.clone(), batch.get_memory_bytes())
             .map_err(|_| AppendError::QueueFull)?;
-        let charged_bytes = get_quota_charge(batch.get_header());
+        let header = batch.get_header();
+        let charged_bytes = get_quota_charge(header);
         backlog.charged_bytes += charged_bytes;
         backlog.batches.push_back(UnfinalizedBatch {
             height: parent.height + 1,
             charged_bytes,
+            admitted_bytes: header.size_bytes as usize
+                + header.transaction_count as usize * TRANSACTION_OVERHEAD_BYTES,
             sealed_at: Instant::now(),
             disseminated_at: None,
         });
@@ -115,10 +123,16 @@ impl OwnLane {
 
     pub fn get_backlog(&self) -> LaneBacklog {
         let backlog = self.backlog.lock();
-        (backlog.batches.front()).map_or_else(LaneBacklog::default, |batch| LaneBacklog {
-            oldest_age: batch.sealed_at.elapsed(),
-            ordering_age: (batch.disseminated_at).map_or(Duration::ZERO, |time| time.elapsed()),
-        })
+        let ordering_bytes = (backlog.batches.iter())
+            .take_while(|batch| batch.disseminated_at.is_some())
+            .map(|batch| batch.admitted_bytes)
+            .sum();
+        LaneBacklog {
+            oldest_age: (backlog.batches.front())
+                .map_or(Duration::ZERO, |batch| batch.sealed_at.elapsed()),
+            ordering_bytes,
+            disseminated_bytes: backlog.finalized_bytes + ordering_bytes as u64,
+        }
     }
 
     /// Continues the lane from `new_tip`, unless it is already as long.
@@ -150,6 +164,7 @@ impl OwnLane {
             .pop_front_if(|batch| batch.height <= finalized_height)
         {
             backlog.charged_bytes -= batch.charged_bytes;
+            backlog.finalized_bytes += batch.admitted_bytes as u64;
             if let Some(disseminated_at) = batch.disseminated_at {
                 self.stages
                     .record_latency(Stage::Ordering, disseminated_at.elapsed());

@@ -82,8 +82,6 @@ pub(crate) struct SessionTotals {
     pub uncommitted_bytes: AtomicUsize,
     /// The members that have a ticket.
     pub active_count: AtomicUsize,
-    /// The charges of the tickets that were committed since the process started.
-    pub committed_bytes: AtomicU64,
     unread_bytes: AtomicUsize,
 }
 
@@ -257,9 +255,6 @@ impl Ticket {
         totals
             .uncommitted_bytes
             .fetch_sub(self.charged_bytes, Relaxed);
-        totals
-            .committed_bytes
-            .fetch_add(self.charged_bytes as u64, Relaxed);
         self.is_committed = true;
     }
 }

@@ -1,9 +1,9 @@
 //! How many bytes a validator lets wait for their commit.
 //!
-//! By Little's law, the lane's commit rate times a target delay keeps its commit latency at that
-//! target, whether the bottleneck is a CPU, a link or a disk, here or at another validator. The
-//! target is the latency without load plus a queue, so below saturation the window stays ahead of
-//! the load.
+//! By Little's law, the rate at which a lane's batches reach a quorum times a target delay keeps their
+//! wait for that quorum at the target, whether the bottleneck is a CPU, a link or a disk, here or at
+//! another validator. The target is several times the delay without load, so below saturation the
+//! window stays ahead of the load, also when that multiplies in a failover.
 
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ pub const TRANSACTION_OVERHEAD_BYTES: usize = 512;
 
 /// What the target delay allows for sealing, syncs and queueing.
 const QUEUE_DELAY: Duration = Duration::from_millis(250);
-/// Ordering does not depend on the load, so its measured time is added to the target. False
-/// acknowledgements can pass a queue off as ordering, so at most this many Δ count.
+/// Ordering does not depend on the load, so what waits for it is added to the window. False
+/// acknowledgements can pass a queue off as ordering, so at most the bytes of this many Δ count.
 const MAX_ORDERING_DELTAS: u32 = 12;
 /// Bounds the committed transactions that wait for execution. Nodes stop answering reads at about
 /// twice this lag.
@@ -33,12 +33,12 @@ const AVERAGING_TIME: Duration = Duration::from_secs(1);
 /// The state of a validator's own lane.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct LaneProgress {
-    /// The total since the start.
-    pub committed_bytes: u64,
+    /// What a quorum has acknowledged since the start.
+    pub disseminated_bytes: u64,
     /// What is admitted and not committed.
     pub uncommitted_bytes: usize,
-    /// The time since a quorum acknowledged the oldest batch that is not final, or zero.
-    pub ordering_age: Duration,
+    /// The part of that which a quorum has acknowledged.
+    pub ordering_bytes: usize,
     /// The round trip of the bulk links, without their queues.
     pub bulk_round_trip: Duration,
 }
@@ -74,31 +74,25 @@ impl AdmissionWindow {
     /// Returns the limits until the next call, which should follow within a block interval.
     pub fn update_limits(&mut self, now: Duration, lane: &LaneProgress) -> AdmissionLimits {
         self.update_rate(now, lane);
-        // A pause counts twice, since a lane's load doubles in the view change that follows f crashes.
-        let pause = now
-            .saturating_sub(self.sampled_at + self.block_interval)
-            .min(lane.ordering_age);
+        let get_bytes = |delay: Duration| (self.bytes_per_second * delay.as_secs_f64()) as usize;
         // A relayed or repaired batch takes up to three round trips.
-        let target_delay = QUEUE_DELAY
-            + 3 * lane.bulk_round_trip
-            + self.block_interval
-            + (lane.ordering_age + pause).min(self.max_ordering_delay);
-        let window_bytes =
-            (self.bytes_per_second * target_delay.as_secs_f64()).max(MIN_WINDOW_BYTES as f64);
+        let target_delay = QUEUE_DELAY + 3 * lane.bulk_round_trip + self.block_interval;
+        let window_bytes = get_bytes(target_delay).max(MIN_WINDOW_BYTES);
+        let ordering_bytes = (lane.ordering_bytes).min(get_bytes(self.max_ordering_delay));
         let unsettled_windows = 1.0 + SETTLEMENT_DELAY.div_duration_f64(target_delay);
+        let unsettled_bytes = (window_bytes as f64 * unsettled_windows) as usize;
         AdmissionLimits {
-            max_uncommitted_bytes: (window_bytes as usize).min(MAX_ADMITTED_BYTES),
-            max_unsettled_bytes: ((window_bytes * unsettled_windows) as usize)
-                .min(MAX_ADMITTED_BYTES),
+            max_uncommitted_bytes: (window_bytes + ordering_bytes).min(MAX_ADMITTED_BYTES),
+            max_unsettled_bytes: (unsettled_bytes + ordering_bytes).min(MAX_ADMITTED_BYTES),
         }
     }
 
-    /// A sample ends with a commit, since the time between two bursts belongs to the rate. Time in
+    /// A sample ends with progress, since the time between two bursts belongs to the rate. Time in
     /// which nothing waits does not, or the window would be smallest when load begins.
     fn update_rate(&mut self, now: Duration, lane: &LaneProgress) {
         let elapsed = now.saturating_sub(self.sampled_at);
-        let byte_count = lane.committed_bytes - self.sampled_bytes;
-        if elapsed.is_zero() || (byte_count == 0 && lane.uncommitted_bytes > 0) {
+        let byte_count = lane.disseminated_bytes - self.sampled_bytes;
+        if elapsed.is_zero() || (byte_count == 0 && lane.uncommitted_bytes > lane.ordering_bytes) {
             return;
         }
         if byte_count > 0 {
@@ -106,7 +100,7 @@ impl AdmissionWindow {
             let sample = byte_count as f64 / elapsed.as_secs_f64();
             self.bytes_per_second += weight * (sample - self.bytes_per_second);
         }
-        (self.sampled_at, self.sampled_bytes) = (now, lane.committed_bytes);
+        (self.sampled_at, self.sampled_bytes) = (now, lane.disseminated_bytes);
     }
 }
 
@@ -117,18 +111,18 @@ mod tests {
     const STEP: Duration = Duration::from_millis(50);
 
     #[test]
-    fn window_follows_the_commit_rate_and_the_latency_without_load() {
+    fn window_follows_the_dissemination_rate_and_adds_what_waits_for_ordering() {
         let mut window = AdmissionWindow::new(Duration::from_millis(100), STEP, Duration::ZERO);
-        let (mut now, mut committed_bytes) = (Duration::ZERO, 0);
+        let (mut now, mut disseminated_bytes) = (Duration::ZERO, 0);
         let mut run_lane = |bytes_per_second: u64, ordering_ms, round_trip_ms| {
             let mut limits = AdmissionLimits::default();
             for _ in 0..400 {
                 now += STEP;
-                committed_bytes += bytes_per_second / 20;
+                disseminated_bytes += bytes_per_second / 20;
                 let lane = LaneProgress {
-                    committed_bytes,
-                    uncommitted_bytes: bytes_per_second as usize,
-                    ordering_age: Duration::from_millis(ordering_ms),
+                    disseminated_bytes,
+                    uncommitted_bytes: 100 * bytes_per_second as usize,
+                    ordering_bytes: bytes_per_second as usize * ordering_ms / 1_000,
                     bulk_round_trip: Duration::from_millis(round_trip_ms),
                 };
                 limits = window.update_limits(now, &lane);
@@ -137,10 +131,10 @@ mod tests {
                 .map(|bytes| (bytes + 500) / 1_000)
         };
         assert_eq!(run_lane(10_000_000, 50, 50), [5_000, 25_000]);
-        assert_eq!(run_lane(0, 50, 50), [5_000, 25_000], "idle time counted");
+        assert_eq!(run_lane(0, 0, 50), [4_500, 24_500], "idle time counted");
         assert_eq!(run_lane(10_000_000, 550, 50), [10_000, 30_000]);
         assert_eq!(run_lane(10_000_000, 60_000, 50), [17_000, 37_000]);
         assert_eq!(run_lane(10_000_000, 50, 1_050), [35_000, 55_000]);
-        assert_eq!(run_lane(100, 50, 50), [524, 2_621]);
+        assert_eq!(run_lane(100, 50, 50), [524, 2_854]);
     }
 }

@@ -159,12 +159,18 @@ impl Pipeline {
         }
         self.deliver_receipts(now);
         if now.as_millis().is_multiple_of(5) {
-            for lane in &mut self.lanes {
-                let held_at = (lane.ordered.front()).or(lane.sent.front().map(|(time, _)| time));
+            for lane in (self.lanes.iter_mut()).filter(|lane| lane.behavior != Behavior::Crashed) {
+                let held_count = lane
+                    .sent
+                    .iter()
+                    .take_while(|(time, _)| *time <= now)
+                    .count();
+                let ordering_count = lane.ordered.len() + held_count;
                 let progress = LaneProgress {
-                    committed_bytes: (lane.committed_count * self.payment_bytes) as u64,
+                    disseminated_bytes: ((lane.committed_count + ordering_count)
+                        * self.payment_bytes) as u64,
                     uncommitted_bytes: lane.uncommitted_count * self.payment_bytes,
-                    ordering_age: now.saturating_sub(*held_at.unwrap_or(&now)),
+                    ordering_bytes: ordering_count * self.payment_bytes,
                     bulk_round_trip: BULK_ROUND_TRIP,
                 };
                 lane.limits = lane.window.update_limits(now, &progress);

@@ -121,13 +121,16 @@ impl World {
             {
                 ingress.settled_count += send_receipts(&batch, Answer::Settled);
             }
-            let disseminated_at =
-                (ingress.uncommitted.front()).and_then(|batch| batch.disseminated_at);
+            let ordering_count: usize = (ingress.uncommitted.iter())
+                .take_while(|batch| batch.disseminated_at.is_some())
+                .map(|batch| batch.payments.len())
+                .sum();
             let progress = LaneProgress {
-                committed_bytes: (ingress.committed_count * traffic.charged_bytes) as u64,
+                disseminated_bytes: ((ingress.committed_count + ordering_count)
+                    * traffic.charged_bytes) as u64,
                 uncommitted_bytes: (ingress.admitted_count - ingress.committed_count)
                     * traffic.charged_bytes,
-                ordering_age: now - disseminated_at.unwrap_or(now),
+                ordering_bytes: ordering_count * traffic.charged_bytes,
                 bulk_round_trip,
             };
             ingress.limits = ingress.window.update_limits(now, &progress);
