@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
+use std::sync::Arc;
 use vatrena_fuzz::{
     BATCHES, BLOCKS, NETWORK, VALIDATOR_COUNT, join_parts, split_parts, write_seeds,
 };
-use vatrena_lanes::{Action, BatchRange, Config, Input, Lanes, Message, Recovered, Status, Ticket};
+use vatrena_lanes::{
+    Action, BatchRange, Config, Input, Lanes, Message, Recovered, Routes, Status, Ticket,
+};
 use vatrena_types::{Batch, Height, PeerIndex, ValidatorIndex};
 
 const BYZANTINE_PEER: usize = 1;
@@ -26,7 +29,11 @@ fn list_seeds() -> Vec<Vec<u8>> {
     };
     let messages = [
         Message::Batch {
-            relay_targets: vec![ValidatorIndex(2)],
+            routes: Some(Arc::new(Routes::sign_entries(
+                &NETWORK.signers[usize::from(range.tip.lane)],
+                range.tip,
+                vec![(ValidatorIndex(2), ValidatorIndex(0))],
+            ))),
             bytes: BATCHES[2].get_bytes().clone(),
         },
         Message::Declined {
@@ -61,7 +68,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
 
 fn start_lanes() -> Lanes<usize> {
     let config = Config {
-        own_lane: Some(ValidatorIndex(0)),
+        signer: Some(NETWORK.signers[0].clone()),
         sources: vec![false, true, true],
         link_bytes_per_second: 1e8,
     };

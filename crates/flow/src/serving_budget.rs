@@ -60,14 +60,24 @@ impl ServingBudget {
         self.spare.set_limit(now, limit);
     }
 
-    pub fn admits_peer(&self, now: Duration, peer: PeerIndex) -> bool {
+    /// Returns whether an answer that may exceed the spare rate can be sent.
+    pub fn has_total_room(&self, now: Duration) -> bool {
         self.total.has_tokens(now)
+    }
+
+    /// Charges such an answer.
+    pub fn charge_total(&mut self, now: Duration, size_bytes: usize) {
+        (self.total).consume_tokens(now, size_bytes.max(MIN_ANSWER_BYTES) as u64);
+    }
+
+    pub fn admits_peer(&self, now: Duration, peer: PeerIndex) -> bool {
+        self.has_total_room(now)
             && self.peers[peer].is_none_or(|own| own.has_tokens(now) || self.spare.has_tokens(now))
     }
 
     pub fn charge_answer(&mut self, now: Duration, peer: PeerIndex, size_bytes: usize) {
         let charged_bytes = size_bytes.max(MIN_ANSWER_BYTES) as u64;
-        self.total.consume_tokens(now, charged_bytes);
+        self.charge_total(now, size_bytes);
         match &mut self.peers[peer] {
             Some(own) if own.has_tokens(now) => own.consume_tokens(now, charged_bytes),
             Some(_) => self.spare.consume_tokens(now, charged_bytes),

@@ -10,15 +10,23 @@ use vatrena_types::PeerIndex;
 
 /// The time constant of the rates. A credit starts at its maximum: what an equal part of the link earns in this time.
 const AVERAGING_TIME: Duration = Duration::from_millis(500);
-/// The bytes of answers that a delivered byte buys. The excess over 1 pays for the first copies of
-/// withheld batches, for which their holders get nothing back.
-const CREDIT_FACTOR: f64 = 1.5;
 /// A contributor delivers at least this share of the mean.
 const MIN_CONTRIBUTION_SHARE: f64 = 0.25;
+
+/// How useful a validator has recently been to this node, from most to least.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Contributor,
+    /// It acknowledges this node's lane, as an honest validator without clients does.
+    Holder,
+    Idle,
+}
 
 #[derive(Debug)]
 pub(crate) struct Contributions {
     rates: Vec<RateMeter>,
+    /// When each peer last delivered or acknowledged a batch.
+    activity_times: Vec<Duration>,
     total_rate: RateMeter,
     credit_bytes: Vec<i64>,
     max_credit_bytes: i64,
@@ -34,11 +42,11 @@ impl Contributions {
             .count()
             .max(1);
         let max_credit_bytes =
-            (CREDIT_FACTOR * AVERAGING_TIME.as_secs_f64() * link_bytes_per_second
-                / source_count as f64) as i64;
+            (AVERAGING_TIME.as_secs_f64() * link_bytes_per_second / source_count as f64) as i64;
         let get_credit = |&is_source| i64::from(is_source) * max_credit_bytes;
         Self {
             rates: vec![RateMeter::new(AVERAGING_TIME); sources.len()],
+            activity_times: vec![Duration::ZERO; sources.len()],
             total_rate: RateMeter::new(AVERAGING_TIME),
             credit_bytes: sources.iter().map(get_credit).collect(),
             max_credit_bytes,
@@ -60,16 +68,31 @@ impl Contributions {
             .chain([peer])
         {
             self.rates[contributor].add_bytes(now, size_bytes);
+            self.activity_times[contributor] = now;
         }
         self.total_rate.add_bytes(now, size_bytes);
         let credit_bytes = &mut self.credit_bytes[peer];
-        *credit_bytes =
-            (*credit_bytes + (CREDIT_FACTOR * size_bytes as f64) as i64).min(self.max_credit_bytes);
+        *credit_bytes = (*credit_bytes + size_bytes as i64).min(self.max_credit_bytes);
     }
 
-    pub fn is_contributor(&self, now: Duration, peer: PeerIndex) -> bool {
+    pub fn record_acknowledgement(&mut self, now: Duration, peer: PeerIndex) {
+        self.activity_times[peer] = now;
+    }
+
+    pub fn get_activity_time(&self, peer: PeerIndex) -> Duration {
+        self.activity_times[peer]
+    }
+
+    /// `lag` is for how long the own lane has been final beyond the peer's acknowledgement.
+    pub fn get_standing(&self, now: Duration, peer: PeerIndex, lag: Duration) -> Standing {
         let mean_rate = self.total_rate.get_rate(now) / self.source_count as f64;
-        self.rates[peer].get_rate(now) >= MIN_CONTRIBUTION_SHARE * mean_rate
+        if self.rates[peer].get_rate(now) >= MIN_CONTRIBUTION_SHARE * mean_rate {
+            Standing::Contributor
+        } else if lag < AVERAGING_TIME {
+            Standing::Holder
+        } else {
+            Standing::Idle
+        }
     }
 
     /// Half of a credit is reserved for batches that this node has not served to anyone yet.

@@ -28,6 +28,15 @@ pub(crate) struct Sender {
     pub serves_ordered_batch: bool,
 }
 
+impl Sender {
+    pub fn from_relay(peer: PeerIndex) -> Self {
+        Self {
+            peer,
+            serves_ordered_batch: false,
+        }
+    }
+}
+
 /// An unverified copy of a batch. Copies with one id can differ in their signature and body.
 #[derive(Debug, Clone)]
 pub(crate) struct Delivery {
@@ -111,6 +120,15 @@ impl Intake {
 
     pub fn is_banned(&self, now: Duration, sender: Sender, lane: ValidatorIndex) -> bool {
         (self.bans.get(&(sender, lane))).is_some_and(|&(until, _)| now < until)
+    }
+
+    /// Returns the lanes whose unordered batches are discarded if `peer` sends them.
+    pub fn list_refused_lanes(&self, now: Duration, peer: PeerIndex) -> Vec<ValidatorIndex> {
+        let sender = Sender::from_relay(peer);
+        (self.bans.range((sender, ValidatorIndex(0))..))
+            .take_while(|(key, _)| key.0 == sender)
+            .filter_map(|(key, &(until, _))| (now < until).then_some(key.1))
+            .collect()
     }
 
     pub fn ban_sender(&mut self, now: Duration, sender: Sender, lane: ValidatorIndex) {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, BlockHeader, Height, PeerIndex, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{
+    BatchId, BlockHeader, Height, PeerIndex, SignedBatchHeader, Signer, ValidatorIndex,
+};
 
 use crate::{BatchRange, Message, Ticket, uplink::Transfer};
 
@@ -22,11 +24,17 @@ pub enum RemovedRule {
 #[derive(Debug, Clone)]
 pub struct Config {
     /// `None` on a follower.
-    pub own_lane: Option<ValidatorIndex>,
+    pub signer: Option<Signer>,
     /// For each peer, whether it may be asked for batches.
     pub sources: Vec<bool>,
     /// The rate of the bulk link in each direction.
     pub link_bytes_per_second: f64,
+}
+
+impl Config {
+    pub fn get_own_lane(&self) -> Option<ValidatorIndex> {
+        self.signer.as_ref().map(Signer::get_index)
+    }
 }
 
 /// What the disk holds at start-up.

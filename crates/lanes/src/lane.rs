@@ -245,6 +245,14 @@ impl<L: Copy> Lane<L> {
             .map(|(_, entry)| &entry.signed_header.header)
     }
 
+    /// Returns the absent parents of the stored batches at `heights`, within those heights.
+    pub fn list_absent_parents(&self, heights: RangeInclusive<u64>) -> Vec<BatchId> {
+        (self.iter_stored(heights.clone()))
+            .map(BatchHeader::get_parent_id)
+            .filter(|parent| heights.contains(&parent.height) && self.get_entry(parent).is_none())
+            .collect()
+    }
+
     /// Iterates over the stored batches, lowest first.
     pub fn iter_stored_ids(&self) -> impl Iterator<Item = BatchId> {
         let entries = self.entries.iter();

@@ -19,6 +19,7 @@ mod message;
 mod need;
 mod relay_record;
 mod resumption;
+mod routes;
 mod routing;
 mod statuses;
 mod traffic;
@@ -33,4 +34,5 @@ pub use interface::{
 pub use lane::{LANE_QUOTA_BYTES, LaneProgress, OWN_LANE_QUOTA_BYTES, get_quota_charge};
 pub use machine::Lanes;
 pub use message::{BatchRange, Message, ShortId, Status, Ticket};
+pub use routes::Routes;
 pub use traffic::{Cause, Traffic};

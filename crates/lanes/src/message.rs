@@ -1,10 +1,14 @@
 //! The messages of the lanes channel. A batch travels after the encoded head, and is never copied.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_types::{
     BatchId, DecodeError, Height, MAX_VALIDATORS, SignedBatchHeader, ValidatorIndex,
 };
+
+use crate::Routes;
 
 /// The maximum number of ranges in one `Fetch`, and of items in each list of a `Status`.
 pub(crate) const MAX_LIST_LENGTH: usize = 256;
@@ -59,13 +63,15 @@ pub struct Status {
     pub stored_ids: Vec<ShortId>,
     /// The heights of the receiver's lane that the sender had to fetch since its last status.
     pub missed_heights: Vec<u64>,
+    /// The lanes whose batches the sender discards if the receiver relays them.
+    pub refused_lanes: Vec<ValidatorIndex>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// A new batch, from its owner or a relay. The owner may name validators to forward it to.
+    /// A new batch, from its owner or a relay. The owner's relays forward it with its routes.
     Batch {
-        relay_targets: Vec<ValidatorIndex>,
+        routes: Option<Arc<Routes>>,
         #[borsh(skip)]
         bytes: Bytes,
     },
@@ -127,17 +133,21 @@ impl Message {
         Ok(message)
     }
 
-    pub(crate) fn list_lengths(&self) -> [usize; 3] {
+    pub(crate) fn list_lengths(&self) -> [usize; 4] {
         match self {
-            Self::Batch { relay_targets, .. } => [relay_targets.len(), 0, 0],
-            Self::Fetch { ranges, .. } => [ranges.len(), 0, 0],
+            Self::Batch {
+                routes: Some(routes),
+                ..
+            } => [routes.entries.len(), 0, 0, 0],
+            Self::Fetch { ranges, .. } => [ranges.len(), 0, 0, 0],
             Self::Status(status) => [
                 status.fetched_lanes.len(),
                 status.stored_ids.len(),
                 status.missed_heights.len(),
+                status.refused_lanes.len(),
             ],
-            Self::Declined { holders, .. } => [holders.len(), 0, 0],
-            Self::Fetched { .. } | Self::Tip(_) => [0; 3],
+            Self::Declined { holders, .. } => [holders.len(), 0, 0, 0],
+            Self::Batch { .. } | Self::Fetched { .. } | Self::Tip(_) => [0; 4],
         }
     }
 }

@@ -57,6 +57,11 @@ impl Need {
         matches!(self.purpose, Purpose::Ordered { is_catch_up, .. } if !is_catch_up)
     }
 
+    /// Returns whether a commit or a settlement waits for the batch.
+    pub fn is_awaited(&self) -> bool {
+        self.purpose == Purpose::Ancestor || self.is_recent()
+    }
+
     /// Ancestors go first since they are not paced; then repairs, and then the blocks in order.
     pub fn get_rank(&self) -> u64 {
         match self.purpose {

@@ -18,11 +18,18 @@ const FAILURE_DECAY: f64 = 0.01;
 const FAILURE_SMOOTHING: f64 = 0.5;
 
 #[derive(Debug)]
+struct SentBatch {
+    height: u64,
+    finalized_at: Option<Duration>,
+    relayed_routes: Vec<Route>,
+}
+
+#[derive(Debug)]
 pub(crate) struct RelayRecord {
     /// By relay and target; `None` for a pair without an outcome.
     failure_rates: Vec<Vec<Option<f64>>>,
-    /// The height, the time of finality and the relayed routes of the batches whose reports may still come.
-    recent_routes: VecDeque<(u64, Option<Duration>, Vec<Route>)>,
+    /// The batches whose reports may still come.
+    recent_batches: VecDeque<SentBatch>,
     next_decay: Duration,
 }
 
@@ -30,29 +37,37 @@ impl RelayRecord {
     pub fn new(validator_count: usize) -> Self {
         Self {
             failure_rates: vec![vec![None; validator_count]; validator_count],
-            recent_routes: VecDeque::new(),
+            recent_batches: VecDeque::new(),
             next_decay: Duration::ZERO,
         }
     }
 
     pub fn add_routes(&mut self, height: u64, routes: &[Route]) {
         let relayed_routes = routes.iter().filter(|route| !route.1.is_empty());
-        (self.recent_routes).push_back((height, None, relayed_routes.cloned().collect()));
+        self.recent_batches.push_back(SentBatch {
+            height,
+            finalized_at: None,
+            relayed_routes: relayed_routes.cloned().collect(),
+        });
+    }
+
+    /// Returns when the lowest recent batch above `height` was finalized.
+    pub fn find_finality_time(&self, height: u64) -> Option<Duration> {
+        let index = (self.recent_batches).partition_point(|batch| batch.height <= height);
+        self.recent_batches.get(index)?.finalized_at
     }
 
     pub fn record_finality(&mut self, now: Duration, height: u64) {
-        for (_, finalized_at, _) in self
-            .recent_routes
-            .iter_mut()
-            .take_while(|entry| entry.0 <= height)
-        {
-            finalized_at.get_or_insert(now);
+        for batch in (self.recent_batches.iter_mut()).take_while(|batch| batch.height <= height) {
+            batch.finalized_at.get_or_insert(now);
         }
-        while let Some((_, _, routes)) = (self.recent_routes)
-            .pop_front_if(|entry| entry.1.is_some_and(|time| time + REPORT_TIMEOUT <= now))
-        {
-            for (relay, targets) in routes {
-                (targets.into_iter()).for_each(|target| self.record_outcome(relay, target, 0.0));
+        let is_old = |batch: &mut SentBatch| {
+            (batch.finalized_at).is_some_and(|time| time + REPORT_TIMEOUT <= now)
+        };
+        while let Some(batch) = self.recent_batches.pop_front_if(is_old) {
+            for (relay, targets) in batch.relayed_routes {
+                (targets.into_iter())
+                    .for_each(|target| self.record_outcome(relay.peer, target, 0.0));
             }
         }
         if now >= self.next_decay {
@@ -64,12 +79,12 @@ impl RelayRecord {
 
     /// Counts a batch that `target` had to fetch against the relay that was to deliver it, if any.
     pub fn record_miss(&mut self, target: ValidatorIndex, height: u64) {
-        if let Ok(index) = (self.recent_routes).binary_search_by_key(&height, |entry| entry.0)
-            && let Some((relay, targets)) =
-                (self.recent_routes[index].2.iter_mut()).find(|route| route.1.contains(&target))
+        if let Ok(index) = (self.recent_batches).binary_search_by_key(&height, |batch| batch.height)
+            && let Some((relay, targets)) = (self.recent_batches[index].relayed_routes.iter_mut())
+                .find(|route| route.1.contains(&target))
         {
             targets.retain(|&other| other != target);
-            let relay = *relay;
+            let relay = relay.peer;
             self.record_outcome(relay, target, 1.0);
         }
     }

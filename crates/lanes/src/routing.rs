@@ -12,7 +12,8 @@ use vatrena_flow::RateMeter;
 use vatrena_types::{BatchHeader, PeerIndex, ValidatorIndex};
 
 use crate::{
-    budget::{MAX_LIVE_SHARE, MAX_QUEUE_TIME, SPARE_SHARE, get_budget_rate},
+    budget::{MAX_PUSH_SHARE, MAX_QUEUE_TIME, MIN_BUDGET_SHARE, get_budget_rate},
+    contributions::Standing,
     relay_record::RelayRecord,
 };
 
@@ -26,22 +27,28 @@ const WEIGHT_EXPONENT: i32 = 6;
 const MIN_SPARE_SHARE: f64 = 0.125;
 
 /// A direct receiver, and the validators to which it forwards the batch.
-pub(crate) type Route = (PeerIndex, Vec<ValidatorIndex>);
+pub(crate) type Route = (Target, Vec<ValidatorIndex>);
 
 /// A validator that is to get a batch.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Target {
     pub peer: PeerIndex,
-    pub is_contributor: bool,
+    pub standing: Standing,
     pub round_trip: Duration,
     pub spare_bytes_per_second: f64,
+    /// Whether it has just delivered or acknowledged a batch. One that stops does so long before its standing falls.
+    pub is_active: bool,
 }
 
 impl Target {
+    fn is_contributor(&self) -> bool {
+        self.standing == Standing::Contributor
+    }
+
     /// Returns how long it needs to relay `size_bytes`, on a link like the owner's.
     fn get_send_time(&self, size_bytes: f64, egress_rate: f64) -> Duration {
         let rate = (self.spare_bytes_per_second)
-            .clamp(MIN_SPARE_SHARE * egress_rate, MAX_LIVE_SHARE * egress_rate);
+            .clamp(MIN_SPARE_SHARE * egress_rate, MAX_PUSH_SHARE * egress_rate);
         Duration::from_secs_f64(size_bytes / rate)
     }
 }
@@ -106,7 +113,7 @@ impl Router {
         };
         let routes = if median.round_trip > targets[0].round_trip + DISTANT_OWNER_ROUND_TRIP {
             // As few relays as can carry the lane, so that all targets get a batch at the same time.
-            let relay_count = own_rate * targets.len() as f64 / (SPARE_SHARE * rates.egress);
+            let relay_count = own_rate * targets.len() as f64 / (MIN_BUDGET_SHARE * rates.egress);
             let get_cost = |relay: &Target| {
                 relay
                     .round_trip
@@ -121,15 +128,32 @@ impl Router {
             };
             let direct_routes: Vec<Route> = (relayed.extract_if(.., is_unserved))
                 .take(copy_count - relays.len())
-                .map(|target| (target.peer, Vec::new()))
+                .map(|target| (target, Vec::new()))
                 .collect();
             [self.assign_targets(&relays, &relayed), direct_routes].concat()
         } else {
             let [relays, other_relays] = draw.take_relays(&mut targets, copy_count);
-            targets.sort_by_key(|target| !target.is_contributor);
+            // A target that one of the others has failed does not try the rest of them.
+            let others: Vec<_> = (targets.iter().chain(&other_relays))
+                .filter(|other| !other.is_contributor())
+                .map(|other| other.peer)
+                .collect();
+            let list_usable_groups = |target: &Target| {
+                let has_failed = |relay| self.record.has_failed(relay, target.peer);
+                [
+                    relays.iter().any(|relay| !has_failed(relay.peer)),
+                    !target.is_contributor() && !others.iter().copied().any(has_failed),
+                ]
+            };
+            targets.sort_by_cached_key(|target| {
+                let has_relay = list_usable_groups(target).contains(&true);
+                (target.standing, !target.is_active, has_relay)
+            });
             let relayed = targets.split_off(copy_count - relays.len() - other_relays.len());
-            let is_in_first_group = |target: &Target| {
-                other_relays.is_empty() || (target.is_contributor && !relays.is_empty())
+            let is_in_first_group = |target: &Target| match target.is_contributor() {
+                _ if other_relays.is_empty() => true,
+                true => !relays.is_empty(),
+                false => list_usable_groups(target) == [true, false],
             };
             let (relayed, other_relayed): (Vec<_>, Vec<_>) =
                 relayed.into_iter().partition(is_in_first_group);
@@ -137,16 +161,20 @@ impl Router {
             let quorum_length = targets.len().min(self.quorum);
             targets[..quorum_length].reverse();
             let mut routes = self.assign_targets(&relays, &relayed);
-            routes.extend(targets.iter().map(|target| (target.peer, Vec::new())));
+            routes.extend(targets.into_iter().map(|target| (target, Vec::new())));
             routes.extend(self.assign_targets(&other_relays, &other_relayed));
             routes
         };
-        let copy_time =
-            Duration::from_secs_f64(f64::from(header.size_bytes) / (MAX_LIVE_SHARE * rates.egress));
-        self.idle_at = self.idle_at.max(now) + routes.len() as u32 * copy_time;
+        let copy_time = Duration::from_secs_f64(f64::from(header.size_bytes) / rates.egress);
+        let live_count = routes
+            .iter()
+            .filter(|route| route.0.standing != Standing::Idle)
+            .count();
+        self.idle_at =
+            self.idle_at.max(now) + live_count as u32 * copy_time.div_f64(MAX_PUSH_SHARE);
         for (relay, targets) in routes.iter().filter(|route| !route.1.is_empty()) {
-            let idle_at = &mut self.relay_idle_times[*relay];
-            *idle_at = now.max(*idle_at) + targets.len() as u32 * copy_time;
+            let idle_at = &mut self.relay_idle_times[relay.peer];
+            *idle_at = now.max(*idle_at) + targets.len() as u32 * copy_time.div_f64(MAX_PUSH_SHARE);
         }
         self.record.add_routes(header.height, &routes);
         routes
@@ -154,13 +182,8 @@ impl Router {
 
     /// Returns how many copies of a batch the owner may send. No other traffic changes that.
     fn count_copies(&self, now: Duration, size_bytes: u32, rates: Rates) -> usize {
-        let own_rate = self.own_rate.get_rate(now);
-        let max_count = (MAX_LIVE_SHARE * rates.egress / own_rate) as usize;
-        let budget = get_budget_rate(rates.egress, rates.ledger);
-        let mut copy_count = (budget / own_rate) as usize;
-        if max_count + 1 >= self.quorum {
-            copy_count = copy_count.max(self.quorum + self.validator_count / 8);
-        }
+        let copy_count =
+            (get_budget_rate(rates.egress, rates.ledger) / self.own_rate.get_rate(now)) as usize;
         // The rate lags behind a burst. The copies of one very large batch leave soonest with the
         // same fan-out on both hops.
         let free_time = (now + MAX_QUEUE_TIME).saturating_sub(self.idle_at.max(now));
@@ -169,12 +192,9 @@ impl Router {
         } else {
             self.validator_count.isqrt()
         };
-        let burst_count = (free_time.as_secs_f64() * MAX_LIVE_SHARE * rates.egress
+        let burst_count = (free_time.as_secs_f64() * MAX_PUSH_SHARE * rates.egress
             / f64::from(size_bytes)) as usize;
-        copy_count
-            .min(max_count)
-            .min(burst_count.max(min_count))
-            .max(1)
+        copy_count.min(burst_count.max(min_count)).max(1)
     }
 
     /// Divides `targets` among `relays`: evenly, except that a target avoids the relays that fail.
@@ -183,13 +203,15 @@ impl Router {
         let create_route = |relay: &Target| {
             (
                 self.record.get_reliability(relay.peer, peers.clone()),
-                (relay.peer, Vec::new()),
+                (*relay, Vec::new()),
             )
         };
         let mut routes: Vec<(f64, Route)> = relays.iter().map(create_route).collect();
         for target in peers.clone() {
             let get_weight = |(reliability, (relay, assigned)): &(f64, Route)| {
-                let pair_reliability = self.record.get_reliability(*relay, [target].into_iter());
+                let pair_reliability = self
+                    .record
+                    .get_reliability(relay.peer, [target].into_iter());
                 reliability.powi(2) * pair_reliability.powi(WEIGHT_EXPONENT)
                     / (assigned.len() + 1) as f64
             };
@@ -220,7 +242,7 @@ impl Draw<'_> {
     fn take_relays(&mut self, targets: &mut Vec<Target>, copy_count: usize) -> [Vec<Target>; 2] {
         let contributor_count = targets
             .iter()
-            .filter(|target| target.is_contributor)
+            .filter(|target| target.is_contributor())
             .count();
         let other_count = targets.len() - contributor_count.max(copy_count);
         let other_relay_count = other_count.isqrt().min(copy_count / 4).max(usize::from(
@@ -247,17 +269,22 @@ impl Draw<'_> {
         let (mut relays, mut witnesses) = (Vec::<Target>::new(), Vec::new());
         for _ in 0..relay_count {
             if witnesses.is_empty() {
-                witnesses.extend(
-                    targets
-                        .iter()
-                        .filter(|target| target.is_contributor == is_for_contributors),
-                );
+                witnesses.extend(targets.iter().filter(|target| {
+                    target.standing != Standing::Idle
+                        && target.is_contributor() == is_for_contributors
+                }));
             }
             let get_weight = |relay: &Target| {
                 let busy_time = self.idle_times[relay.peer].saturating_sub(self.now)
                     + relay.get_send_time(burst_bytes, self.egress_rate);
                 let delay = relay.round_trip.max(self.min_round_trip) / 2 + busy_time;
-                let is_preferred = is_for_contributors || !relay.is_contributor;
+                let is_preferred = match is_for_contributors {
+                    true => relay.is_active,
+                    false => !relay.is_contributor(),
+                };
+                if is_for_contributors && relay.standing == Standing::Idle {
+                    return f64::MIN_POSITIVE;
+                }
                 let delay_seconds = delay.as_secs_f64() * if is_preferred { 1.0 } else { 2.0 };
                 (self.get_reliability(relay, &witnesses).powi(2) / delay_seconds)
                     .powi(WEIGHT_EXPONENT)

@@ -14,6 +14,7 @@ use vatrena_types::{BatchId, Height, PeerIndex, ValidatorIndex, ValidatorSet};
 use crate::{
     BatchRange,
     budget::MAX_QUEUE_TIME,
+    intake::Intake,
     message::{MAX_LIST_LENGTH, ShortId, Status},
 };
 
@@ -33,6 +34,7 @@ struct Peer {
     assembled_height: Option<Height>,
     spare_bytes_per_second: u64,
     fetched_lanes: ValidatorSet,
+    refused_lanes: ValidatorSet,
     /// Its announcements, oldest first.
     received_ids: VecDeque<ShortId>,
     /// When it gets the next status; `None` while it is disconnected.
@@ -67,7 +69,11 @@ impl Statuses {
     pub fn set_connected(&mut self, now: Duration, peer: PeerIndex, is_connected: bool) {
         let peer = &mut self.peers[peer];
         (peer.heard_at, peer.due_at) = (now, is_connected.then_some(now));
-        (peer.assembled_height, peer.fetched_lanes) = Default::default();
+        (
+            peer.assembled_height,
+            peer.fetched_lanes,
+            peer.refused_lanes,
+        ) = Default::default();
         peer.unsent_ids.clear();
         peer.unsent_heights.clear();
     }
@@ -97,10 +103,14 @@ impl Statuses {
                 }
             }
         }
-        let lanes = status.fetched_lanes.iter().copied();
-        let lanes = lanes
-            .filter(|&lane| usize::from(lane) < lane_count)
-            .collect();
+        let collect_lanes = |lanes: &[ValidatorIndex]| {
+            let lanes = lanes.iter().copied();
+            lanes
+                .filter(|&lane| usize::from(lane) < lane_count)
+                .collect()
+        };
+        peer.refused_lanes = collect_lanes(&status.refused_lanes);
+        let lanes = collect_lanes(&status.fetched_lanes);
         let previous_lanes = std::mem::replace(&mut peer.fetched_lanes, lanes);
         peer.fetched_lanes.subtract(&previous_lanes)
     }
@@ -115,6 +125,14 @@ impl Statuses {
 
     pub fn get_assembled_height(&self, peer: PeerIndex) -> Option<Height> {
         self.peers[peer].assembled_height
+    }
+
+    pub fn refuses_lane(&self, peer: PeerIndex, lane: ValidatorIndex) -> bool {
+        self.peers[peer].refused_lanes.contains(lane)
+    }
+
+    pub fn schedule_status(&mut self, now: Duration, peer: PeerIndex) {
+        self.peers[peer].schedule_status(now);
     }
 
     pub fn get_spare_rate(&self, peer: PeerIndex) -> f64 {
@@ -178,6 +196,7 @@ impl Statuses {
         now: Duration,
         assembled_height: Height,
         spare_bytes_per_second: u64,
+        intake: &Intake,
     ) -> Vec<(PeerIndex, Status)> {
         let mut statuses = Vec::new();
         for (index, peer) in PeerIndex::enumerate(&mut self.peers) {
@@ -194,6 +213,7 @@ impl Statuses {
                     .collect(),
                 stored_ids: peer.unsent_ids.drain(..id_count).collect(),
                 missed_heights: std::mem::take(&mut peer.unsent_heights),
+                refused_lanes: intake.list_refused_lanes(now, index),
             };
             statuses.push((index, status));
             peer.due_at = Some(now + HEARTBEAT_INTERVAL);

@@ -1,11 +1,12 @@
 //! The scheduler of everything that a node sends besides its own lane: relayed copies and answers.
 //!
-//! They get what the own lane leaves of the paced rate, by strict [`Class`], and within a class in
-//! equal shares among the peers that caused them. Nothing waits long: a request that the uplink cannot
+//! Transfers get what the own lane leaves of the paced rate, by the strict rank of their [`Class`], and within
+//! a rank in equal shares among their receivers. Nothing waits long: a request that the uplink cannot
 //! answer in time is declined, so its sender can ask another source without causing a duplicate.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -14,13 +15,11 @@ use vatrena_flow::{MIN_ANSWER_BYTES, RateLimit, RateLimiter, RateMeter, ServingB
 use vatrena_types::{BatchId, MAX_BATCH_BYTES, PeerIndex, ValidatorIndex};
 
 use crate::{
-    BatchRange, PacedRates, Priority, Ticket,
-    budget::{MAX_FOREIGN_SHARE, MAX_LIVE_SHARE, MAX_QUEUE_TIME, get_budget_rate},
+    BatchRange, Cause, PacedRates, Priority, Routes, Ticket,
+    budget::{BATCH_SHARE, MAX_PUSH_SHARE, MAX_QUEUE_TIME, get_budget_rate},
     contributions::Contributions,
 };
 
-/// The share of the paced rate for batches. The remainder is for other messages and for framing.
-const BATCH_SHARE: f64 = 0.95;
 /// The transfers that one peer may have queued in each class.
 const MAX_QUEUED_TRANSFERS: usize = 4_096;
 /// Answers from the spare share start no read beyond this many, so that they delay no other.
@@ -32,43 +31,52 @@ const RECENT_BATCH_COUNT: usize = 1_024;
 /// different batches to different peers, so the classes count the copies that this node has served.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// Also the relayed copies for contributors.
+    /// An unfinalized batch of the own lane, however many copies were served.
+    OwnLane,
+    /// A relayed copy for a contributor.
+    Relay,
     FirstCopy,
-    /// For a peer without credit. This class and the last share the spare capacity.
-    SpareFirstCopy,
     SecondCopy,
-    /// Also the relayed copies for the other validators.
+    /// A relayed copy for a validator that only acknowledges.
+    UnpaidRelay,
     FurtherCopy,
+    /// A relayed or own copy for an idle validator.
+    IdlePush,
+    /// For a peer without credit. This node may be its only source, so it may exceed the budget.
+    SpareFirstCopy,
     /// For peers without credit, for old batches, and for followers.
     Spare,
 }
 
 impl Class {
-    const ALL: [Self; 5] = [
-        Self::FirstCopy,
-        Self::SpareFirstCopy,
-        Self::SecondCopy,
-        Self::FurtherCopy,
-        Self::Spare,
-    ];
+    const RANK_COUNT: usize = 5;
+
+    fn get_rank(self) -> usize {
+        match self {
+            Self::OwnLane => 0,
+            Self::Relay | Self::FirstCopy => 1,
+            Self::SecondCopy | Self::UnpaidRelay => 2,
+            Self::FurtherCopy | Self::IdlePush => 3,
+            Self::SpareFirstCopy | Self::Spare => 4,
+        }
+    }
 
     pub fn is_spare(self) -> bool {
         matches!(self, Self::SpareFirstCopy | Self::Spare)
     }
 
-    /// The scheduler keeps the send queues short, so the paid classes need no priorities of their own.
     pub fn get_priority(self) -> Priority {
-        if self.is_spare() {
-            Priority::CatchUp
-        } else {
-            Priority::Live
+        match self {
+            Self::SpareFirstCopy | Self::Spare => Priority::CatchUp,
+            Self::IdlePush => Priority::Repair,
+            _ => Priority::Live,
         }
     }
 }
 
 #[derive(Debug, Clone)]
 pub(crate) enum Content {
-    Relayed(Bytes),
+    Batch(Cause, Option<Arc<Routes>>, Bytes),
     /// The remainder of a requested range.
     Range(Ticket, BatchRange),
 }
@@ -81,10 +89,21 @@ pub(crate) struct Transfer {
     /// Whether a part of the range has been sent. Only a whole one is of use to other validators.
     pub is_started: bool,
     pub is_urgent: bool,
-    /// Whether it needs no credit, since this node's own lane waits for it.
-    pub is_resend: bool,
     /// When it is dropped or declined.
     pub deadline: Duration,
+}
+
+impl Transfer {
+    pub fn new(receiver: PeerIndex, content: Content, class: Class, deadline: Duration) -> Self {
+        Self {
+            receiver,
+            content,
+            class,
+            is_started: false,
+            is_urgent: class != Class::Spare,
+            deadline,
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -95,17 +114,22 @@ struct RecentBatch {
 }
 
 impl RecentBatch {
-    /// Returns the class of the next copy.
-    fn get_class(&self) -> Class {
-        match self.holders.len() {
-            0 => Class::FirstCopy,
-            1 => Class::SecondCopy,
-            _ => Class::FurtherCopy,
+    /// Returns the first class for which `transfer` of this batch qualifies. A started range is
+    /// completed like a first copy.
+    fn select_class(&self, transfer: &Transfer, contributions: &Contributions) -> Class {
+        let copy_count = usize::from(!transfer.is_started) * self.holders.len();
+        match (
+            copy_count,
+            contributions.has_credit(transfer.receiver, copy_count == 0),
+        ) {
+            (_, true) if transfer.class == Class::OwnLane => Class::OwnLane,
+            (_, false) if transfer.class == Class::OwnLane => Class::SpareFirstCopy,
+            (0, true) => Class::FirstCopy,
+            (1, true) => Class::SecondCopy,
+            (_, true) => Class::FurtherCopy,
+            (_, false) if self.holders.is_empty() => Class::SpareFirstCopy,
+            (_, false) => Class::Spare,
         }
-    }
-
-    fn is_first_copy(&self, transfer: &Transfer) -> bool {
-        transfer.is_started || self.holders.is_empty()
     }
 
     fn add_holder(&mut self, holder: ValidatorIndex) {
@@ -114,16 +138,17 @@ impl RecentBatch {
     }
 }
 
-/// The transfers that one peer has caused in one class, by deadline and arrival.
+/// The transfers of one class for one receiver, by deadline and arrival.
 type Queue = BTreeMap<(Duration, u64), Transfer>;
 
 #[derive(Debug)]
 pub(crate) struct Uplink {
-    /// By class and by the peer that caused the transfer. No queue is empty.
-    queues: [BTreeMap<PeerIndex, Queue>; Class::ALL.len()],
+    /// No queue is empty.
+    queues: BTreeMap<(Class, PeerIndex), Queue>,
     arrival_count: u64,
-    /// Start-time fair queueing: the virtual time of each class, and that of each peer in it.
-    virtual_times: [(u64, Vec<u64>); Class::ALL.len()],
+    /// Start-time fair queueing: the virtual time of each rank, and that of each queue.
+    rank_times: [u64; Class::RANK_COUNT],
+    queue_times: BTreeMap<(Class, PeerIndex), u64>,
     is_congested: Vec<bool>,
     /// Models the send queues of everything but the spare class, which are empty while it has tokens.
     limiter: RateLimiter,
@@ -131,7 +156,6 @@ pub(crate) struct Uplink {
     total_limiter: RateLimiter,
     /// Keeps all owners together from filling the uplink with relayed copies.
     relay_limiter: RateLimiter,
-    max_relay_rate: f64,
     paced_rate: f64,
     /// Of everything but the spare class.
     live_rate: RateMeter,
@@ -147,7 +171,7 @@ fn create_limit(bytes_per_second: f64) -> RateLimit {
 }
 
 fn create_relay_limit(bytes_per_second: f64) -> RateLimit {
-    RateLimit::with_burst_duration(bytes_per_second as u64, MAX_QUEUE_TIME)
+    RateLimit::with_burst_duration((MAX_PUSH_SHARE * bytes_per_second) as u64, MAX_QUEUE_TIME)
 }
 
 impl Uplink {
@@ -155,14 +179,12 @@ impl Uplink {
         Self {
             queues: Default::default(),
             arrival_count: 0,
-            virtual_times: std::array::from_fn(|_| (0, vec![0; sources.len()])),
+            rank_times: Default::default(),
+            queue_times: BTreeMap::new(),
             is_congested: vec![false; sources.len()],
             limiter: RateLimiter::new(create_limit(link_bytes_per_second)),
             total_limiter: RateLimiter::new(create_limit(link_bytes_per_second)),
-            relay_limiter: RateLimiter::new(create_relay_limit(
-                MAX_FOREIGN_SHARE * link_bytes_per_second,
-            )),
-            max_relay_rate: MAX_FOREIGN_SHARE * link_bytes_per_second,
+            relay_limiter: RateLimiter::new(create_relay_limit(link_bytes_per_second)),
             paced_rate: link_bytes_per_second,
             live_rate: RateMeter::default(),
             spare_read_count: 0,
@@ -174,9 +196,7 @@ impl Uplink {
 
     pub fn set_rates(&mut self, now: Duration, rates: PacedRates) {
         self.paced_rate = rates.egress;
-        // Owners expect this much of a relay.
-        let relay_rate = (MAX_LIVE_SHARE * rates.egress).min(self.max_relay_rate);
-        (self.relay_limiter).set_limit(now, create_relay_limit(relay_rate));
+        (self.relay_limiter).set_limit(now, create_relay_limit(rates.egress));
         self.budget
             .set_max_rate(now, BATCH_SHARE * rates.catch_up_egress);
         for limiter in [&mut self.limiter, &mut self.total_limiter] {
@@ -194,7 +214,7 @@ impl Uplink {
             return 0.0;
         }
         (self.get_rate() - self.live_rate.get_rate(now))
-            .clamp(0.0, MAX_LIVE_SHARE * self.get_rate())
+            .clamp(0.0, MAX_PUSH_SHARE * self.get_rate())
     }
 
     /// Gives the serving budget what live traffic leaves of the uplink's budget.
@@ -236,11 +256,10 @@ impl Uplink {
         (self.recent_batches.get(&id)).map_or_else(Vec::new, |batch| batch.holders.clone())
     }
 
-    /// Queues a transfer in the share of `payer`, or returns it if that peer's queue is full.
-    pub fn push_transfer(&mut self, payer: PeerIndex, transfer: Transfer) -> Result<(), Transfer> {
-        let queue = self.queues[transfer.class as usize]
-            .entry(payer)
-            .or_default();
+    /// Queues a transfer, or returns it if its queue is full.
+    pub fn push_transfer(&mut self, transfer: Transfer) -> Result<(), Transfer> {
+        let key = (transfer.class, transfer.receiver);
+        let queue = self.queues.entry(key).or_default();
         if queue.len() >= MAX_QUEUED_TRANSFERS {
             return Err(transfer);
         }
@@ -250,154 +269,140 @@ impl Uplink {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.queues.iter().any(|queues| !queues.is_empty())
+        !self.queues.is_empty()
     }
 
     /// Removes the transfers whose deadlines have passed.
     pub fn take_expired(&mut self, now: Duration) -> Vec<Transfer> {
         let mut expired = Vec::new();
-        for (queues, class) in self.queues.iter_mut().zip(Class::ALL) {
+        self.queues.retain(|&(class, _), queue| {
             // No other source can replace a first copy.
-            let now = now.saturating_sub(
-                u32::from(matches!(class, Class::FirstCopy | Class::SpareFirstCopy))
-                    * MAX_QUEUE_TIME,
+            let is_first_copy = matches!(
+                class,
+                Class::OwnLane | Class::FirstCopy | Class::SpareFirstCopy
             );
-            queues.retain(|_, queue| {
-                expired.extend(
-                    queue
-                        .extract_if(..(now, 0), |_, _| true)
-                        .map(|entry| entry.1),
-                );
-                !queue.is_empty()
-            });
-        }
+            let time = now.saturating_sub(u32::from(is_first_copy) * MAX_QUEUE_TIME);
+            let entries = queue.extract_if(..(time, 0), |_, _| true);
+            expired.extend(entries.map(|entry| entry.1));
+            !queue.is_empty()
+        });
         expired
     }
 
-    /// Removes the next transfer. `Err` returns one that cannot be sent. An answer of the spare class
+    /// Removes the next transfer. `Err` returns one that cannot be sent. An answer of a spare class
     /// is charged by [`Self::finish_spare_read`], since its size is unknown; any other here.
     pub fn pop_transfer(
         &mut self,
         now: Duration,
         contributions: &mut Contributions,
     ) -> Option<Result<Transfer, Transfer>> {
-        while self.limiter.has_tokens(now) {
-            let (payer, mut transfer) = self.pop_next(now)?;
-            let class = transfer.class;
+        loop {
+            let mut transfer = self.pop_next(now)?;
             let size_bytes = match &transfer.content {
-                Content::Relayed(bytes) => {
+                Content::Batch(_, _, bytes) => {
                     self.relay_limiter.consume_tokens(now, bytes.len() as u64);
                     bytes.len()
                 }
-                Content::Range(_, range) if transfer.is_resend => {
-                    (self.recent_batches.get(&range.tip))
-                        .map_or(MAX_BATCH_BYTES, |batch| batch.size_bytes)
-                }
-                Content::Range(_, range) if class.is_spare() => {
-                    if let Some(batch) = self.recent_batches.get_mut(&range.tip)
-                        && let Some(holder) = payer.to_validator(self.recent_ids.len())
-                    {
-                        if class == Class::SpareFirstCopy && !batch.is_first_copy(&transfer) {
-                            transfer.class = Class::Spare;
-                            if let Err(transfer) = self.push_transfer(payer, transfer) {
-                                return Some(Err(transfer));
-                            }
-                            continue;
+                // An owner's repeated tip needs no credit.
+                Content::Range(Ticket::NONE, range) => (self.recent_batches.get(&range.tip))
+                    .map_or(MAX_BATCH_BYTES, |batch| batch.size_bytes),
+                Content::Range(_, range) => {
+                    let receiver = transfer.receiver;
+                    let batch = self.recent_batches.get_mut(&range.tip);
+                    let class = batch.as_ref().map_or(Class::Spare, |batch| {
+                        batch.select_class(&transfer, contributions)
+                    });
+                    if class > transfer.class {
+                        transfer.class = class;
+                        match self.push_transfer(transfer) {
+                            Ok(()) => continue,
+                            Err(transfer) => return Some(Err(transfer)),
                         }
+                    }
+                    let size_bytes = batch.as_ref().map_or(0, |batch| batch.size_bytes);
+                    if let Some((batch, holder)) =
+                        batch.zip(receiver.to_validator(self.recent_ids.len()))
+                    {
                         batch.add_holder(holder);
                     }
-                    self.spare_read_count += 1;
-                    self.advance_virtual_time(class, payer, MIN_ANSWER_BYTES);
-                    return Some(Ok(transfer));
-                }
-                Content::Range(_, range) => {
-                    let batch = self.recent_batches.get_mut(&range.tip);
-                    let is_first = batch
-                        .as_ref()
-                        .is_some_and(|batch| batch.is_first_copy(&transfer));
-                    match batch.filter(|_| contributions.has_credit(payer, is_first)) {
-                        Some(batch) if batch.get_class() <= class || transfer.is_started => {
-                            batch.add_holder(ValidatorIndex::from_usize(payer.into()));
-                            let size_bytes = batch.size_bytes.max(MIN_ANSWER_BYTES);
-                            contributions.charge_credit(payer, size_bytes);
-                            size_bytes
-                        }
-                        batch => {
-                            transfer.class = match batch {
-                                Some(batch) => batch.get_class(),
-                                None if is_first => Class::SpareFirstCopy,
-                                None => Class::Spare,
-                            };
-                            match self.push_transfer(payer, transfer) {
-                                Ok(()) => continue,
-                                Err(transfer) => return Some(Err(transfer)),
-                            }
-                        }
+                    if transfer.class.is_spare() {
+                        self.spare_read_count += 1;
+                        self.advance_virtual_time(&transfer, MIN_ANSWER_BYTES);
+                        return Some(Ok(transfer));
                     }
+                    let size_bytes = size_bytes.max(MIN_ANSWER_BYTES);
+                    contributions.charge_credit(receiver, size_bytes);
+                    size_bytes
                 }
             };
-            self.charge_transfer(now, class, payer, size_bytes);
+            self.advance_virtual_time(&transfer, size_bytes);
+            if transfer.class == Class::IdlePush {
+                self.total_limiter.consume_tokens(now, size_bytes as u64);
+            } else {
+                self.charge_live_bytes(now, size_bytes);
+            }
             return Some(Ok(transfer));
         }
-        None
     }
 
     pub fn finish_spare_read(&mut self, now: Duration, transfer: &Transfer, size_bytes: usize) {
         self.spare_read_count -= 1;
-        self.charge_transfer(now, transfer.class, transfer.receiver, size_bytes);
-    }
-
-    fn charge_transfer(
-        &mut self,
-        now: Duration,
-        class: Class,
-        payer: PeerIndex,
-        size_bytes: usize,
-    ) {
-        self.advance_virtual_time(class, payer, size_bytes);
-        if class.is_spare() {
-            self.budget.charge_answer(now, payer, size_bytes);
-            self.total_limiter.consume_tokens(now, size_bytes as u64);
+        self.advance_virtual_time(transfer, size_bytes);
+        self.total_limiter.consume_tokens(now, size_bytes as u64);
+        if transfer.class == Class::Spare {
+            (self.budget).charge_answer(now, transfer.receiver, size_bytes);
         } else {
-            self.charge_live_bytes(now, size_bytes);
+            self.budget.charge_total(now, size_bytes);
         }
     }
 
-    fn advance_virtual_time(&mut self, class: Class, payer: PeerIndex, size_bytes: usize) {
-        let (class_time, peer_times) = &mut self.virtual_times[class as usize];
-        peer_times[payer] = peer_times[payer].max(*class_time) + size_bytes as u64;
+    fn advance_virtual_time(&mut self, transfer: &Transfer, size_bytes: usize) {
+        let key = (transfer.class, transfer.receiver);
+        let time = self.queue_times.entry(key).or_default();
+        *time = (*time).max(self.rank_times[transfer.class.get_rank()]) + size_bytes as u64;
     }
 
-    /// Removes the first transfer of the first class that has an admitted one, with its payer.
-    fn pop_next(&mut self, now: Duration) -> Option<(PeerIndex, Transfer)> {
-        Class::ALL.into_iter().find_map(|class| {
-            let is_admitted = |&(&payer, queue): &(&PeerIndex, &Queue)| {
-                let is_answer = (queue.values().next())
-                    .is_some_and(|transfer| matches!(transfer.content, Content::Range(..)));
-                let is_spare = class.is_spare();
-                let can_read = !is_spare || self.spare_read_count < MAX_SPARE_READS;
-                (if is_answer {
-                    can_read && !self.is_congested[payer]
-                } else {
-                    self.relay_limiter.has_tokens(now)
-                }) && (!is_spare
-                    || (self.total_limiter.has_tokens(now) && self.budget.admits_peer(now, payer)))
-            };
-            let (class_time, peer_times) = &self.virtual_times[class as usize];
-            let (start_time, _, payer) = (self.queues[class as usize].iter().filter(is_admitted))
-                .map(|(&payer, queue)| {
-                    let first_key = queue.keys().next().copied();
-                    (peer_times[payer].max(*class_time), first_key, payer)
-                })
-                .min()?;
-            self.virtual_times[class as usize].0 = start_time;
-            let queues = &mut self.queues[class as usize];
-            let queue = queues.get_mut(&payer)?;
-            let (_, transfer) = queue.pop_first()?;
-            if queue.is_empty() {
-                queues.remove(&payer);
+    fn admits_queue(&self, now: Duration, (class, receiver): (Class, PeerIndex)) -> bool {
+        let can_read_spare =
+            self.spare_read_count < MAX_SPARE_READS && self.total_limiter.has_tokens(now);
+        match class {
+            Class::Relay | Class::UnpaidRelay => self.relay_limiter.has_tokens(now),
+            Class::IdlePush => {
+                self.relay_limiter.has_tokens(now) && self.total_limiter.has_tokens(now)
             }
-            Some((payer, transfer))
-        })
+            _ if self.is_congested[receiver] => false,
+            Class::SpareFirstCopy => can_read_spare && self.budget.has_total_room(now),
+            Class::Spare => can_read_spare && self.budget.admits_peer(now, receiver),
+            Class::OwnLane | Class::FirstCopy | Class::SecondCopy | Class::FurtherCopy => true,
+        }
+    }
+
+    /// Removes the next transfer of the first rank that has an admitted queue.
+    fn pop_next(&mut self, now: Duration) -> Option<Transfer> {
+        // The first ranks may queue behind a burst of the own lane, which thus sheds none of them.
+        let last_class = match self.limiter.get_ready_time(1).saturating_sub(now) {
+            Duration::ZERO => Class::Spare,
+            backlog if backlog < MAX_QUEUE_TIME => Class::FirstCopy,
+            backlog if backlog < 2 * MAX_QUEUE_TIME => Class::OwnLane,
+            _ => return None,
+        };
+        let mut queues = (self.queues.iter())
+            .take_while(|(key, _)| key.0 <= last_class)
+            .filter(|&(&key, _)| self.admits_queue(now, key))
+            .peekable();
+        let rank = queues.peek()?.0.0.get_rank();
+        let (start_time, _, key) = (queues.take_while(|(key, _)| key.0.get_rank() == rank))
+            .map(|(key, queue)| {
+                let time = self.queue_times.get(key).copied().unwrap_or(0);
+                (time.max(self.rank_times[rank]), queue.keys().next(), *key)
+            })
+            .min()?;
+        self.rank_times[rank] = start_time;
+        let queue = self.queues.get_mut(&key)?;
+        let (_, transfer) = queue.pop_first()?;
+        if queue.is_empty() {
+            self.queues.remove(&key);
+        }
+        Some(transfer)
     }
 }

@@ -16,7 +16,7 @@ use std::{
 use vatrena_flow::{MIN_ANSWER_BYTES, PeerScores, RateLimit, RateLimiter};
 use vatrena_types::{BatchHeader, BlockHeader, Height, MAX_BATCH_BYTES, ValidatorIndex};
 
-use crate::{DiskSpace, budget::MAX_FOREIGN_SHARE};
+use crate::DiskSpace;
 
 /// The shares of all windows add up to this time at the link rate, and so do the equal parts.
 const WINDOW_TIME: Duration = Duration::from_millis(500);
@@ -26,6 +26,8 @@ const MAX_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
 const MAX_BATCH_TIME: Duration = Duration::from_millis(250);
 /// A block has spread when all but this share of the validators have reported it.
 const LAGGING_SHARE: f64 = 0.125;
+/// Blocks that only a quorum has reported count as spread at this share of the paced rate.
+const DISPUTED_LINK_SHARE: f64 = 0.6;
 /// Blocks that no quorum has reported count as spread at this share, so ordering never stops.
 const UNREPORTED_LINK_SHARE: f64 = 1.0 / 64.0;
 /// Added to the size of a batch for its index entries and requests.
@@ -119,7 +121,7 @@ impl Windows {
         Self {
             lanes: lane_heights.iter().map(create_window).collect(),
             blocks: VecDeque::new(),
-            limiters: [MAX_FOREIGN_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
+            limiters: [DISPUTED_LINK_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
             max_lane_bytes: u64::MAX,
@@ -142,7 +144,7 @@ impl Windows {
     /// validators can feign either state, so it must exceed the ledger's rate, and be one at which
     /// the honest validators can spread what only two of them hold.
     pub fn set_paced_rate(&mut self, now: Duration, bytes_per_second: f64) {
-        let limit = create_limit(MAX_FOREIGN_SHARE * bytes_per_second);
+        let limit = create_limit(DISPUTED_LINK_SHARE * bytes_per_second);
         self.limiters[Allowance::Quorum as usize].set_limit(now, limit);
     }
 

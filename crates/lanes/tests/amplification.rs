@@ -10,9 +10,7 @@ use cluster::{
     load::{Load, get_percentile},
 };
 use vatrena_lanes::{Action, Config, Input, Lanes, Message, Recovered, Ticket};
-use vatrena_types::{
-    BatchId, Height, PeerIndex, SignedBatchHeader, ValidatorIndex, testing::extend_block,
-};
+use vatrena_types::{BatchId, Height, PeerIndex, SignedBatchHeader, testing::extend_block};
 
 const EMPTY_BATCH_BYTES: usize = SignedBatchHeader::ENCODED_BYTES;
 const MIB: usize = 1 << 20;
@@ -166,17 +164,7 @@ fn an_ancestor_is_not_requested_from_a_relay_that_is_banned_for_its_lane() {
             cluster
                 .invalid_batches
                 .insert(signed_header.header.compute_id());
-            let relay_targets = vec![ValidatorIndex(0)];
-            cluster.deliver_input(
-                relay,
-                Input::Message(
-                    PeerIndex(7),
-                    Message::Batch {
-                        relay_targets,
-                        bytes,
-                    },
-                ),
-            );
+            cluster.request_relay(relay, 0..1, bytes);
         }
         cluster.run_for_ms(50);
     });
@@ -194,17 +182,7 @@ fn an_owner_cannot_get_a_source_penalized_with_an_unordered_batch() {
     cluster.deliver_input(1, Input::Finalized(header));
     let (rival, bytes) = cluster.create_padded_batch(2, None, EMPTY_BATCH_BYTES);
     cluster.invalid_batches.insert(rival.header.compute_id());
-    let relay_targets = vec![ValidatorIndex(0)];
-    cluster.deliver_input(
-        1,
-        Input::Message(
-            PeerIndex(2),
-            Message::Batch {
-                relay_targets,
-                bytes,
-            },
-        ),
-    );
+    cluster.request_relay(1, 0..1, bytes);
     cluster.run_for_ms(100);
     assert_eq!(get_penalty_factor(&mut cluster, 1..2), 1.0);
 }
@@ -214,17 +192,7 @@ fn a_copy_that_overtakes_the_owner_does_not_stop_a_relay() {
     let mut cluster = Cluster::new(4);
     let (signed_header, bytes) = cluster.create_padded_batch(0, None, 1_000);
     cluster.push_bytes(3, 1, bytes.clone());
-    let relay_targets = vec![ValidatorIndex(2)];
-    cluster.deliver_input(
-        1,
-        Input::Message(
-            PeerIndex(0),
-            Message::Batch {
-                relay_targets,
-                bytes,
-            },
-        ),
-    );
+    cluster.request_relay(1, 2..3, bytes);
     cluster.run_for_ms(30);
     assert!(
         cluster.nodes[2]
@@ -238,7 +206,7 @@ fn a_copy_that_overtakes_the_owner_does_not_stop_a_relay() {
 fn the_state_of_a_follower_does_not_grow_with_the_log() {
     let mut cluster = Cluster::new(3);
     let config = Config {
-        own_lane: None,
+        signer: None,
         sources: vec![true],
         link_bytes_per_second: 250e6,
     };

@@ -6,7 +6,7 @@ use std::{cell::Cell, ops::Range, rc::Rc};
 
 use bytes::Bytes;
 use cluster::Cluster;
-use vatrena_lanes::{Action, Input, LANE_QUOTA_BYTES, Message, Ticket};
+use vatrena_lanes::{Action, Input, LANE_QUOTA_BYTES, Message, PacedRates, Ticket};
 use vatrena_types::{
     Batch, BatchHeader, Digest, PeerIndex, Signature, SignedBatchHeader, ValidatorIndex, encode,
 };
@@ -262,16 +262,13 @@ fn a_restart_does_not_give_the_reserve_to_one_lane() {
 fn all_owners_together_get_a_bounded_share_of_a_relay() {
     let mut cluster = Cluster::new(64);
     cluster.filter = Box::new(|_, _, _| None);
+    let rates = PacedRates::from_link_rate(cluster::load::PACED_BYTES_PER_SECOND);
+    cluster.deliver_input(0, Input::PacedRates(rates));
     let mut tips = [None; 64];
     for lane in (0..1_000).map(|serial| 33 + serial % 31) {
         let (signed_header, bytes) = cluster.create_padded_batch(lane, tips[lane], 100_000);
         tips[lane] = Some(signed_header.header.compute_id());
-        let relay_targets = (1..64).map(ValidatorIndex).collect();
-        let message = Message::Batch {
-            relay_targets,
-            bytes,
-        };
-        cluster.deliver_input(0, Input::Message(PeerIndex(lane), message));
+        cluster.request_relay(0, 1..64, bytes);
         cluster.run_for_ms(1);
     }
     let share = cluster.nodes[0].sent_bytes as f64 / 250e6;

@@ -45,6 +45,8 @@ struct Scenario {
 struct Outcome {
     /// From sealing until a quorum holds an honest batch, at p99.
     holding_delay: Duration,
+    /// The longest such delay, from the onset of the attack on.
+    longest_delay: Duration,
     /// From finality until the last honest validator has a block, at p99.
     assembly_delay: Duration,
     /// The most that an honest validator received, as a multiple of the ledger.
@@ -113,15 +115,9 @@ fn start_behavior(load: &mut Load, scenario: Scenario) {
     }
     load.cluster.filter = Box::new(move |sender, receiver, message| match message {
         message if sender < honest_count || receiver >= honest_count => Some(message),
-        Message::Batch {
-            relay_targets,
-            bytes,
-        } => {
+        Message::Batch { routes, bytes } => {
             let lane = SignedBatchHeader::decode_prefix(&bytes).ok()?.header.lane;
-            (usize::from(lane) == sender).then_some(Message::Batch {
-                relay_targets,
-                bytes,
-            })
+            (usize::from(lane) == sender).then_some(Message::Batch { routes, bytes })
         }
         Message::Fetched { ticket, .. } => {
             (behavior == Behavior::Deny).then_some(Message::Declined {
@@ -201,26 +197,32 @@ fn run_scenario(scenario: Scenario, duration_ms: u64) -> Outcome {
         Cause::Duplicate,
         Cause::Discarded,
     ];
+    // Validators that request everything fill the idle uplinks, at the lowest priority.
+    let is_feigning = matches!(scenario.behavior, Behavior::FreeRide | Behavior::Feign);
     let sent = [
         Cause::Direct,
         Cause::Relayed,
         Cause::Served,
         Cause::ServedSpare,
     ];
+    let (received, sent) = (
+        &received[..],
+        &sent[..sent.len() - usize::from(is_feigning)],
+    );
     let mut initial_bytes = None;
     while load.cluster.now < Duration::from_millis(duration_ms) {
         load.run_for_ms(25);
-        if matches!(scenario.behavior, Behavior::FreeRide | Behavior::Feign) {
+        if is_feigning {
             feign_misses(&mut load);
         }
         if load.cluster.now >= MEASUREMENT_START {
             initial_bytes
-                .get_or_insert_with(|| [received, sent].map(|causes| count_bytes(&load, &causes)));
+                .get_or_insert_with(|| [received, sent].map(|causes| count_bytes(&load, causes)));
         }
     }
     let ledger_bytes = scenario.ledger_rate * (load.cluster.now - MEASUREMENT_START).as_secs_f64();
     let [received_ratios, sent_ratios] = [0, 1].map(|index| -> Vec<f64> {
-        let totals = count_bytes(&load, &[received, sent][index]).into_iter();
+        let totals = count_bytes(&load, [received, sent][index]).into_iter();
         (totals.zip(&initial_bytes.as_ref().unwrap()[index]))
             .map(|(total, initial)| (total - initial) as f64 / ledger_bytes)
             .collect()
@@ -242,6 +244,9 @@ fn run_scenario(scenario: Scenario, duration_ms: u64) -> Outcome {
                 .collect(),
             99,
         ),
+        longest_delay: (honest().flat_map(|lane| load.list_holding_delays(lane, Duration::ZERO)))
+            .max()
+            .unwrap(),
         assembly_delay: get_percentile(latest_delays, 99),
         received_ratio: received_ratios.into_iter().fold(0.0, f64::max),
         sent_ratio: sent_ratios.iter().sum::<f64>() / sent_ratios.len() as f64,
@@ -263,6 +268,7 @@ fn assert_bounds(scenario: Scenario, holding_ms: u64, assembly_ms: u64, sent_rat
     assert!(
         outcome.holding_delay <= Duration::from_millis(holding_ms)
             && outcome.assembly_delay <= Duration::from_millis(assembly_ms)
+            && outcome.longest_delay <= Duration::from_secs(2)
             && outcome.received_ratio <= 1.15
             && outcome.sent_ratio <= sent_ratio,
         "{scenario:?}: {outcome:?}"
@@ -289,15 +295,14 @@ fn validators_without_clients_relay_for_each_other() {
 #[test]
 fn a_third_of_the_ledger_spreads_from_two_holders() {
     for behavior in [Behavior::Withhold, Behavior::Deny] {
-        assert_bounds(create_scenario(behavior), 400, 650, 1.4);
+        assert_bounds(create_scenario(behavior), 200, 650, 1.4);
     }
 }
 
-/// They take all spare capacity, so what is sent is bounded only by the link.
 #[test]
 fn validators_that_request_everything_displace_no_honest_copy() {
     for behavior in [Behavior::FreeRide, Behavior::Feign] {
-        assert_bounds(create_scenario(behavior), 1_000, 650, 1.75);
+        assert_bounds(create_scenario(behavior), 450, 300, 1.5);
     }
 }
 
@@ -308,7 +313,7 @@ fn honest_validators_without_clients_do_not_starve() {
             idle_count: 4,
             ..create_scenario(behavior)
         };
-        assert_bounds(scenario, 1_000, 800, 1.75);
+        assert_bounds(scenario, 500, 800, 1.4);
     }
 }
 
@@ -319,6 +324,6 @@ fn a_lane_with_two_fifths_of_the_ledger_finds_honest_relays() {
             zipf_exponent: 1.2,
             ..create_scenario(behavior)
         };
-        assert_bounds(scenario, 1_000, 650, 1.75);
+        assert_bounds(scenario, 400, 550, 1.6);
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use vatrena_lanes::{
-    Action, BatchRange, Config, Input, Lanes, Message, PacedRates, Recovered, Status, Ticket,
+    Action, BatchRange, Config, Input, Lanes, Message, PacedRates, Recovered, Routes, Status,
+    Ticket,
 };
 use vatrena_types::{
     BatchHeader, BatchId, BlockHeader, Digest, Height, PeerIndex, Signature, SignedBatchHeader,
@@ -93,7 +94,17 @@ impl Driver {
         };
         match random.random_range(0..8) {
             0 | 1 => Message::Batch {
-                relay_targets: validators,
+                routes: Some(
+                    Routes {
+                        entries: validators
+                            .iter()
+                            .copied()
+                            .zip(validators.iter().copied().rev())
+                            .collect(),
+                        signature: Signature([1; 64]),
+                    }
+                    .into(),
+                ),
                 bytes,
             },
             2 => Message::Fetched { ticket, bytes },
@@ -109,9 +120,10 @@ impl Driver {
             _ => Message::Status(Status {
                 assembled_height: Height(value),
                 spare_bytes_per_second: value,
-                fetched_lanes: validators,
+                fetched_lanes: validators.clone(),
                 stored_ids: vec![tip.into()],
                 missed_heights: vec![tip.height, value],
+                refused_lanes: validators,
             }),
         }
     }
@@ -210,7 +222,7 @@ fn run_seed(network: &TestNetwork, is_follower: bool, seed: u64) {
         }
     };
     let config = Config {
-        own_lane,
+        signer: own_lane.map(|_| network.signers[0].clone()),
         sources: (0..peer_count).map(is_source).collect(),
         link_bytes_per_second: LINK_BYTES_PER_SECOND,
     };

@@ -5,8 +5,8 @@ mod cluster;
 use bytes::Bytes;
 use cluster::Cluster;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use vatrena_lanes::{BatchRange, Input, Message, Status, Ticket};
-use vatrena_types::{BatchId, Height, PeerIndex, SignedBatchHeader, ValidatorIndex};
+use vatrena_lanes::{BatchRange, Input, Message, Routes, Status, Ticket};
+use vatrena_types::{BatchId, Height, PeerIndex, Signature, SignedBatchHeader, ValidatorIndex};
 
 const SIZE: usize = 5;
 const HONEST_COUNT: usize = 3;
@@ -40,7 +40,17 @@ fn create_message(random: &mut StdRng, batches: &[(BatchId, Bytes)]) -> Message 
     let ticket = Ticket(random.random_range(0..200));
     match random.random_range(0..10) {
         0..=2 => Message::Batch {
-            relay_targets: peers,
+            routes: Some(
+                Routes {
+                    entries: peers
+                        .iter()
+                        .copied()
+                        .zip(peers.iter().copied().rev())
+                        .collect(),
+                    signature: Signature([1; 64]),
+                }
+                .into(),
+            ),
             bytes,
         },
         3 | 4 => Message::Fetched { ticket, bytes },
@@ -61,9 +71,10 @@ fn create_message(random: &mut StdRng, batches: &[(BatchId, Bytes)]) -> Message 
         _ => Message::Status(Status {
             assembled_height: Height(height),
             spare_bytes_per_second: height,
-            fetched_lanes: peers,
+            fetched_lanes: peers.clone(),
             stored_ids: vec![id.into()],
             missed_heights: vec![id.height, height],
+            refused_lanes: peers,
         }),
     }
 }

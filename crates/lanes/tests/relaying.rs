@@ -4,19 +4,10 @@ mod cluster;
 
 use bytes::Bytes;
 use cluster::{Cluster, load::Load};
-use vatrena_lanes::{Cause, Input, Message, PacedRates};
-use vatrena_types::{PeerIndex, ValidatorIndex};
+use vatrena_lanes::{Cause, Input, PacedRates};
 
 const SIZE: usize = 16;
 const HONEST_COUNT: usize = 9;
-
-fn request_relay(cluster: &mut Cluster, owner: usize, relay: usize, bytes: &Bytes) {
-    let message = Message::Batch {
-        relay_targets: ValidatorIndex::iter_below(HONEST_COUNT).collect(),
-        bytes: bytes.clone(),
-    };
-    cluster.deliver_input(relay, Input::Message(PeerIndex(owner), message));
-}
 
 fn count_bytes(cluster: &Cluster, node: usize, cause: Cause) -> u64 {
     cluster.nodes[node].machine.get_traffic().get_bytes(cause)
@@ -24,10 +15,7 @@ fn count_bytes(cluster: &Cluster, node: usize, cause: Cause) -> u64 {
 
 /// Returns the duplicates of validator 0, from the second second on, as a share of its first copies.
 /// `relay_batch` is called for each batch of a Byzantine owner, `delay_ms` after two validators got it.
-fn measure_duplicate_share(
-    delay_ms: u64,
-    relay_batch: impl Fn(&mut Cluster, usize, u64, &Bytes),
-) -> f64 {
+fn measure_duplicate_share(delay_ms: u64, relay_batch: impl Fn(&mut Cluster, &Bytes)) -> f64 {
     let mut load = Load::with_link(SIZE, 22e6, 0, |_, _| 20);
     let cluster = &mut load.cluster;
     cluster.muted_count = SIZE - HONEST_COUNT;
@@ -39,12 +27,12 @@ fn measure_duplicate_share(
             let (signed_header, bytes) = cluster.create_padded_batch(owner, tips[owner], 20_000);
             tips[owner] = Some(signed_header.header.compute_id());
             (1..3).for_each(|holder| cluster.push_bytes(owner, holder, bytes.clone()));
-            (owner, bytes)
+            bytes
         };
         batches.push((HONEST_COUNT..SIZE).map(create_batch).collect::<Vec<_>>());
         if let Some(index) = round.checked_sub(delay_ms as usize / 50) {
-            for (owner, bytes) in &batches[index] {
-                relay_batch(cluster, *owner, index as u64 + 1, bytes);
+            for bytes in &batches[index] {
+                relay_batch(cluster, bytes);
             }
         }
         cluster.finalize_tips(&ordered_tips);
@@ -61,10 +49,41 @@ fn measure_duplicate_share(
 
 #[test]
 fn an_owner_cannot_have_a_batch_relayed_after_its_targets_fetched_it() {
-    let share = measure_duplicate_share(100, |cluster, owner, _, bytes| {
-        request_relay(cluster, owner, 3, bytes);
+    let share = measure_duplicate_share(100, |cluster, bytes| {
+        cluster.request_relay(3, 0..HONEST_COUNT, bytes.clone());
     });
     assert!(share < 0.15, "{share}");
+}
+
+#[test]
+fn an_owner_cannot_have_every_relay_forward_a_batch_to_the_same_targets() {
+    let share = measure_duplicate_share(0, |cluster, bytes| {
+        for relay in 1..HONEST_COUNT {
+            cluster.request_relay(relay, 0..HONEST_COUNT, bytes.clone());
+        }
+    });
+    assert!(share < 0.05, "{share}");
+}
+
+/// Validator 3 forwards the first batch unasked, before or after the relay that the owner chose.
+#[test]
+fn an_unasked_copy_excludes_its_sender_and_not_the_relay() {
+    for is_early in [true, false] {
+        let mut cluster = Cluster::new(4);
+        cluster.filter = Box::new(|sender, _, message| (sender != 0).then_some(message));
+        let first = cluster.create_batch(0, None, 1);
+        let second = cluster.create_batch(0, Some(first.get_id()), 1);
+        cluster.request_relay(1, 2..3, first.get_bytes().clone());
+        cluster.run_for_ms(if is_early { 1 } else { 50 });
+        cluster.push_bytes(3, 2, first.get_bytes().clone());
+        cluster.run_for_ms(100);
+        cluster.push_bytes(3, 2, second.get_bytes().clone());
+        cluster.run_for_ms(10);
+        assert!(!cluster.nodes[2].held.contains_key(&second.get_id()));
+        cluster.request_relay(1, 2..3, second.get_bytes().clone());
+        cluster.run_for_ms(50);
+        assert!(cluster.nodes[2].held.contains_key(&second.get_id()));
+    }
 }
 
 /// There are more of them than the uplink remembers.
@@ -79,7 +98,7 @@ fn unordered_batches_are_relayed_once_however_often_they_are_repeated() {
     };
     let batches: Vec<_> = (0..1_100).map(create_batch).collect();
     for bytes in batches.iter().cycle().take(3 * batches.len()) {
-        request_relay(&mut cluster, 2, 0, bytes);
+        cluster.request_relay(0, 0..HONEST_COUNT, bytes.clone());
         cluster.run_for_ms(1);
     }
     assert_eq!(count_bytes(&cluster, 0, Cause::Relayed), 1_100_000);
@@ -94,7 +113,7 @@ fn relayed_copies_take_a_share_of_the_paced_rate_and_not_of_the_configured_one()
     for _ in 0..1_000 {
         let (signed_header, bytes) = cluster.create_padded_batch(15, tip, 20_000);
         tip = Some(signed_header.header.compute_id());
-        request_relay(&mut cluster, 15, 0, &bytes);
+        cluster.request_relay(0, 0..HONEST_COUNT, bytes.clone());
         cluster.run_for_ms(1);
     }
     let share = count_bytes(&cluster, 0, Cause::Relayed) as f64 / PACED_RATE;

@@ -324,11 +324,8 @@ fn relaying_an_invalid_batch_does_not_ban_the_relay_as_a_source_of_ordered_batch
     cluster.filter = Box::new(|sender, _, message| (sender != 0).then_some(message));
     let ordered = cluster.create_batch(0, None, 1);
     cluster.push_batch(&ordered, 1);
-    let invalid = Message::Batch {
-        relay_targets: vec![ValidatorIndex(2)],
-        bytes: corrupt_body(cluster.create_batch(0, None, 2).get_bytes()),
-    };
-    cluster.deliver_input(1, Input::Message(PeerIndex(0), invalid));
+    let invalid = corrupt_body(cluster.create_batch(0, None, 2).get_bytes());
+    cluster.request_relay(1, 2..3, invalid);
     cluster.run_for_ms(100);
 
     cluster.finalize_tips(&[ordered.get_id()]);

@@ -10,9 +10,9 @@ const PAYMENT_BYTES: usize = 2_048;
 const LINK_RATIO: f64 = 2.2;
 
 /// Three of seven validators have the fault from the second second on.
-fn run_traffic(rates: Vec<f64>, fault: TrafficFault) -> LoadReport {
+fn run_traffic(rates: Vec<f64>, fault: TrafficFault, seed: u64) -> LoadReport {
     let scenario = TrafficScenario {
-        seed: 0,
+        seed,
         validator_count: 7,
         load: OfferedLoad { rates, skew: 0.5 },
         payment_bytes: PAYMENT_BYTES,
@@ -30,19 +30,24 @@ fn run_traffic(rates: Vec<f64>, fault: TrafficFault) -> LoadReport {
 #[test]
 fn byzantine_validators_cost_little_more_than_crashed_ones() {
     use Behavior::{FalseAck, Silent, WithholdBody};
-    let measure_fault = |fault| {
-        let report = run_traffic(vec![RATE; 9], fault);
+    let measure_fault = |fault, seed| {
+        let report = run_traffic(vec![RATE; 9], fault, seed);
         assert!(report.get_longest_wait_ms() <= 1_500);
         assert!(report.get_settlement_p99_ms(5..9) <= 800);
         report.get_commit_p99_ms(5..9)
     };
-    let crash_p99_ms = measure_fault(TrafficFault::Crash);
+    let crash_p99_ms = measure_fault(TrafficFault::Crash, 0);
+    let withholding = TrafficFault::Byzantine(vec![WithholdBody, FalseAck]);
     for fault in [
         TrafficFault::Censor,
         TrafficFault::Byzantine(vec![Silent]),
-        TrafficFault::Byzantine(vec![WithholdBody, FalseAck]),
+        withholding.clone(),
     ] {
-        assert!(2 * measure_fault(fault) <= 3 * crash_p99_ms);
+        assert!(2 * measure_fault(fault, 0) <= 3 * crash_p99_ms);
+    }
+    // In these seeds, honest validators lose their clients, and so their credit at the only holder.
+    for seed in [2, 6] {
+        assert!(measure_fault(withholding.clone(), seed) <= 2 * crash_p99_ms);
     }
 }
 
@@ -50,7 +55,7 @@ fn byzantine_validators_cost_little_more_than_crashed_ones() {
 fn load_beyond_the_links_keeps_goodput_and_is_over_within_seconds() {
     let link_rate = LINK_RATIO * RATE;
     let rates = [vec![RATE; 2], vec![1.2 * link_rate; 5], vec![RATE; 7]].concat();
-    let report = run_traffic(rates, TrafficFault::None);
+    let report = run_traffic(rates, TrafficFault::None, 0);
     assert!(report.refusal_count > 0);
     // Full batches commit in bursts, so single seconds differ by a tenth.
     let goodputs: Vec<_> = (3..9).map(|second| report.get_goodput(second)).collect();

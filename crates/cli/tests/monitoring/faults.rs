@@ -249,7 +249,7 @@ impl FaultyFilter {
             transactions,
         );
         let message = vatrena_lanes::Message::Batch {
-            relay_targets: Vec::new(),
+            routes: None,
             bytes: rival.get_bytes().clone(),
         };
         let mut frame = vec![Channel::Lanes as u8];

@@ -50,6 +50,8 @@ pub(crate) struct Environment<'a> {
 #[derive(Debug)]
 struct Request {
     need: Need,
+    /// For an ancestor, the block that orders a batch at its height, which is probably this one.
+    block_height: Option<Height>,
     /// When it was first due, or will be.
     due_at: Duration,
     /// `Some` while the request waits.
@@ -171,6 +173,7 @@ impl Fetcher {
     pub fn add_need(&mut self, id: BatchId, need: Need, due_at: Duration) {
         let mut request = self.take_request(&id).unwrap_or(Request {
             need,
+            block_height: None,
             due_at,
             resumes_at: Some(due_at),
             tickets: Vec::new(),
@@ -190,14 +193,36 @@ impl Fetcher {
         }
     }
 
+    /// Fetches the parent `id` of a stored batch, at a height that the block at `block_height` orders.
+    pub fn add_gap(
+        &mut self,
+        id: BatchId,
+        first_height: u64,
+        block_height: Height,
+        due_at: Duration,
+    ) {
+        let purpose = Purpose::Ancestor;
+        self.add_need(
+            id,
+            Need {
+                purpose,
+                first_height,
+            },
+            due_at,
+        );
+        if let Some(request) = self.requests.get_mut(&id) {
+            request.block_height = Some(block_height);
+        }
+    }
+
     pub fn cancel_request(&mut self, id: BatchId) {
         self.take_request(&id);
     }
 
-    /// Drops the ancestor requests that finality has made unnecessary.
-    pub fn cancel_ancestors(&mut self, lane: ValidatorIndex, finalized_height: u64) {
+    /// Drops the ancestor requests that assembly has made unnecessary.
+    pub fn cancel_ancestors(&mut self, lane: ValidatorIndex, assembled_height: u64) {
         while let Some(&id) = self.ancestors[lane].first()
-            && id.height <= finalized_height
+            && id.height <= assembled_height
         {
             self.cancel_request(id);
         }

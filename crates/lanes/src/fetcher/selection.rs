@@ -23,11 +23,11 @@ impl Fetcher {
     /// Returns the likelihood that a further source of `request` must exceed.
     pub(super) fn get_min_likelihood(&self, request: &Request) -> f64 {
         // Attempts double while sources that seemed reliable fail, so f of them cost log f timeouts.
-        let is_widened = request.need.is_recent()
+        let is_widened = request.need.is_awaited()
             && request.tickets.len() + 1 < request.unexpected_failure_count;
         if request.tickets.is_empty() || is_widened {
             0.0
-        } else if request.need.is_recent() {
+        } else if request.need.is_awaited() {
             let likelihoods = request
                 .tickets
                 .iter()
@@ -71,10 +71,11 @@ impl Fetcher {
         let create_choice = |peer: PeerIndex| {
             let validator = peer.to_validator(self.ancestors.len());
             let is_announcer = validator.is_some_and(|validator| announcers.contains(validator));
+            let has_block =
+                |height| environment.statuses.get_assembled_height(peer) >= Some(height);
             let (is_claimed, guess_factor) = match request.need.purpose {
                 Purpose::Ordered { block_height, .. } => (
-                    is_announcer
-                        || environment.statuses.get_assembled_height(peer) >= Some(block_height),
+                    is_announcer || has_block(block_height),
                     if is_announced {
                         MIN_LIKELIHOOD
                     } else {
@@ -89,7 +90,7 @@ impl Fetcher {
                         || (is_own_lane && self.own_lane_holder == Some(peer));
                     // An honest owner has it for certain, while f announcements may be false.
                     (
-                        is_owner,
+                        is_owner || request.block_height.is_some_and(has_block),
                         f64::from(u8::from(is_announcer)) / LIKELIHOOD_RATIO,
                     )
                 }

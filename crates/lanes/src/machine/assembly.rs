@@ -54,6 +54,7 @@ impl<L: Copy> Lanes<L> {
         self.raise_finalized_heights(now, &header);
         for (lane, entry) in ValidatorIndex::enumerate(&header.lanes) {
             self.lanes[lane].skip_heights(entry.height);
+            self.fetcher.cancel_ancestors(lane, entry.height);
             self.windows.skip_heights(lane, entry.height);
         }
         self.assembled_height = header.height;
@@ -74,7 +75,7 @@ impl<L: Copy> Lanes<L> {
         }
         self.finalized_timestamp_ms = header.timestamp_ms;
         self.dedicated_leader = (self.committee.get_dedicated_leader(header.view)).map(Into::into);
-        if self.config.own_lane.is_some() {
+        if self.config.get_own_lane().is_some() {
             self.windows.add_block(header);
         }
         for (index, entry) in ValidatorIndex::enumerate(&header.lanes) {
@@ -82,8 +83,7 @@ impl<L: Copy> Lanes<L> {
             let previous_height = lane.progress.finalized_height;
             if entry.height > previous_height {
                 lane.raise_finalized_height(entry.height);
-                self.fetcher.cancel_ancestors(index, entry.height);
-                if self.config.own_lane.is_some() {
+                if self.config.get_own_lane().is_some() {
                     (self.windows).record_ordered(index, previous_height, entry.height);
                     for stored in lane.iter_stored(previous_height + 1..=entry.height) {
                         self.windows.record_batch(stored);
@@ -91,7 +91,7 @@ impl<L: Copy> Lanes<L> {
                 }
                 self.hold_batches(now, index);
             }
-            if self.config.own_lane == Some(index) && entry.height > self.own_entry.height {
+            if self.config.get_own_lane() == Some(index) && entry.height > self.own_entry.height {
                 (self.own_entry, self.own_progress_at) = (*entry, now);
                 self.router.record.record_finality(now, entry.height);
                 if self.resumption.is_none() {
@@ -129,6 +129,12 @@ impl<L: Copy> Lanes<L> {
                 now + self.get_arrival_time(lane).saturating_sub(age)
             };
             self.request_batches(entry.get_tip_id(lane), need, due);
+            // From the tip, each gap would be found only after the one above it is closed.
+            if !has_rival {
+                for parent in self.lanes[lane].list_absent_parents(entry.get_heights()) {
+                    (self.fetcher).add_gap(parent, need.first_height, header.height, due);
+                }
+            }
         }
         self.blocks.push_back(header);
     }
@@ -154,6 +160,7 @@ impl<L: Copy> Lanes<L> {
             for (lane, entry) in header.iter_advanced_lanes() {
                 let ordered_bytes = sizes.by_ref().take(entry.get_heights().count()).sum();
                 self.lanes[lane].remove_assembled(now, entry, ordered_bytes);
+                self.fetcher.cancel_ancestors(lane, entry.height);
             }
             (self.windows).record_assembled(now, batches.iter().map(|(signed, _)| &signed.header));
             for (signed, _) in &batches {

@@ -15,6 +15,7 @@ use vatrena_types::{
 use self::assembly::PartialBody;
 use crate::{
     Action, Config, Input, LaneProgress, Message, Priority, Recovered, Status, Traffic,
+    budget::AVERAGING_TIME,
     contributions::Contributions,
     fetcher::{Environment, Fetcher},
     intake::Intake,
@@ -23,6 +24,7 @@ use crate::{
     message::MAX_LIST_LENGTH,
     need::Purpose,
     resumption::Resumption,
+    routes::RelayHistory,
     routing::Router,
     statuses::Statuses,
     uplink::Uplink,
@@ -56,11 +58,14 @@ pub struct Lanes<L> {
     intake: Intake,
     windows: Windows,
     router: Router,
+    relay_history: RelayHistory,
     uplink: Uplink,
     fetcher: Fetcher,
     traffic: Traffic,
     /// For each validator, the height of the own lane that it has acknowledged.
     acknowledged_heights: Vec<u64>,
+    /// The height of the own lane that a quorum has acknowledged.
+    disseminated_height: u64,
     /// `Some` until the tip of the own lane is known.
     resumption: Option<Resumption>,
     /// The own lane in the newest finalized block.
@@ -93,7 +98,7 @@ impl<L: Copy> Lanes<L> {
                 .map(|(index, height)| Lane::new(index, height))
                 .collect(),
             undelivered_lanes: ValidatorSet::default(),
-            ledger_rate: RateMeter::default(),
+            ledger_rate: RateMeter::new(AVERAGING_TIME),
             next_gap_scan: Duration::ZERO,
             next_fetch: Duration::ZERO,
             next_window_update: Duration::ZERO,
@@ -103,11 +108,13 @@ impl<L: Copy> Lanes<L> {
             intake: Intake::new(peer_count),
             windows,
             router: Router::new(lane_count, quorum),
+            relay_history: RelayHistory::default(),
             uplink: Uplink::new(&config.sources, lane_count, link_rate),
             fetcher: Fetcher::new(lane_count, peer_count, link_rate),
             traffic: Traffic::default(),
             acknowledged_heights: vec![0; lane_count],
-            resumption: config.own_lane.map(|_| Resumption::default()),
+            disseminated_height: 0,
+            resumption: config.get_own_lane().map(|_| Resumption::default()),
             own_entry: LaneEntry::default(),
             last_sealed: None,
             late_tip_senders: ValidatorSet::default(),
@@ -169,7 +176,7 @@ impl<L: Copy> Lanes<L> {
             Input::OwnBatch(signed_header, bytes) => {
                 self.send_own_batch(now, signed_header, &bytes)
             }
-            Input::Acknowledged(peer, height) => self.handle_acknowledgement(peer, height),
+            Input::Acknowledged(peer, height) => self.handle_acknowledgement(now, peer, height),
             Input::Finalized(header) => self.handle_finality(now, &header),
             Input::NextBlock(header) => self.add_block(now, header),
             Input::Stored(id, location) => self.handle_stored(now, id, location),
@@ -190,8 +197,9 @@ impl<L: Copy> Lanes<L> {
         self.start_transfers(now);
         self.issue_requests(now);
         let spare_rate = self.uplink.get_unused_rate(now) as u64;
-        for (peer, status) in (self.statuses).take_statuses(now, self.assembled_height, spare_rate)
-        {
+        let statuses =
+            (self.statuses).take_statuses(now, self.assembled_height, spare_rate, &self.intake);
+        for (peer, status) in statuses {
             (self.actions).push_back(Action::Send(peer, Priority::Live, Message::Status(status)));
         }
     }
@@ -206,7 +214,7 @@ impl<L: Copy> Lanes<L> {
             peers: &self.peers,
             intake: &self.intake,
             statuses: &mut self.statuses,
-            is_follower: self.config.own_lane.is_none(),
+            is_follower: self.config.get_own_lane().is_none(),
         };
         for (peer, message) in self.fetcher.issue_requests(&mut environment, get_gap) {
             (self.actions).push_back(Action::Send(peer, Priority::Live, message));
@@ -269,12 +277,9 @@ impl<L: Copy> Lanes<L> {
             }
             // A follower may only ask.
             _ if !self.peers.is_source(peer) => {}
-            Message::Batch {
-                relay_targets,
-                bytes,
-            } => self.receive_batch(now, peer, None, &relay_targets, bytes),
+            Message::Batch { routes, bytes } => self.receive_batch(now, peer, None, routes, bytes),
             Message::Fetched { ticket, bytes } => {
-                self.receive_batch(now, peer, Some(ticket), &[], bytes)
+                self.receive_batch(now, peer, Some(ticket), None, bytes)
             }
             Message::Declined { ticket, holders } => {
                 self.fetcher.handle_refusal(now, peer, ticket, &holders)

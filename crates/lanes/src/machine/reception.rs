@@ -1,6 +1,6 @@
 //! From a received batch to a held one.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatrena_flow::Outcome;
@@ -8,7 +8,7 @@ use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, Cause, Ticket,
+    Action, Cause, Routes, Ticket,
     budget::MAX_QUEUE_TIME,
     fetcher::MAX_ANCESTOR_REQUESTS,
     intake::{Delivery, Sender},
@@ -27,7 +27,7 @@ impl<L: Copy> Lanes<L> {
         now: Duration,
         peer: PeerIndex,
         ticket: Option<Ticket>,
-        relay_targets: &[ValidatorIndex],
+        routes: Option<Arc<Routes>>,
         bytes: Bytes,
     ) {
         let signed_header = SignedBatchHeader::decode_prefix(&bytes).ok();
@@ -68,12 +68,47 @@ impl<L: Copy> Lanes<L> {
         if let Some(ticket) = ticket {
             self.fetcher.handle_answer(now, peer, ticket, id.height);
         }
+        if cause == Cause::Discarded || !is_pushed {
+            return;
+        }
         // Another peer's copy, genuine or not, may have overtaken the owner's.
-        if (is_known || cause == Cause::Pushed)
-            && cause != Cause::Discarded
-            && peer == PeerIndex::from(id.lane)
-        {
-            self.relay_batch(now, id, relay_targets, &bytes);
+        if peer != PeerIndex::from(id.lane) {
+            self.audit_relay(now, id, peer, routes.as_deref());
+        } else if let Some(routes) = routes {
+            self.relay_batch(now, id, &routes, &bytes);
+        }
+    }
+
+    /// Refuses a lane from one of two peers that have relayed the same batch; see [`crate::routes`].
+    fn audit_relay(
+        &mut self,
+        now: Duration,
+        id: BatchId,
+        peer: PeerIndex,
+        routes: Option<&Routes>,
+    ) {
+        let Some(own_lane) = self.config.get_own_lane() else {
+            return;
+        };
+        match self.relay_history.get_relay(id) {
+            _ if (self.intake).is_banned(now, Sender::from_relay(peer), id.lane) => {}
+            Some(first_peer) if first_peer != peer => {
+                let is_chosen = routes.is_some_and(|routes| {
+                    routes.verify_relay(&self.committee, id, (own_lane, peer))
+                });
+                let refused_peer = if is_chosen {
+                    self.relay_history.set_relay(now, id, peer);
+                    first_peer
+                } else {
+                    peer
+                };
+                (self.intake).ban_sender(now, Sender::from_relay(refused_peer), id.lane);
+                self.statuses.schedule_status(now, refused_peer);
+            }
+            None if self.lanes[id.lane].get_entry(&id).is_some() => {
+                self.relay_history.set_relay(now, id, peer)
+            }
+            _ => {}
         }
     }
 
@@ -113,7 +148,7 @@ impl<L: Copy> Lanes<L> {
         // A needed digest authenticates the header, and so its parent, before the body is verified.
         if let Some(mut need) = need {
             if !is_ordered {
-                need.first_height = need.first_height.max(lane.progress.finalized_height + 1);
+                need.first_height = need.first_height.max(lane.progress.assembled_height + 1);
             }
             let next_id = lane.find_absent_batch(signed_header.header.get_parent_id(), need);
             (self.fetcher).continue_request(id, next_id.map(|next_id| (next_id, need)));
@@ -195,15 +230,14 @@ impl<L: Copy> Lanes<L> {
             self.actions
                 .push_back(Action::Fork(Box::new([rival, signed_header])));
         }
-        if self.config.own_lane.is_some() && id.height <= lane.progress.finalized_height {
+        if self.config.get_own_lane().is_some() && id.height <= lane.progress.finalized_height {
             self.windows.record_batch(&signed_header.header);
         }
         if let Some(parent) = lane.mark_stored(&id, location) {
-            // A relayed parent can be a whole hop, and the queue of its relay, later than at finality.
-            self.request_ancestors(now, parent, 3 * self.get_arrival_time(id.lane) / 2);
+            self.request_ancestors(now, parent, self.get_arrival_time(id.lane));
         }
         self.hold_batches(now, index);
-        if self.config.own_lane.is_some() && !need.is_some_and(|need| need.is_catch_up()) {
+        if self.config.get_own_lane().is_some() && !need.is_some_and(|need| need.is_catch_up()) {
             (self.uplink).record_batch(id, signed_header.header.size_bytes as usize);
             (self.statuses).announce_batch(now, id, self.peers.iter_sources());
         }
@@ -224,12 +258,13 @@ impl<L: Copy> Lanes<L> {
         if need.is_some_and(|need| need.is_ordered() && !need.is_recent()) {
             return;
         }
-        let owner = (delivery.is_pushed && self.config.own_lane.is_some()).then(|| id.lane.into());
+        let owner =
+            (delivery.is_pushed && self.config.get_own_lane().is_some()).then(|| id.lane.into());
         (self.contributions).record_delivery(now, delivery.sender.peer, owner, size_bytes);
         self.ledger_rate.add_bytes(now, size_bytes);
         if delivery.is_pushed {
             self.record_push(id);
-        } else if need.is_some() && self.config.own_lane.is_some() {
+        } else if need.is_some() && self.config.get_own_lane().is_some() {
             self.undelivered_lanes.insert(id.lane);
         }
     }
@@ -237,8 +272,9 @@ impl<L: Copy> Lanes<L> {
     /// Holds the stored batches of a lane, parents first, as far as its window allows.
     pub(super) fn hold_batches(&mut self, now: Duration, lane: ValidatorIndex) {
         // Admission bounds the own lane, and a follower attests nothing.
-        let has_window = self.config.own_lane.is_some() && self.has_rule(RemovedRule::SpreadWindow);
-        let is_own_lane = self.config.own_lane == Some(lane);
+        let has_window =
+            self.config.get_own_lane().is_some() && self.has_rule(RemovedRule::SpreadWindow);
+        let is_own_lane = self.config.get_own_lane() == Some(lane);
         while let Some(id) = self.lanes[lane].hold_next_batch(|header| {
             if is_own_lane {
                 self.windows.record_batch(header);
@@ -256,6 +292,12 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.next_gap_scan = now + GAP_SCAN_INTERVAL;
+        let is_pending = |id: &BatchId| {
+            let lane = &self.lanes[id.lane];
+            id.height > lane.progress.finalized_height && lane.get_entry(id).is_some()
+        };
+        let oldest_time = now.saturating_sub(2 * GAP_SCAN_INTERVAL);
+        (self.relay_history).remove_old_batches(now, oldest_time, is_pending);
         let parents: Vec<_> = (self.lanes.iter())
             .flat_map(|lane| lane.iter_gaps().take(MAX_ANCESTOR_REQUESTS))
             .filter(|parent| self.fetcher.get_need(parent).is_none())
@@ -271,7 +313,8 @@ impl<L: Copy> Lanes<L> {
         let lane = &self.lanes[tip.lane];
         let has_room = self.has_rule(RemovedRule::AuthenticatedAncestors)
             || !self.fetcher.is_ancestor_budget_full(tip.lane);
-        if self.config.own_lane.is_some() && has_room && lane.admits_ancestor(now, tip.height) {
+        if self.config.get_own_lane().is_some() && has_room && lane.admits_ancestor(now, tip.height)
+        {
             let need = Need {
                 purpose: Purpose::Ancestor,
                 first_height: lane.progress.finalized_height + 1,
@@ -326,7 +369,7 @@ impl<L: Copy> Lanes<L> {
     pub(super) fn get_arrival_time(&self, lane: ValidatorIndex) -> Duration {
         let is_pushed = self
             .config
-            .own_lane
+            .get_own_lane()
             .is_some_and(|own_lane| own_lane != lane);
         if is_pushed && !self.undelivered_lanes.contains(lane) {
             self.peers.get_median_round_trip() + MAX_QUEUE_TIME

@@ -1,6 +1,6 @@
 //! What this node sends: the batches of its own lane.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{SeedableRng, seq::SliceRandom};
@@ -9,11 +9,12 @@ use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 use super::Lanes;
 use crate::{
-    Action, Cause, Message, Priority, Ticket,
+    Action, Cause, Message, Priority, Routes, Ticket,
     budget::MAX_QUEUE_TIME,
+    contributions::Standing,
     lane::Entry,
     resumption::Step,
-    routing::{Rates, Target},
+    routing::{Rates, Route, Target},
     uplink::{Class, Content, Transfer},
 };
 
@@ -43,19 +44,33 @@ impl<L: Copy> Lanes<L> {
             ledger: self.ledger_rate.get_rate(now),
         };
         let targets = self.list_targets(now);
-        for (peer, relay_targets) in
-            (self.router).plan_routes(now, &signed_header.header, targets, rates)
-        {
-            self.uplink.charge_live_bytes(now, bytes.len());
-            self.traffic.add_bytes(Cause::Direct, bytes.len());
-            self.statuses.join_batch(now, peer);
-            let message = Message::Batch {
-                relay_targets,
-                bytes: bytes.clone(),
-            };
-            self.actions
-                .push_back(Action::Send(peer, Priority::Live, message));
+        let routes = (self.router).plan_routes(now, &signed_header.header, targets, rates);
+        let signed_routes = self.sign_routes(id, &routes);
+        let deadline = self.get_push_deadline(now, routes.len() * bytes.len());
+        for (target, relayed_targets) in routes {
+            let routes = (signed_routes.clone()).filter(|_| !relayed_targets.is_empty());
+            let (peer, bytes) = (target.peer, bytes.clone());
+            if target.standing == Standing::Idle {
+                let content = Content::Batch(Cause::Direct, routes, bytes);
+                self.queue_transfer(Transfer::new(peer, content, Class::IdlePush, deadline));
+            } else {
+                self.uplink.charge_live_bytes(now, bytes.len());
+                self.traffic.add_bytes(Cause::Direct, bytes.len());
+                self.statuses.join_batch(now, peer);
+                let message = Message::Batch { routes, bytes };
+                (self.actions).push_back(Action::Send(peer, Priority::Live, message));
+            }
         }
+    }
+
+    /// Returns `None` if no route has a relay.
+    fn sign_routes(&self, id: BatchId, routes: &[Route]) -> Option<Arc<Routes>> {
+        let entries = routes.iter().flat_map(|(relay, targets)| {
+            let relay = ValidatorIndex::from_usize(relay.peer.into());
+            targets.iter().map(move |&target| (target, relay))
+        });
+        let (entries, signer): (Vec<_>, _) = (entries.collect(), self.config.signer.as_ref()?);
+        (!entries.is_empty()).then(|| Arc::new(Routes::sign_entries(signer, id, entries)))
     }
 
     /// Returns the responsive validators. If they are no quorum, the silence may be this node's own
@@ -65,13 +80,13 @@ impl<L: Copy> Lanes<L> {
         if peers.len() + 1 < self.committee.get_quorum() {
             peers = self.peers.iter_sources().collect();
         }
-        // A dedicated leader delivers no batches, and should relay none.
-        let is_leader = |peer| self.dedicated_leader == Some(peer);
+        let max_pause = self.peers.get_median_round_trip() + MAX_QUEUE_TIME;
         let create_target = |peer| Target {
             peer,
-            is_contributor: is_leader(peer) || self.contributions.is_contributor(now, peer),
+            standing: self.get_standing(now, peer),
+            is_active: now < self.contributions.get_activity_time(peer) + max_pause,
             round_trip: self.peers.get_round_trip(peer),
-            spare_bytes_per_second: if is_leader(peer) {
+            spare_bytes_per_second: if self.dedicated_leader == Some(peer) {
                 0.0
             } else {
                 self.statuses.get_spare_rate(peer)
@@ -80,11 +95,36 @@ impl<L: Copy> Lanes<L> {
         peers.into_iter().map(create_target).collect()
     }
 
-    pub(super) fn handle_acknowledgement(&mut self, peer: ValidatorIndex, height: u64) {
+    /// A dedicated leader delivers no batches, and should relay none.
+    pub(super) fn get_standing(&self, now: Duration, peer: PeerIndex) -> Standing {
+        if self.dedicated_leader == Some(peer) {
+            return Standing::Contributor;
+        }
+        // A validator that the quorum needs is never idle, since nothing becomes final without it.
+        let finalized_at = (self.router.record).find_finality_time(self.acknowledged_heights[peer]);
+        (self.contributions).get_standing(now, peer, now - finalized_at.unwrap_or(now))
+    }
+
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        height: u64,
+    ) {
+        self.contributions.record_acknowledgement(now, peer.into());
         let heights = &mut self.acknowledged_heights;
         heights[peer] = heights[peer].max(height);
-        let holder_count = 1 + heights.iter().filter(|&&other| other >= height).count();
-        if holder_count == self.committee.get_quorum() {
+        let mut heights: Vec<_> = (heights.iter().copied())
+            .filter(|&height| height > self.disseminated_height)
+            .chain(self.last_sealed.map(|id| id.height))
+            .collect();
+        let Some(index) = heights.len().checked_sub(self.committee.get_quorum()) else {
+            return;
+        };
+        let sealed_height = self.last_sealed.map_or(0, |id| id.height);
+        let height = sealed_height.min(*heights.select_nth_unstable(index).1);
+        if height > self.disseminated_height {
+            self.disseminated_height = height;
             self.actions.push_back(Action::Disseminated(height));
         }
     }
@@ -93,14 +133,14 @@ impl<L: Copy> Lanes<L> {
     pub(super) fn handle_connection(&mut self, now: Duration, peer: PeerIndex) {
         self.peers.set_connected(peer, true);
         self.statuses.set_connected(now, peer, true);
-        if self.config.own_lane.is_some() && self.peers.is_source(peer) {
+        if self.config.get_own_lane().is_some() && self.peers.is_source(peer) {
             // The peer may have restarted, and acknowledges again.
             self.acknowledged_heights[peer] = 0;
             let tip = self.lanes[peer].get_held_tip().map(Box::new);
             self.actions
                 .push_back(Action::Send(peer, Priority::Live, Message::Tip(tip)));
             if let Some(own_tip) = self.get_own_tip() {
-                self.queue_range(now, peer, (Ticket::NONE, own_tip.into()), true);
+                self.queue_own_tip(now, peer, own_tip);
             }
         }
     }
@@ -108,7 +148,7 @@ impl<L: Copy> Lanes<L> {
     /// Returns the highest held, unfinalized batch of the own lane.
     fn get_own_tip(&self) -> Option<BatchId> {
         Some(
-            self.lanes[usize::from(self.config.own_lane?)]
+            self.lanes[usize::from(self.config.get_own_lane()?)]
                 .get_held_tip()?
                 .header
                 .compute_id(),
@@ -118,9 +158,7 @@ impl<L: Copy> Lanes<L> {
     /// Sends the tip again to the peers that lack it, when the lane has stopped advancing. Without
     /// this, nothing would reveal the loss of a lane's last batch.
     pub(super) fn resend_stuck_lane(&mut self, now: Duration) {
-        let round_trip = self.peers.get_median_round_trip() + 2 * MAX_QUEUE_TIME;
-        let interval = RESEND_ROUND_TRIP_COUNT * round_trip;
-        if now < self.own_progress_at + interval {
+        if now < self.own_progress_at + self.get_resend_interval() {
             return;
         }
         self.own_progress_at = now;
@@ -146,18 +184,19 @@ impl<L: Copy> Lanes<L> {
             // If not all copies fit the interval, peers that never acknowledge must not always be first.
             peers.shuffle(&mut ChaCha8Rng::seed_from_u64(now.as_nanos() as u64));
             for peer in peers {
-                let transfer = Transfer {
-                    receiver: peer,
-                    content: Content::Range(Ticket::NONE, tip.into()),
-                    class: Class::FirstCopy,
-                    is_started: false,
-                    is_urgent: true,
-                    is_resend: true,
-                    deadline: now + interval,
-                };
-                self.queue_transfer(peer, transfer);
+                self.queue_own_tip(now, peer, tip);
             }
         }
+    }
+
+    fn get_resend_interval(&self) -> Duration {
+        RESEND_ROUND_TRIP_COUNT * (self.peers.get_median_round_trip() + 2 * MAX_QUEUE_TIME)
+    }
+
+    fn queue_own_tip(&mut self, now: Duration, peer: PeerIndex, tip: BatchId) {
+        let content = Content::Range(Ticket::NONE, tip.into());
+        let deadline = now + self.get_resend_interval();
+        self.queue_transfer(Transfer::new(peer, content, Class::OwnLane, deadline));
     }
 
     /// Handles a peer's report of the own lane's tip. A late one is still fetched, once per peer,
@@ -168,7 +207,7 @@ impl<L: Copy> Lanes<L> {
         peer: ValidatorIndex,
         tip: Option<&SignedBatchHeader>,
     ) {
-        let Some(own_lane) = self.config.own_lane else {
+        let Some(own_lane) = self.config.get_own_lane() else {
             return;
         };
         if let Some(resumption) = &mut self.resumption {
@@ -187,7 +226,7 @@ impl<L: Copy> Lanes<L> {
     }
 
     pub(super) fn advance_resumption(&mut self, now: Duration) {
-        let (Some(resumption), Some(own_lane)) = (&mut self.resumption, self.config.own_lane)
+        let (Some(resumption), Some(own_lane)) = (&mut self.resumption, self.config.get_own_lane())
         else {
             return;
         };

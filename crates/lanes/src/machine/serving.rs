@@ -1,14 +1,15 @@
 //! What this node sends of other lanes: the copies that it relays, and its answers to requests.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex, ValidatorSet};
+use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader};
 
 use super::Lanes;
 use crate::{
-    Action, BatchRange, Cause, Message, Priority, ReadRequest, Ticket,
-    budget::{MAX_LIVE_SHARE, MAX_QUEUE_TIME, READ_TIME, get_queue_time},
+    Action, BatchRange, Cause, Message, Priority, ReadRequest, Routes, Ticket,
+    budget::{MAX_PUSH_SHARE, MAX_QUEUE_TIME, READ_TIME, get_queue_time},
+    contributions::Standing,
     uplink::{Class, Content, Transfer},
 };
 
@@ -19,49 +20,40 @@ impl<L: Copy> Lanes<L> {
         &mut self,
         now: Duration,
         id: BatchId,
-        targets: &[ValidatorIndex],
+        routes: &Arc<Routes>,
         bytes: &Bytes,
     ) {
-        if self.config.own_lane.is_none() {
+        let Some(own_lane) = self.config.get_own_lane() else {
             return;
-        }
-        let mut seen_targets = ValidatorSet::from_iter([id.lane]);
-        let is_accepted = |&target: &ValidatorIndex| {
-            usize::from(target) < self.lanes.len()
-                && self.peers.is_source(target.into())
-                && seen_targets.insert(target)
         };
-        let targets: Vec<_> = targets.iter().copied().filter(is_accepted).collect();
+        let targets: Vec<_> = (routes.iter_targets(own_lane.into()))
+            .filter(|&target| usize::from(target) < self.lanes.len() && target != id.lane)
+            .map(PeerIndex::from)
+            .filter(|&peer| {
+                self.peers.is_source(peer) && !self.statuses.refuses_lane(peer, id.lane)
+            })
+            .collect();
         if targets.is_empty() || !self.lanes[id.lane].mark_relayed(&id) {
             return;
         }
-        let send_seconds = (targets.len() * bytes.len()) as f64
-            / ((1.0 - MAX_LIVE_SHARE) * self.uplink.get_rate());
-        // By then its target fetches it.
-        let deadline = now
-            + self.peers.get_median_round_trip()
-            + MAX_QUEUE_TIME
-            + Duration::from_secs_f64(send_seconds);
-        for receiver in targets.into_iter().map(PeerIndex::from) {
-            let class = if self.contributions.is_contributor(now, receiver) {
-                Class::FirstCopy
-            } else {
-                Class::FurtherCopy
+        let deadline = self.get_push_deadline(now, targets.len() * bytes.len());
+        for receiver in targets {
+            let class = match self.get_standing(now, receiver) {
+                Standing::Contributor => Class::Relay,
+                Standing::Holder => Class::UnpaidRelay,
+                Standing::Idle => Class::IdlePush,
             };
-            let content = Content::Relayed(bytes.clone());
-            self.queue_transfer(
-                id.lane.into(),
-                Transfer {
-                    receiver,
-                    content,
-                    class,
-                    is_started: false,
-                    is_urgent: true,
-                    is_resend: false,
-                    deadline,
-                },
-            );
+            let content = Content::Batch(Cause::Relayed, Some(routes.clone()), bytes.clone());
+            self.queue_transfer(Transfer::new(receiver, content, class, deadline));
         }
+    }
+
+    /// Returns when the targets of queued copies of `size_bytes` in all fetch them.
+    pub(super) fn get_push_deadline(&self, now: Duration, size_bytes: usize) -> Duration {
+        let send_seconds = size_bytes as f64 / ((1.0 - MAX_PUSH_SHARE) * self.uplink.get_rate());
+        now + self.peers.get_median_round_trip()
+            + MAX_QUEUE_TIME
+            + Duration::from_secs_f64(send_seconds)
     }
 
     pub(super) fn queue_range(
@@ -71,15 +63,10 @@ impl<L: Copy> Lanes<L> {
         (ticket, range): (Ticket, BatchRange),
         is_urgent: bool,
     ) {
-        let transfer = Transfer {
-            receiver: peer,
-            content: Content::Range(ticket, range),
-            class: get_first_class(is_urgent),
-            is_started: false,
-            is_urgent,
-            is_resend: false,
-            deadline: now + get_queue_time(is_urgent, self.peers.get_round_trip(peer)),
-        };
+        let deadline = now + get_queue_time(is_urgent, self.peers.get_round_trip(peer));
+        let content = Content::Range(ticket, range);
+        let class = self.select_first_class(range.tip, is_urgent);
+        let transfer = Transfer::new(peer, content, class, deadline);
         let is_known = self
             .lanes
             .get(usize::from(range.tip.lane))
@@ -87,22 +74,23 @@ impl<L: Copy> Lanes<L> {
                 range.tip.height <= lane.progress.assembled_height
                     || lane.get_location(&range.tip).is_some()
             });
-        if is_known {
-            self.queue_transfer(peer, transfer);
+        // That ticket would make the answer exempt from credit.
+        if is_known && ticket != Ticket::NONE {
+            self.queue_transfer(transfer);
         } else {
             self.drop_transfer(transfer);
         }
     }
 
-    pub(super) fn queue_transfer(&mut self, payer: PeerIndex, transfer: Transfer) {
-        if let Err(transfer) = self.uplink.push_transfer(payer, transfer) {
+    pub(super) fn queue_transfer(&mut self, transfer: Transfer) {
+        if let Err(transfer) = self.uplink.push_transfer(transfer) {
             self.drop_transfer(transfer);
         }
     }
 
     fn drop_transfer(&mut self, transfer: Transfer) {
         match transfer.content {
-            Content::Relayed(bytes) => self.traffic.add_bytes(Cause::Shed, bytes.len()),
+            Content::Batch(_, _, bytes) => self.traffic.add_bytes(Cause::Shed, bytes.len()),
             Content::Range(ticket, range) => {
                 self.decline_range(transfer.receiver, ticket, range.tip)
             }
@@ -136,17 +124,10 @@ impl<L: Copy> Lanes<L> {
 
     fn start_transfer(&mut self, transfer: Transfer) {
         self.actions.push_back(match transfer.content {
-            Content::Relayed(bytes) => {
-                self.traffic.add_bytes(Cause::Relayed, bytes.len());
-                let (relay_targets, priority) = (Vec::new(), transfer.class.get_priority());
-                Action::Send(
-                    transfer.receiver,
-                    priority,
-                    Message::Batch {
-                        relay_targets,
-                        bytes,
-                    },
-                )
+            Content::Batch(cause, routes, bytes) => {
+                self.traffic.add_bytes(cause, bytes.len());
+                let message = Message::Batch { routes, bytes };
+                Action::Send(transfer.receiver, transfer.class.get_priority(), message)
             }
             Content::Range(ticket, range) => Action::Read(ReadRequest {
                 range,
@@ -201,21 +182,23 @@ impl<L: Copy> Lanes<L> {
                         ..range
                     },
                 ),
-                class: get_first_class(transfer.is_urgent),
+                class: self.select_first_class(parent, transfer.is_urgent),
                 is_started: true,
                 deadline: transfer.deadline + READ_TIME,
                 ..transfer
             };
-            self.queue_transfer(peer, remainder);
+            self.queue_transfer(remainder);
         }
     }
-}
 
-/// Returns the class in which a request starts. The uplink moves it on if it does not qualify.
-fn get_first_class(is_urgent: bool) -> Class {
-    if is_urgent {
-        Class::FirstCopy
-    } else {
-        Class::Spare
+    /// Returns the class in which a request starts. The uplink moves it on if it does not qualify.
+    fn select_first_class(&self, id: BatchId, is_urgent: bool) -> Class {
+        if !is_urgent {
+            Class::Spare
+        } else if self.config.get_own_lane() == Some(id.lane) && id.height > self.own_entry.height {
+            Class::OwnLane
+        } else {
+            Class::FirstCopy
+        }
     }
 }

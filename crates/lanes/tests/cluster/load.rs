@@ -2,11 +2,12 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
 use bytes::Bytes;
-use vatrena_lanes::{Input, Message, PacedRates};
+use vatrena_lanes::{Input, Message, PacedRates, Routes};
 use vatrena_types::{
     BatchHeader, BatchId, Digest, PeerIndex, Signature, SignedBatchHeader, ValidatorIndex, encode,
 };
@@ -76,13 +77,20 @@ impl Cluster {
         (signed_header, Bytes::from_static(bytes))
     }
 
+    /// Has the owner of the batch in `bytes` ask `relay` to forward it to `targets`.
+    pub fn request_relay(&mut self, relay: usize, targets: Range<usize>, bytes: Bytes) {
+        let id = (SignedBatchHeader::decode_prefix(&bytes).unwrap().header).compute_id();
+        let entries = targets.map(|target| [target, relay].map(ValidatorIndex::from_usize).into());
+        let owner = &self.network.signers[usize::from(id.lane)];
+        let routes = Some(Routes::sign_entries(owner, id, entries.collect()).into());
+        let message = Message::Batch { routes, bytes };
+        self.deliver_input(relay, Input::Message(id.lane.into(), message));
+    }
+
     /// Delivers `bytes` as a `Batch` message of `sender`.
     pub fn push_bytes(&mut self, sender: usize, receiver: usize, bytes: Bytes) {
-        let relay_targets = Vec::new();
-        let message = Message::Batch {
-            relay_targets,
-            bytes,
-        };
+        let routes = None;
+        let message = Message::Batch { routes, bytes };
         self.deliver_input(receiver, Input::Message(PeerIndex(sender), message));
     }
 }
@@ -194,11 +202,8 @@ impl Load {
         owner.tip = Some(id);
         owner.unordered.push_back((id, size_bytes, cluster.now));
         for &receiver in &owner.receivers {
-            let (relay_targets, bytes) = (Vec::new(), bytes.clone());
-            let message = Message::Batch {
-                relay_targets,
-                bytes,
-            };
+            let (routes, bytes) = (None, bytes.clone());
+            let message = Message::Batch { routes, bytes };
             let priority = vatrena_lanes::Priority::Live;
             cluster
                 .links

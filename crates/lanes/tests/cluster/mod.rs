@@ -88,7 +88,7 @@ impl Cluster {
     fn create_node(&self, index: usize) -> Node {
         let size = self.network.committee.get_size();
         let config = Config {
-            own_lane: Some(ValidatorIndex::from_usize(index)),
+            signer: Some(self.network.signers[index].clone()),
             sources: (0..size).map(|peer| peer != index).collect(),
             link_bytes_per_second: self.link_bytes_per_second,
         };
@@ -214,7 +214,7 @@ impl Cluster {
     /// Delivers a batch as if its owner had sent it to `receiver` alone.
     pub fn push_batch(&mut self, batch: &Batch, receiver: usize) {
         let message = Message::Batch {
-            relay_targets: Vec::new(),
+            routes: None,
             bytes: batch.get_bytes().clone(),
         };
         self.deliver_input(

@@ -43,7 +43,6 @@ pub(crate) fn start_threads(
     hooks: MeshHooks,
 ) -> Result<()> {
     let context = &Arc::new(context);
-    let own_lane = context.role.get_validator_index();
     let peers = context.peers.iter().map(|peer| PeerConfig {
         key: peer.key,
         dial_address: peer.bulk_address.clone(),
@@ -71,7 +70,7 @@ pub(crate) fn start_threads(
         .assembled_height
         .set(u64::from(recovered.assembled_height));
     let config = Config {
-        own_lane,
+        signer: context.role.get_signer().cloned(),
         sources: context.peers.iter().map(|peer| peer.is_source).collect(),
         link_bytes_per_second: context.config.get_link_bytes_per_second(),
     };

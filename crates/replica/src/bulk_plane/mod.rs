@@ -89,12 +89,12 @@ impl<L: Copy> BulkPlane<L> {
                 let entry = newest_block
                     .as_ref()
                     .map(|block| block.header.get_lane_entry(header.lane));
-                config.own_lane == Some(header.lane)
+                config.get_own_lane() == Some(header.lane)
                     || entry.is_some_and(|entry| header.height <= entry.height)
                     || has_valid_transactions(*location)
             });
         Self {
-            own_lane: config.own_lane,
+            own_lane: config.get_own_lane(),
             in_flight: InFlightBatches::new(),
             is_paused: false,
             served_peers: BTreeMap::new(),

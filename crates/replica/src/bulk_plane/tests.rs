@@ -29,7 +29,7 @@ impl Fixture {
     ) -> Self {
         let network = TestNetwork::new(3);
         let config = Config {
-            own_lane: Some(ValidatorIndex(0)),
+            signer: Some(network.signers[0].clone()),
             sources: vec![false, true, true],
             link_bytes_per_second: 1e9,
         };
@@ -87,7 +87,7 @@ impl Fixture {
     fn receive_batch(&mut self, sender: PeerIndex, batch: &Batch) -> VerificationJob {
         let mut frame = vec![Channel::Lanes as u8];
         let body = Message::Batch {
-            relay_targets: Vec::new(),
+            routes: None,
             bytes: batch.get_bytes().clone(),
         }
         .encode_parts(&mut frame);

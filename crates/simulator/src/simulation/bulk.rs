@@ -57,7 +57,7 @@ impl BulkThread {
             }
         }
         let config = vatrena_lanes::Config {
-            own_lane: Some(host.get_validator()),
+            signer: Some(host.signer.clone()),
             sources: host
                 .list_peers()
                 .iter()
@@ -202,7 +202,7 @@ impl World {
     fn count_bulk_frame(&mut self, peer: ValidatorIndex, frame: &Bytes) {
         use vatrena_lanes::Message::{Batch, Fetched};
         match decode_lanes_frame(frame) {
-            Some(Batch { relay_targets, .. }) if relay_targets.is_empty() => {}
+            Some(Batch { routes: None, .. }) => {}
             Some(Batch { .. }) => self.coverage.add_mark(Mark::BatchRelayed),
             Some(Fetched { .. }) => self.coverage.add_mark(Mark::BatchFetched),
             _ => return,

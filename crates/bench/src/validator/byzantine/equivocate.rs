@@ -304,11 +304,7 @@ impl Strategy<BulkMessage> for LaneFork {
         outbox: &mut Outbox<BulkMessage>,
     ) -> Disposition<BulkMessage> {
         let coalition = outbox.coalition;
-        let BulkMessage::Lanes(LanesMessage::Batch {
-            relay_targets,
-            bytes,
-        }) = message
-        else {
+        let BulkMessage::Lanes(LanesMessage::Batch { routes, bytes }) = message else {
             return Disposition::Forward;
         };
         let Ok(SignedBatchHeader { header, .. }) = SignedBatchHeader::decode_prefix(bytes) else {
@@ -327,14 +323,10 @@ impl Strategy<BulkMessage> for LaneFork {
             };
             coalition.seal_sibling(&original, transactions)
         });
-        let (relay_targets, bytes) = (relay_targets.clone(), sibling.get_bytes().clone());
+        let (routes, bytes) = (routes.clone(), sibling.get_bytes().clone());
         Disposition::Replace(
             "forked_batches",
-            LanesMessage::Batch {
-                relay_targets,
-                bytes,
-            }
-            .into(),
+            LanesMessage::Batch { routes, bytes }.into(),
         )
     }
 }

@@ -58,6 +58,7 @@ impl Strategy<BulkMessage> for FreeRiding {
                     fetched_lanes: coalition.get_committee().iter_validators().collect(),
                     stored_ids: ids.iter().map(|&id| id.into()).collect(),
                     missed_heights: peer_ids.map(|id| id.height).collect(),
+                    refused_lanes: Vec::new(),
                 };
                 let ranges = ids
                     .iter()

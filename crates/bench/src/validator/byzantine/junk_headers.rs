@@ -49,7 +49,7 @@ impl Strategy<BulkMessage> for JunkHeaders {
         }
         let mut send_batch = |name, bytes| {
             let message = LanesMessage::Batch {
-                relay_targets: Vec::new(),
+                routes: None,
                 bytes,
             };
             outbox.send_lie(name, coalition.outsiders.iter().copied(), message);

@@ -38,11 +38,8 @@ impl Bodies {
             &Batch::decode(bytes.clone()).expect("the own node sealed the batch"),
             coalition,
         );
-        let (relay_targets, bytes) = (Vec::new(), forgery.get_bytes().clone());
-        let message = LanesMessage::Batch {
-            relay_targets,
-            bytes,
-        };
+        let (routes, bytes) = (None, forgery.get_bytes().clone());
+        let message = LanesMessage::Batch { routes, bytes };
         outbox.send_lie(
             "batches_with_forged_payments",
             coalition.outsiders.clone(),
@@ -86,10 +83,7 @@ impl Strategy<BulkMessage> for Bodies {
                     LanesMessage::Fetched { ticket, bytes }.into(),
                 )
             }
-            BulkMessage::Lanes(LanesMessage::Batch {
-                relay_targets,
-                bytes,
-            }) => {
+            BulkMessage::Lanes(LanesMessage::Batch { routes, bytes }) => {
                 let Ok(SignedBatchHeader { header, .. }) = SignedBatchHeader::decode_prefix(bytes)
                 else {
                     return Disposition::Forward;
@@ -104,14 +98,10 @@ impl Strategy<BulkMessage> for Bodies {
                     0 => corrupt_last_byte(bytes),
                     _ => bytes.slice(..bytes.len() - 1),
                 };
-                let relay_targets = relay_targets.clone();
+                let routes = routes.clone();
                 Disposition::Replace(
                     "varied_batches",
-                    LanesMessage::Batch {
-                        relay_targets,
-                        bytes,
-                    }
-                    .into(),
+                    LanesMessage::Batch { routes, bytes }.into(),
                 )
             }
             _ => Disposition::Forward,

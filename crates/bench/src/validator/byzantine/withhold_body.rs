@@ -208,25 +208,18 @@ impl Strategy<BulkMessage> for Bodies {
             BulkMessage::Lanes(LanesMessage::Fetched { .. } | LanesMessage::Declined { .. }) => {
                 Disposition::Discard("unanswered_fetches")
             }
-            BulkMessage::Lanes(LanesMessage::Batch {
-                relay_targets,
-                bytes,
-            }) => {
+            BulkMessage::Lanes(LanesMessage::Batch { routes, bytes }) => {
                 let is_own = SignedBatchHeader::decode_prefix(bytes)
                     .is_ok_and(|signed| signed.header.lane == coalition.get_own_index());
                 if !is_own || !coalition.completes_quorum(peer) {
                     Disposition::Discard("withheld_batches")
-                } else if relay_targets.is_empty() {
+                } else if routes.is_none() {
                     Disposition::Forward
                 } else {
-                    let (relay_targets, bytes) = (Vec::new(), bytes.clone());
+                    let (routes, bytes) = (None, bytes.clone());
                     Disposition::Replace(
                         "withheld_batches",
-                        LanesMessage::Batch {
-                            relay_targets,
-                            bytes,
-                        }
-                        .into(),
+                        LanesMessage::Batch { routes, bytes }.into(),
                     )
                 }
             }

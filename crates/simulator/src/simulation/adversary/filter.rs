@@ -310,8 +310,8 @@ impl World {
         use vatrena_lanes::Message::{Batch, Declined, Fetched, Tip};
         if self.scenario.has_behavior(Behavior::WithholdBody) {
             match &mut message {
-                Batch { relay_targets, .. } if self.adversary.body_holders.contains(peer) => {
-                    relay_targets.clear();
+                Batch { routes, .. } if self.adversary.body_holders.contains(peer) => {
+                    *routes = None;
                 }
                 Fetched { ticket, .. } if self.random.draw_percent(50) => {
                     return Some(Declined {

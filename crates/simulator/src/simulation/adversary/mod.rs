@@ -297,7 +297,7 @@ impl World {
     /// Sends a batch over the bulk links of `sender`, behind the back of its state machine.
     fn inject_batch(&mut self, sender: ValidatorIndex, targets: ValidatorSet, bytes: &Bytes) {
         let frame = encode_lanes_frame(vatrena_lanes::Message::Batch {
-            relay_targets: Vec::new(),
+            routes: None,
             bytes: bytes.clone(),
         });
         for target in targets.iter() {
