@@ -22,6 +22,18 @@ Only the chosen ones were built. The others were rejected on paper.
 | Start-up of the new epoch | C7 unchanged | Skipping its wait: two correct validators that have entered but not yet connected could each form a quorum with the Byzantine ones, and an old disk could enter the epoch twice |
 | How a client learns | A response header on the first call of a connection, since every connection ends with its epoch | Asking after a failed verification: every caller would need a retry, and the node would be demoted first |
 
+## Figures
+
+One parameter change during `vatrena-bench run`, submitted by hand with the seed's member keys. Debug build, five validators on one shared host, Δ = 50 ms,
+10,000 accounts, 200 clients, 24 s, one run each. The change came at height 385, so every node replayed its whole log.
+
+| Payments a second | Longest commit | Longest settlement | Commit p99 per second, before and after | Unresolved |
+|---|---|---|---|---|
+| 10,000 | 873 ms | 899 ms | 49 to 58 ms; 50 to 94 ms | 0 of 240,186 |
+| 30,000 | 921 ms | 953 ms | 47 to 55 ms; 48 to 63 ms | 0 of 720,617 |
+
+The history checker's only finding is the three approvals, which none of its clients sent.
+
 ## What went wrong
 
 - Stopping took 350 ms on an idle node. The verification threads got one lock in turn, and each then waited 100 ms for a batch.
@@ -33,7 +45,7 @@ Only the chosen ones were built. The others were rejected on paper.
 
 ## Open
 
-- The pause was not measured at 150,000 payments a second. On an idle debug build with three validators and Δ = 100 ms, it is about 0.65 s from the approval to the first active view.
+- The pause was not measured at 150,000 payments a second, or on a ledger with many accounts. At Δ = 100 ms it will be over 1 s.
 - The simulator ends at the handover certificate, and the model checker has no boundary.
 - A follower whose only upstream replaces its transport key stops until it gets a new genesis file, and its log only says that the key is unexpected.
 - The pause grows with the replay since the last snapshot. Keeping the executed state across the restart would remove that.

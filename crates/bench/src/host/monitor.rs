@@ -83,6 +83,7 @@ pub struct Monitor {
     previous_bytes_sent: [u64; 2],
     previous_batch_bytes: BTreeMap<String, u64>,
     previous_stages: StageHistograms,
+    epoch: u64,
     /// By second and peer. A later report of the same second replaces an entry.
     link_delays: BTreeMap<(usize, usize), ControlDelays>,
     catch_up: RecoveryTimer,
@@ -116,6 +117,10 @@ impl Monitor {
 
     /// Counts the traffic, control delays and views of a report from the measured interval.
     pub fn measure_status(&mut self, status: &StatusReport, clock: &RunClock) {
+        // A node's counters start from zero in every epoch.
+        if std::mem::replace(&mut self.epoch, status.epoch) != status.epoch {
+            self.handle_restart();
+        }
         let observations = &mut self.observations;
         let [bulk_bytes, control_bytes] = list_bytes_sent(status);
         observations.bulk_bytes_sent += bulk_bytes - self.previous_bytes_sent[0];
