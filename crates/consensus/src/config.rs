@@ -195,6 +195,12 @@ impl Settings {
         self.max_stall + self.max_stall / DRIFT_MARGIN_DIVISOR + self.startup_timeout
     }
 
+    /// Returns how long the answers to a poll count at least: a round trip, and Δ for handling. It must
+    /// not depend on the hop allowance, which Byzantine validators can keep below the honest delays.
+    pub fn get_poll_retention(&self) -> Duration {
+        3 * self.delta
+    }
+
     pub fn get_silence_timeout(&self) -> Duration {
         3 * self.delta
     }

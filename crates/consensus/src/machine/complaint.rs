@@ -30,6 +30,13 @@ struct MonitoredLane {
     open: VecDeque<(u64, Duration)>,
 }
 
+#[derive(Debug)]
+struct OwnPoll {
+    poll: Poll,
+    sent_at: Duration,
+    collector: SignatureCollector<Attestation>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Complaints {
     monitored: BTreeMap<ValidatorIndex, MonitoredLane>,
@@ -37,7 +44,8 @@ pub(super) struct Complaints {
     unreported_lanes: ValidatorSet,
     next_notice_at: Duration,
     requested_lanes: ValidatorSet,
-    own_poll: Option<(Poll, SignatureCollector<Attestation>)>,
+    /// The recent polls since the last complaint; the newest is last.
+    own_polls: Vec<OwnPoll>,
     polled_at: Option<Duration>,
 }
 
@@ -71,8 +79,8 @@ impl Consensus {
         };
         // The margin keeps this validator within its peers' rate limits, whatever their clocks.
         let mut interval = COMPLAINT_INTERVAL + COMPLAINT_INTERVAL / 16;
-        if self.complaints.own_poll.is_some() {
-            // A new poll discards the attestations of the open one.
+        if !self.complaints.own_polls.is_empty() {
+            // A round trip may exceed the retention if Δ does not hold.
             interval = interval.max(5 * self.timeouts.hop / 2);
         }
         if self.is_starting()
@@ -89,7 +97,14 @@ impl Consensus {
             candidates: vec![self.select_polled_batch(awaited_tip)],
         };
         let collector = SignatureCollector::new(Attestation::attest_all(&poll));
-        self.complaints.own_poll = Some((poll.clone(), collector));
+        let (sent_at, retention) = (self.clock.now, self.settings.get_poll_retention());
+        let own_polls = &mut self.complaints.own_polls;
+        own_polls.retain(|own_poll| sent_at < own_poll.sent_at + retention);
+        own_polls.push(OwnPoll {
+            poll: poll.clone(),
+            sent_at,
+            collector,
+        });
         self.complaints.polled_at = Some(self.clock.now);
         self.publish_message(Message::OwnerPoll(poll));
     }
@@ -102,8 +117,8 @@ impl Consensus {
     fn select_polled_batch(&self, oldest_tip: BatchId) -> BatchId {
         let progress = &self.view.own_lane;
         let latest_tip = progress.announced.unwrap_or(oldest_tip);
-        let own_poll = self.complaints.own_poll.as_ref();
-        let Some(failed) = own_poll.and_then(|(poll, _)| poll.get_only_candidate()) else {
+        let own_poll = self.complaints.own_polls.last();
+        let Some(failed) = own_poll.and_then(|own_poll| own_poll.poll.get_only_candidate()) else {
             return latest_tip;
         };
         if failed != oldest_tip && failed.height >= oldest_tip.height {
@@ -133,15 +148,17 @@ impl Consensus {
         attestation: &Attestation,
         signature: Signature,
     ) {
-        let Some((_, collector)) = (self.complaints.own_poll.as_mut())
-            .filter(|(_, collector)| collector.get_statement() == attestation)
+        let own_polls = &mut self.complaints.own_polls;
+        let Some(index) = (own_polls.iter())
+            .position(|own_poll| own_poll.collector.get_statement() == attestation)
         else {
             return;
         };
+        let collector = &mut own_polls[index].collector;
         let collection = collector.collect_signature(&self.committee, sender, signature);
-        if let Some(certificate) = self.finish_collection(collection, Violation::Attestation)
-            && let Some((poll, _)) = self.complaints.own_poll.take()
-        {
+        if let Some(certificate) = self.finish_collection(collection, Violation::Attestation) {
+            let OwnPoll { poll, .. } =
+                std::mem::take(&mut self.complaints.own_polls).swap_remove(index);
             let certificate = Arc::unwrap_or_clone(certificate);
             self.publish_message(Message::Complaint(Arc::new(Complaint {
                 poll,

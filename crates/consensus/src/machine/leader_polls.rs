@@ -16,8 +16,8 @@ use crate::{
     config::Settings,
 };
 
-/// The open polls, and the concluded ones that are kept for late answers.
-const MAX_RETAINED_POLLS: usize = 8;
+/// The most open polls. This many polls are also kept for late answers, whatever their age.
+const MAX_OPEN_POLLS: usize = 8;
 /// S3: one conclusion verifies the answers of this many polls at most.
 const MAX_CERTIFICATES_PER_CONCLUSION: usize = 2;
 
@@ -146,7 +146,7 @@ impl Consensus {
             (polling.candidates.get_due_time())
                 .is_some_and(|due_at| clock.has_passed(due_at.max(polling.next_poll_at)))
         };
-        if polling.open_count == MAX_RETAINED_POLLS || !is_due(&mut self.clock, polling) {
+        if polling.open_count == MAX_OPEN_POLLS || !is_due(&mut self.clock, polling) {
             return;
         }
         let live = self.peers.get_live();
@@ -164,7 +164,10 @@ impl Consensus {
         polling.last_timestamp_ms = wall_ms + u64::from(wall_ms == polling.last_timestamp_ms);
         let tally = PollTally::new(polling.last_timestamp_ms, selection, self.clock.now);
         let poll = tally.poll.clone();
-        polling.tallies.truncate(MAX_RETAINED_POLLS);
+        let retention = self.settings.get_poll_retention();
+        let recent_count =
+            (polling.tallies).partition_point(|tally| self.clock.now < tally.sent_at + retention);
+        polling.tallies.truncate(recent_count.max(MAX_OPEN_POLLS));
         polling.tallies.push_front(tally);
         polling.open_count += 1;
         polling.next_poll_at = self.clock.now + self.settings.block_interval;

@@ -5,5 +5,6 @@ mod faulty_leaders;
 mod harness;
 mod honest_leaders;
 mod inflation;
+mod late_answers;
 mod recovery;
 mod steady_state;

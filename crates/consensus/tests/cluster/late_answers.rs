@@ -1,0 +1,80 @@
+//! Byzantine validators that answer probes and vote at once keep the hop allowance at its minimum. If
+//! they withhold their attestations, every poll depends on honest answers that take up to 2Δ (A4, A5).
+
+use std::time::Duration;
+
+use vatrena_consensus::{Config, Message};
+use vatrena_types::{Parameters, ValidatorIndex};
+
+use crate::harness::{Cluster, milliseconds};
+
+fn start_idle_cluster(delta_ms: u64) -> Cluster {
+    let mut cluster = Cluster::new(5);
+    cluster.config = Config {
+        is_lottery_rigged: true,
+        ..Config::new(Parameters::recommend_values(delta_ms, 5))
+    };
+    cluster.start_validators(&cluster.list_validators());
+    cluster.wait_for_new_block(milliseconds(10 * delta_ms));
+    // The hop allowance forgets the start-up.
+    cluster.run_for(milliseconds(3_000));
+    cluster
+}
+
+/// Returns a delay of `delay_ms` between two honest validators, and none to or from a Byzantine one.
+fn get_link_delay(
+    byzantine: &[ValidatorIndex],
+    ends: [ValidatorIndex; 2],
+    delay_ms: u64,
+) -> Duration {
+    milliseconds(delay_ms * u64::from(!ends.iter().any(|end| byzantine.contains(end))))
+}
+
+#[test]
+fn honest_leader_orders_a_lane_whose_quorum_answers_after_many_later_polls() {
+    for (delta_ms, delay_ms) in [(200, 120), (200, 190), (500, 490)] {
+        let mut cluster = start_idle_cluster(delta_ms);
+        let (view, byzantine) = (cluster.get_view(), cluster.list_last_leaders(2));
+        cluster.active_lanes = vec![cluster.get_leader(1)];
+        cluster.filter = Box::new(move |sender, target, message| match message {
+            Message::Attest { .. } if byzantine.contains(&sender) => None,
+            // The leader's own polls must suffice.
+            Message::OwnerPoll(_) => None,
+            _ => Some(get_link_delay(&byzantine, [sender, target], delay_ms)),
+        });
+        cluster.run_for(milliseconds(10 * delta_ms));
+        let latency = cluster.measure_latency(milliseconds(10 * delta_ms));
+        // The announcement, the poll and its answers, an earlier poll's, and the proposal.
+        let limit = milliseconds(6 * delay_ms + 100);
+        assert!(latency <= limit, "{latency:?} with hops of {delay_ms} ms");
+        assert_eq!(cluster.get_view(), view);
+    }
+}
+
+#[test]
+fn censoring_leader_is_replaced_although_the_answers_to_the_owner_follow_its_next_poll() {
+    for (delta_ms, delay_ms) in [(100, 55), (100, 95), (500, 490)] {
+        let mut cluster = start_idle_cluster(delta_ms);
+        let [leader, owner] = [0, 1].map(|offset| cluster.get_leader(offset));
+        let (view, byzantine) = (cluster.get_view(), [leader, cluster.get_leader(4)]);
+        cluster.active_lanes = vec![leader, owner];
+        cluster.filter = Box::new(move |sender, target, message| match message {
+            Message::Attest { .. } if byzantine.contains(&sender) && target != leader => None,
+            Message::Announce(_)
+            | Message::AnnounceEarly(_)
+            | Message::Complaint(_)
+            | Message::ComplaintNotice(_)
+                if target == leader =>
+            {
+                None
+            }
+            _ => Some(get_link_delay(&byzantine, [sender, target], delay_ms)),
+        });
+        // T of Theorem 5 with h = g = Δ.
+        let timeout = milliseconds(23 * delta_ms + 100);
+        cluster.wait_until(timeout, |cluster| cluster.get_view() > view);
+        cluster.wait_until(2 * timeout, |cluster| {
+            !cluster.get_validator(owner).latencies.is_empty()
+        });
+    }
+}
