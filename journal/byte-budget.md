@@ -100,9 +100,55 @@ Four tests of the old plane changed with it. The bound for withheld batches rose
 reports of lag are judged against an honest run. A peer that requests without pause is measured against the spare capacity. The test of withheld
 empty batches puts the Byzantine validators on distant links.
 
+## The second pass
+
+`silent` and `free_ride` still missed their rows, and real processes saturated far below the simulator. A log line per own batch (size, heights that were
+acknowledged and final, routes) showed four causes within minutes, where the counters had shown none. Real processes, 7 of 16 faulty from the third second,
+runs of 9 to 14 s on a busy machine, one each; commit p99 after 5 s, in ms. Each row includes the ones above it.
+
+| Change | What the log showed | `silent` | `free_ride` |
+|---|---|---|---|
+| None | | 777 | 2,216 |
+| Own lane up to 95% of the link; copies for non-contributors through the scheduler | Wrong guess: that the cap of two thirds was the capacity. An honest validator whose clients had left was starved, and the quorum needed it | 1,094 | 2,533 |
+| That undone, except for the cap; admission by the rate of dissemination | Lanes refused clients with every batch acknowledged and half of the link idle. Alone, the change gained nothing | 1,109 | 2,974 |
+| A budget that does not fall in a stall; relays may queue behind a burst; relays ranked by acknowledgements | The budget followed a 200 ms mean of the ledger's rate, so a stall caused more relaying, and that more stalls | 271 | 2,611 |
+| The owner serves its unfinalized batches however many copies it has served; attempts double for ancestors too; credit of 1 instead of 1.5 | One gap stayed open for 2 s: the owner declined, and seven announcers timed out in turn | | 1,220 |
+| Copies for validators that neither deliver nor acknowledge go last | Such copies filled the live priority | | 761 |
+| Three standings; idle validators are no witnesses; ancestors after one arrival time instead of 1.5 | False reports made all relays look alike, so an honest holder got Byzantine ones | | 293 |
+
+Then the deterministic cluster, with hot lanes and with honest validators without clients:
+
+| Attempt | Result |
+|---|---|
+| A relay's overdue acknowledgement adds to its delay | **It inverts.** Honest victims of a gap stop acknowledging and liars do not, so a hot lane chose only liars and never recovered |
+| Prefer relays that have just delivered a batch | Honest validators without clients were never drawn, lost their standing, and stalled the quorum for over 3 s |
+| Prefer those that have just delivered or acknowledged, by a bounded factor; idle only by *final* batches (kept) | No inversion, since a needed validator is never idle |
+| A holder that one non-contributor has failed goes to the contributors' relays (kept) | With one such holder and `free_ride`, p99 of 1,226 fell to 430 |
+| A peak meter for the ledger's rate | A drained backlog raised the budget to the whole link for seconds. A mean over 1 s replaced it |
+| Relayed copies for holders at the repair priority | A healthy hot lane's p99 varied from 123 to 349 ms with unrelated changes; 107 at the live priority |
+| The rule that an owner may exceed its budget to reach a quorum directly | Deleted; the hosts had shown no gain |
+
+### The three attacks of the review
+
+| Attack | Remedy | Result |
+|---|---|---|
+| One batch to every relay | Signed routes, checked only on a duplicate. A MAC per target would allow a check of every copy, but needs a key exchange; refusing both senders needs no signature, but lets f liars exclude f honest relays | Under 0.05 duplicates per first copy, from 5.7 |
+| Starvation at the only holder | First copies without credit are limited only by half of the link, and share the last rank | The seeds 2 and 6 settle, with a commit p99 of 490 and 437 ms over the run, where crashes give 273. Validators that request everything now fill idle uplinks: 1.78 L, of which 1.4 L above the last rank |
+| Two holders | None | See below |
+
+The credit was not what limits two holders, as had been assumed: they still spread 65 of 127 MB/s. Declined requests stay charged to the requester's pace, so all
+validators work on the same 32 MB, and both holders seed all of it. First copies strictly before other spare answers gave 77 MB/s, but would let free riders starve a catch-up. Refunding
+every declined request gave 125 MB/s, out of order and with nine times the requests, so that fewer blocks were assembled. What was not built: holders that serve the oldest batch first, each a different half.
+No signal can replace that capacity. Every one that was considered (reports, requests, acknowledgements, result certificates, the leader's own lag) is the same under f false reports of lag.
+
+### Checks that changed in the second pass
+
+- For validators that request everything, `budget.rs` no longer counts answers from spare capacity. Its limit of 1.75 L was the link itself; the new limits are 1.4 to 1.6 L, and
+  the limits on delay fell from 1,000 ms to 400-500.
+- The test of the relays' share now paces its link to 85%, as a node does. The separate cap of 60% of the link, which no paced node could reach, is gone.
+
 ## Open
 
-- The constants fell from 104 to 87, not to half.
-- Validators that request everything (`free_ride`) are still the most expensive behavior on real processes; see [docs/performance.md](../docs/performance.md).
-- If nearly half of the validators order all that their windows allow and deliver it to the same two holders, those spread about 60 MB/s of the
-  127 MB/s that are ordered. A holder cannot tell this from f false reports of lag.
+- The constants did not fall to half of their number at `a7b8237`.
+- Two holders, as above.
+- A returning validator uses about 55% of its spare link rate; see [state-transfer.md](state-transfer.md).

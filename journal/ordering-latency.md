@@ -161,3 +161,17 @@ At 15 ms a hop: client to validator 8, sealing 10, a quorum holds the batch afte
 about 180 ms at p50 before any tail, so 130 / 200 needs cheaper hops rather than fewer. Each validator's tunnel carries an estimated 14,000 client packets a second beside 4,000 control
 and 3,000 bulk packets, each with its acknowledgement. Not tried: a proposal encoded as a bitmap over its poll, control messages over UDP, and forwarding a complaint only when it
 is not ordered at once (complaints amplify a congested leader's load 63 times).
+
+## The interval at 64 validators, again
+
+After a block had become cheaper for the control thread ([packets-and-wake-ups.md](packets-and-wake-ups.md)), `main` ran on 64 hosts for 12 to 14 s, once per row.
+
+| Setting | Commit p50, p99 in ms |
+|---|---|
+| Defaults, with an interval of 51 ms | 178, 264 |
+| `wake_interval_us=1` | 176, 264 |
+| `verification_pool_us=1000` | 178, 257 |
+| An interval of 40 ms (now the default) | 172, 240 |
+
+With 30 Byzantine validators, 51 and 40 ms gave 296, 672 and 287, 662. With 31 down they gave 385, 822 and 721, 3,398; in that last run one of the 33 hosts had 22% of its CPU
+time withheld, and 9% of its control messages missed Δ. Three further runs were lost to a timeout of the script.

@@ -23,6 +23,13 @@ member could take the reserve by issuing credentials. The limits are renewed on 
 Two dependences of a commit on execution remain. Screening reads the ledger, whose lock the executor holds for one batch at a time. A repeated
 transaction waits up to 100 ms for the first one's certificate, which is usually shorter than a commit of its own.
 
+### By the rate of dissemination
+
+The second option was built later. After a failover, a lane's load tripled while its commit rate had just fallen in the stall, and the time for ordering was added at that
+old rate. So lanes refused clients with all of their batches acknowledged. The window now covers only what no quorum has acknowledged, at the rate at which batches reach one. What waits
+for ordering is added in bytes, up to 12Δ of that rate, which is all that false acknowledgements could gain before. The term for a pause is gone.
+[byte-budget.md](byte-budget.md#the-second-pass) has the runs.
+
 ## The client
 
 One measure, *lateness*, replaces overtaking, cohorts, the overload delay and the late fraction. One score and its ranking replace four floors.
