@@ -12,9 +12,14 @@ the time of its decision; [docs/](../docs) describes it today.
 - [From a quorum of holders to finality](ordering-latency.md)
 - [Detecting a slow leader](slow-leader.md), superseded by the next
 - [One rule for late leaders, and the lottery](leader-bounds.md)
+- [Ordering with a bare quorum](bare-quorum.md)
+- [Short stalls and corrected clocks](interruptions-and-clocks.md)
+- [The price of each safety rule](safety-costs.md)
+- [Changing the committee](epochs.md)
 - [Block and batch intervals](intervals.md)
 - [Input barriers, receive costs and the handshake thread](input-barriers.md)
 - [The control transport and its cost](control-plane.md)
+- [Fewer packets and wake-ups](packets-and-wake-ups.md)
 - [Keeping bulk data from delaying control messages](control-protection.md)
 - [Controlling the bulk rate by the delay of control messages](rate-control.md)
 
@@ -28,6 +33,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [The cost of verifying signatures](signature-pooling.md)
 - [Which validators check a batch, and in which order](verification-order.md)
 - [Fetching headers from peers of which half may lie](header-catch-up.md)
+- [State transfer without the index of ids](state-transfer.md)
 
 ## Ledger and payments
 
@@ -37,6 +43,8 @@ the time of its decision; [docs/](../docs) describes it today.
 - [Payment ids](payment-ids.md)
 - [Payment ids on an old ledger](old-ledger.md), and [a model's review](old-ledger-review.md)
 - [Payment files: paying nobody twice without local state](payment-files.md)
+- [Edits that paid a row again](payment-edits.md)
+- [Keys in tokens, second keys and transport keys](keys.md)
 - [The directory of members, and limits on state](member-directory.md)
 
 ## Storage
@@ -56,6 +64,8 @@ the time of its decision; [docs/](../docs) describes it today.
 - [One overload signal](overload-signal.md), which supersedes the entries on admission control and client failover
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)
+- [What a lookup and a proven balance cost](reads.md)
+- [Feeds and proofs of absence](feeds.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation
@@ -77,6 +87,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [A model's review of payments and credentials](payments-review.md)
 - [A model's review of payment identity in 0.3.0](payments-review-3.md)
 - [A model's second review of access, and the upgrade from both releases](access-second-review.md)
+- [A model's review of edited payment files and the read path](payments-review-4.md)
 
 ## Measurement
 
