@@ -13,7 +13,8 @@ use vatrena_types::{
 };
 
 use super::{
-    MAX_MESSAGE_ITEMS, MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request, SEND_INTERVAL,
+    MAX_FOLLOWER_REQUESTS, MAX_MESSAGE_ITEMS, Message, Query, REQUEST_TIMEOUT, Request,
+    SEND_INTERVAL, quota::RequestQuota,
 };
 use crate::{Peer, Role};
 
@@ -30,7 +31,8 @@ struct Round<R> {
     expires_at: Duration,
     query: Query,
     state: RoundState,
-    followers: Vec<PeerIndex>,
+    /// Each with the requester that it named.
+    followers: Vec<(PeerIndex, ValidatorIndex)>,
     replies: Vec<R>,
 }
 
@@ -53,7 +55,7 @@ pub struct Collector<R> {
     /// The rounds in order of expiry. Those that have ended remain until then.
     expiries: VecDeque<(Duration, Digest)>,
     /// For each peer, the uncertified rounds in which it is a follower.
-    request_counts: Vec<usize>,
+    quotas: Vec<RequestQuota>,
     unsent_requests: Vec<Request>,
     next_send_at: Duration,
     actions: VecDeque<Action<R>>,
@@ -75,7 +77,11 @@ impl<R> Collector<R> {
             recipients: (PeerIndex::iter_below(peers.len()).filter(is_recipient)).collect(),
             rounds: BTreeMap::new(),
             expiries: VecDeque::new(),
-            request_counts: vec![0; peers.len()],
+            quotas: Vec::from_iter(
+                peers
+                    .iter()
+                    .map(|_| RequestQuota::new(MAX_FOLLOWER_REQUESTS)),
+            ),
             unsent_requests: Vec::new(),
             next_send_at: Duration::ZERO,
             actions: VecDeque::new(),
@@ -122,8 +128,7 @@ impl<R> Collector<R> {
             }
             // A validator collects for itself. Its request here would be sent on to all others.
             (Message::Collect(requests), None) => {
-                let spare_count = MAX_PEER_REQUESTS - self.request_counts[peer];
-                for request in requests.into_iter().take(spare_count) {
+                for request in requests {
                     self.add_follower(now, peer, request);
                 }
             }
@@ -188,16 +193,25 @@ impl<R> Collector<R> {
     }
 
     fn add_follower(&mut self, now: Duration, peer: PeerIndex, request: Request) {
-        let (digest, round) = self.open_round(now, request);
-        if round.followers.contains(&peer) {
+        let Request { requester, query } = request;
+        if !self.quotas[peer].has_slot(requester) {
             return;
         }
-        round.followers.push(peer);
+        // A follower could otherwise take a share for each member that it names.
+        let request = Request {
+            requester: ValidatorIndex::from_usize(peer.0),
+            query,
+        };
+        let (digest, round) = self.open_round(now, request);
+        if round.followers.iter().any(|(other, _)| *other == peer) {
+            return;
+        }
+        round.followers.push((peer, requester));
         if let RoundState::Certified(certificate) = &round.state {
             let payload = encode_certificate(digest, certificate);
             self.actions.push_back(Action::Send(peer, payload));
         } else {
-            self.request_counts[peer] += 1;
+            self.quotas[peer].acquire_slot(requester);
         }
     }
 
@@ -238,7 +252,7 @@ impl<R> Collector<R> {
 
     fn finish_round(&mut self, digest: Digest, certificate: AssertionCertificate) {
         let (mut round, certificate) = (self.remove_round(digest), Arc::new(certificate));
-        for &peer in &round.followers {
+        for &(peer, _) in &round.followers {
             (self.actions).push_back(Action::Send(peer, encode_certificate(digest, &certificate)));
         }
         let replies = round.replies.drain(..);
@@ -252,7 +266,9 @@ impl<R> Collector<R> {
     fn remove_round(&mut self, digest: Digest) -> Round<R> {
         let round = self.rounds.remove(&digest).expect("the round is open");
         if !matches!(round.state, RoundState::Certified(_)) {
-            (round.followers.iter()).for_each(|&peer| self.request_counts[peer] -= 1);
+            for &(peer, requester) in &round.followers {
+                self.quotas[peer].release_slot(requester);
+            }
         }
         round
     }

@@ -9,6 +9,7 @@
 //! stored or sent again: a validator that disagrees stays silent, and after a timeout the client asks anew.
 
 mod collector;
+mod quota;
 #[cfg(test)]
 mod tests;
 mod witness_queue;
@@ -38,8 +39,10 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 10;
 pub const MAX_MESSAGE_ITEMS: usize = 64;
 /// The least time between two sends to one peer. It keeps the channel within the bulk plane's limit on frames.
 pub const SEND_INTERVAL: Duration = Duration::from_millis(2);
-/// The unanswered requests that a node keeps for one peer, or for its own clients.
+/// The unanswered requests that a witness keeps for one validator.
 const MAX_PEER_REQUESTS: usize = 4_096;
+/// Those that a node keeps for one follower. They count toward the node's own limit at each witness.
+const MAX_FOLLOWER_REQUESTS: usize = MAX_PEER_REQUESTS / 4;
 
 /// What a validator is asked to sign.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,7 +86,8 @@ impl Query {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
-    /// The member whose credential asks. It only divides the sending node's share of a witness's time.
+    /// The member whose credential asks, or the peer index of the follower that does. It only divides the
+    /// sending node's share of the recipient's time and memory.
     pub requester: ValidatorIndex,
     pub query: Query,
 }

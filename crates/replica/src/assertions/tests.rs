@@ -140,15 +140,15 @@ fn requests_of_a_follower_are_bounded_until_they_expire() {
     let network = TestNetwork::new(VALIDATOR_COUNT);
     let mut collector =
         create_collector(&network, Role::Validator(network.signers[0].clone().into()));
-    let message_count = VALIDATOR_COUNT * MAX_PEER_REQUESTS / MAX_MESSAGE_ITEMS;
+    let message_count = VALIDATOR_COUNT * MAX_FOLLOWER_REQUESTS / MAX_MESSAGE_ITEMS;
     for (height, now, expected) in [
         (1, START, message_count),
         (2, REQUEST_TIMEOUT / 2, 0),
         (3, REQUEST_TIMEOUT, message_count),
     ] {
         collector.handle_timers(now);
-        let requests =
-            (0..2 * MAX_PEER_REQUESTS).map(|nonce| create_request(0, height, nonce as u128));
+        let requests = (0..2 * MAX_PEER_REQUESTS)
+            .map(|nonce| create_request(nonce as u16, height, nonce as u128));
         collector.handle_message(now, FOLLOWER, Message::Collect(requests.collect()));
         assert_eq!(drain_actions(&mut collector, now).0.len(), expected);
     }
@@ -280,4 +280,61 @@ fn cheap_queries_go_before_those_of_peers_that_keep_the_witness_busy() {
     }
     (0..20).for_each(|_| push_request(&mut queue, light_peer, create_request(0, 2, 0), 0));
     assert_eq!(drain_heights(&mut queue, START)[..20], [2; 20]);
+}
+
+/// Returns the payloads that `collector` sends to validator 1.
+fn drain_payloads(collector: &mut Collector<&'static str>, now: Duration) -> Vec<Bytes> {
+    collector.handle_timers(now);
+    let actions = std::iter::from_fn(|| collector.poll_action());
+    let payloads = actions.filter_map(|action| match action {
+        Action::Send(PeerIndex(1), payload) => Some(payload),
+        _ => None,
+    });
+    payloads.collect()
+}
+
+#[test]
+fn flood_of_a_follower_does_not_displace_the_clients_of_its_upstreams() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    // These wait for a future block at every witness, and each names another member.
+    let create_flood = || {
+        let indexes = 0..2 * MAX_PEER_REQUESTS;
+        let requests = indexes.map(|index| create_request(index as u16, 999, index as u128));
+        Message::Collect(requests.collect())
+    };
+    for is_relayed in [false, true] {
+        let mut validator =
+            create_collector(&network, Role::Validator(network.signers[0].clone().into()));
+        let mut expected = vec![2];
+        if is_relayed {
+            let mut follower = create_collector(&network, Role::Follower);
+            follower.handle_message(START, FOLLOWER, create_flood());
+            follower.handle_request(START, create_request(0, 1, 0), Some("client"));
+            for payload in drain_payloads(&mut follower, START) {
+                let message = Message::decode_payload(&payload).unwrap();
+                validator.handle_message(START, FOLLOWER, message);
+            }
+            expected.insert(0, 1);
+        } else {
+            validator.handle_message(START, FOLLOWER, create_flood());
+        }
+        validator.handle_request(START, create_request(0, 2, 0), Some("client"));
+        let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+        queue.release_requests(START, create_progress(9));
+        for payload in drain_payloads(&mut validator, START) {
+            queue.push_requests(START, PeerIndex(0), &payload, Height(0));
+        }
+        assert_eq!(drain_heights(&mut queue, START), expected);
+    }
+}
+
+#[test]
+fn members_that_fill_the_queue_of_a_peer_leave_capacity_for_another() {
+    let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+    queue.release_requests(START, create_progress(9));
+    for index in 0..2 * MAX_PEER_REQUESTS {
+        push_request(&mut queue, 0, create_request(index as u16 % 31, 999, 0), 0);
+    }
+    push_request(&mut queue, 0, create_request(31, 1, 0), 0);
+    assert_eq!(drain_heights(&mut queue, START), [1]);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use vatrena_flow::FairScheduler;
 use vatrena_types::{Height, PeerIndex, Predicate, ValidatorIndex};
 
-use super::{MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request};
+use super::{MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request, quota::RequestQuota};
 
 /// How long an absence waits for this node to execute the blocks that it has finalized.
 const MAX_EXECUTION_WAIT: Duration = Duration::from_secs(1);
@@ -43,12 +43,11 @@ impl Entry {
     }
 }
 
-#[derive(Default)]
 struct PeerQueue {
     /// Those for which this node has not processed enough blocks.
     waiting: Vec<Entry>,
     ready: FairScheduler<ValidatorIndex, Entry>,
-    entry_count: usize,
+    quota: RequestQuota,
     used_time: Duration,
 }
 
@@ -63,8 +62,14 @@ pub struct WitnessQueue {
 
 impl WitnessQueue {
     pub fn new(validator_count: usize) -> Self {
+        let create_queue = |_| PeerQueue {
+            waiting: Vec::new(),
+            ready: FairScheduler::default(),
+            quota: RequestQuota::new(MAX_PEER_REQUESTS),
+            used_time: Duration::ZERO,
+        };
         Self {
-            peers: (0..validator_count).map(|_| PeerQueue::default()).collect(),
+            peers: (0..validator_count).map(create_queue).collect(),
             virtual_time: Duration::ZERO,
             progress: Progress::default(),
             released_at: Duration::ZERO,
@@ -79,12 +84,16 @@ impl WitnessQueue {
         payload: &[u8],
         finalized_height: Height,
     ) {
-        if let Some(queue) = self.peers.get_mut(usize::from(peer))
-            && queue.entry_count < MAX_PEER_REQUESTS
+        if let Some(queue) = self.peers.get(usize::from(peer))
+            && !queue.quota.is_full()
             && let Some(Message::Sign(requests)) = Message::decode_payload(payload)
         {
-            queue.entry_count += requests.len();
             for request in requests {
+                let quota = &mut self.peers[peer].quota;
+                if !quota.has_slot(request.requester) {
+                    continue;
+                }
+                quota.acquire_slot(request.requester);
                 let entry = Entry {
                     request,
                     received_at: now,
@@ -117,7 +126,7 @@ impl WitnessQueue {
             let queue = &mut self.peers[peer];
             self.virtual_time = self.virtual_time.max(queue.used_time);
             let entry = queue.ready.pop_item().expect("the peer has a ready entry");
-            queue.entry_count -= 1;
+            queue.quota.release_slot(entry.request.requester);
             if now < entry.received_at + REQUEST_TIMEOUT {
                 return Some((peer, entry.request.query));
             }
@@ -129,13 +138,13 @@ impl WitnessQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.peers.iter().all(|queue| queue.entry_count == 0)
+        self.peers.iter().all(|queue| queue.quota.is_empty())
     }
 
     fn place_entry(&mut self, now: Duration, peer: PeerIndex, entry: Entry) {
         let queue = &mut self.peers[peer];
         if now >= entry.received_at + REQUEST_TIMEOUT {
-            queue.entry_count -= 1;
+            queue.quota.release_slot(entry.request.requester);
         } else if entry.is_ready(now, self.progress) {
             queue.used_time =
                 (queue.used_time).max(self.virtual_time.saturating_sub(MAX_TIME_CREDIT));
