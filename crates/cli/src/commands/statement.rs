@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Seek, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,8 +16,8 @@ use jiff::tz::Offset;
 use vatrena_client::{Client, LogContent};
 use vatrena_payment_file::camt053::{self, BookedEntry, StatementHeader};
 use vatrena_types::{
-    AccountId, Currency, FeedCursor, FeedSubject, Height, Operation, Outcome, PaymentDetails,
-    Transaction, format_amount,
+    AccountId, AccountProof, Currency, FeedCursor, FeedSubject, Height, Operation, Outcome,
+    PaymentDetails, Transaction, format_amount,
 };
 
 use crate::describe::list_details;
@@ -26,6 +27,8 @@ use crate::output::{
 };
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::check_writable;
+
+const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Format {
@@ -145,17 +148,19 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let format = arguments.select_format()?;
     let session = Session::open_config(&arguments.connection)?;
     arguments.out.as_deref().map(check_writable).transpose()?;
-    let proof = session.read_account(arguments.account).await?;
+    let end_ms = match arguments.until {
+        Some(date) => convert_to_ms(date.tomorrow()?)?,
+        None => u64::MAX,
+    };
+    let now_ms = Timestamp::now().as_millisecond().try_into().unwrap_or(0);
+    let read_account = async || session.read_account(arguments.account).await;
+    let proof = read_closing_proof(end_ms, now_ms, read_account).await?;
     session.save_high_water_mark();
     let currency = session.get_currency(&proof.account)?;
     let (client, last_height) = (session.get_reader(), proof.certificate.statement.height);
     let first_height = match arguments.since {
         Some(date) => find_first_height(client, convert_to_ms(date)?, last_height).await?,
         None => Height(1),
-    };
-    let end_ms = match arguments.until {
-        Some(date) => convert_to_ms(date.tomorrow()?)?,
-        None => u64::MAX,
     };
     let mut spool = Spool::create_file(end_ms).context("cannot create a temporary file")?;
     read_entries(client, &arguments, first_height, last_height, &mut spool).await?;
@@ -196,6 +201,23 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         currency.code,
     ));
     Ok(Exit::Success)
+}
+
+/// Returns a proof that covers the whole period, if that has ended by `now_ms`. A current proof can be
+/// seconds old, and one from before `end_ms` would omit the last entries of the day.
+async fn read_closing_proof(
+    end_ms: u64,
+    now_ms: u64,
+    mut read_account: impl AsyncFnMut() -> Result<AccountProof>,
+) -> Result<AccountProof> {
+    loop {
+        // This fails once the node's proofs exceed the maximum age of an answer.
+        let proof = read_account().await?;
+        if now_ms < end_ms || proof.certificate.statement.timestamp_ms >= end_ms {
+            return Ok(proof);
+        }
+        tokio::time::sleep(PROOF_POLL_INTERVAL).await;
+    }
 }
 
 /// Returns the Unix time at which `date` starts in UTC.
@@ -344,4 +366,53 @@ fn write_entries(
         ])
     });
     write_csv(output, header, records)
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::{TestNetwork, derive_key, get_euro, parse_account};
+    use vatrena_types::{
+        Account, AccountStatus, Digest, Role, StateHeader, ValidatorIndex, merkle::MerkleTree,
+    };
+
+    use super::*;
+
+    fn create_proof(timestamp_ms: u64) -> AccountProof {
+        let account = Account {
+            id: parse_account("alice"),
+            role: Role::Customer {
+                member: ValidatorIndex(0),
+                currency: get_euro(),
+            },
+            key: derive_key("alice").get_public_key(),
+            balance: 0,
+            credit_limit: 0,
+            status: AccountStatus::Active,
+            sequences_digest: Digest::ZERO,
+        };
+        let tree = MerkleTree::new([account.hash_leaf()]);
+        let header = StateHeader {
+            height: Height(1),
+            block_hash: Digest::ZERO,
+            timestamp_ms,
+            accounts_root: tree.get_root(),
+        };
+        AccountProof {
+            account,
+            sequences: None,
+            path: tree.get_path(0),
+            certificate: TestNetwork::new(1).certify_statement(header).into(),
+        }
+    }
+
+    #[tokio::test]
+    async fn statement_of_an_ended_day_waits_for_a_proof_after_midnight() {
+        for (now_ms, expected_ms) in [(999, 900), (1_000, 1_000)] {
+            let mut proofs = [900, 999, 1_000].into_iter().map(create_proof);
+            let read_account = async || Ok(proofs.next().unwrap());
+            let proof = read_closing_proof(1_000, now_ms, read_account).await;
+            let timestamp_ms = proof.unwrap().certificate.statement.timestamp_ms;
+            assert_eq!(timestamp_ms, expected_ms);
+        }
+    }
 }
