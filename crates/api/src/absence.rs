@@ -30,9 +30,13 @@ impl Default for AssertionPermits {
 }
 
 impl AssertionPermits {
-    pub async fn acquire_permits(&self, count: u32) -> OwnedSemaphorePermit {
-        let permits = self.0.clone().acquire_many_owned(count).await;
-        permits.expect("the semaphore is never closed")
+    pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        let permit = self.0.clone().acquire_owned().await;
+        permit.expect("the semaphore is never closed")
+    }
+
+    pub fn try_acquire_permits(&self, count: u32) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_many_owned(count).ok()
     }
 }
 
@@ -153,7 +157,7 @@ async fn certify_result<T, Call: Future<Output = Result<T, Status>>>(
         predicate,
     };
     let certify_absence = async {
-        let permit = principal.member.absence_permits.acquire_permits(1).await;
+        let permit = principal.member.absence_permits.acquire_permit().await;
         collect_signatures(api, principal, permit, assertion).await
     };
     // Validators do not sign if a later block has the subject.

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 use vatrena_client::{
     Scope,
@@ -20,7 +21,7 @@ use vatrena_types::{
 
 use crate::{
     ApiState,
-    absence::collect_signatures,
+    absence::{AssertionPermits, collect_signatures},
     access::Principal,
     reads::{Read, to_unavailable},
 };
@@ -91,14 +92,22 @@ impl PageBuilder {
     }
 }
 
-/// Returns the first entries of a page and one more, from `start` up to the block at `height`, and
-/// that block's timestamp.
+/// What the index has for one page.
+struct Listing {
+    /// The page's entries before `end`, and one more if they do not all fit.
+    positions: Vec<FeedCursor>,
+    end: FeedCursor,
+    /// That of the node's newest block.
+    timestamp_ms: u64,
+}
+
+/// Lists a page from `start` up to, at most, the block at `height`.
 fn list_positions(
     api: &ApiState,
     principal: &Principal,
     subject: FeedSubject,
     (start, height): (FeedCursor, Height),
-) -> Result<(Vec<FeedCursor>, u64), Status> {
+) -> Result<Listing, Status> {
     let is_permitted = match subject {
         FeedSubject::Member(member) => {
             principal.has_scope(Scope::ReadAll)
@@ -111,18 +120,43 @@ fn list_positions(
     if !is_permitted {
         return Err(principal.deny_read(subject));
     }
-    let range = start..FeedCursor::from_height(height + 1);
+    let end = (api.settlements).find_page_end(start..FeedCursor::from_height(height + 1));
     let positions = (api.settlements)
-        .list_feed_positions(subject, range, MAX_FEED_PAGE_ENTRIES + 1)
+        .list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)
         .map_err(to_unavailable)?;
     let block = api.settlements.get_block(height).map_err(to_unavailable)?;
     let timestamp_ms = block.map_or(0, |block| block.get_certificate().statement.timestamp_ms);
     api.freshness.check_timestamp(timestamp_ms)?;
-    Ok((positions, timestamp_ms))
+    Ok(Listing {
+        positions,
+        end,
+        timestamp_ms,
+    })
 }
 
-/// Returns the member, if the request follows its feed from the start of a block shortly before `height`.
+/// Returns the permits of a page with the entries at `positions`. A page that has to wait is cut to the
+/// entries of one permit and one more, since the positions of a full one take 128 KiB.
+fn reserve_page<'a>(
+    permits: &'a AssertionPermits,
+    positions: &mut Vec<FeedCursor>,
+) -> impl Future<Output = OwnedSemaphorePermit> + use<'a> {
+    let entry_count = positions.len().clamp(1, MAX_FEED_PAGE_ENTRIES);
+    let permit = permits.try_acquire_permits(entry_count.div_ceil(PERMIT_ENTRY_COUNT) as u32);
+    if permit.is_none() {
+        *positions = positions[..positions.len().min(PERMIT_ENTRY_COUNT + 1)].to_vec();
+    }
+    async move {
+        match permit {
+            Some(permit) => permit,
+            None => permits.acquire_permit().await,
+        }
+    }
+}
+
+/// Returns the principal's member, if the request follows that member's feed from the start of a block shortly
+/// before `height`. No permit covers the signatures of future blocks, so other members' feeds get none.
 fn find_followed_member(
+    principal: &Principal,
     request: &GetFeedRequest,
     subject: FeedSubject,
     start: FeedCursor,
@@ -132,7 +166,9 @@ fn find_followed_member(
         && start == FeedCursor::from_height(start.height.max(Height(1)))
         && height - start.height < MAX_FEED_PAGE_RANGES as u64;
     match subject {
-        FeedSubject::Member(member) if is_at_head => Some(member),
+        FeedSubject::Member(member) if is_at_head && member == principal.member.index => {
+            Some(member)
+        }
         _ => None,
     }
 }
@@ -169,14 +205,14 @@ pub(crate) async fn read_page(
     let start = FeedCursor::from(request.start.unwrap_or_default());
     let wait_deadline = Instant::now() + PAGE_TIMEOUT;
     let (mut minimum_height, mut scan_start) = (request.get_minimum_height(), start);
-    let (height, (positions, timestamp_ms)) = loop {
+    let (height, listing) = loop {
         let heights = api.settlements.subscribe_height();
         let height = (read.wait_for_height(heights, minimum_height, "settled")).await?;
         let listing = api.read_pool.run_read(principal, move |api, principal| {
             list_positions(api, principal, subject, (scan_start, height))
         });
         let listing = listing.await?;
-        if let Some(member) = find_followed_member(request, subject, start, height) {
+        if let Some(member) = find_followed_member(principal, request, subject, start, height) {
             let last_height =
                 (height.0 + PREPARED_BLOCK_COUNT).next_multiple_of(PREPARED_BLOCK_COUNT / 2);
             for height in Height::iter_range(scan_start.height..=Height(last_height)) {
@@ -184,24 +220,25 @@ pub(crate) async fn read_page(
                     .prepare_block(principal.member.index, member, height);
             }
         }
-        if !request.waits || !listing.0.is_empty() || Instant::now() >= wait_deadline {
+        let is_idle = listing.positions.is_empty() && listing.end.height > height;
+        if !request.waits || !is_idle || Instant::now() >= wait_deadline {
             break (height, listing);
         }
         minimum_height = height + 1;
         scan_start = FeedCursor::from_height(minimum_height);
     };
 
-    let entry_count = positions.len().min(MAX_FEED_PAGE_ENTRIES);
-    let permit_count = entry_count.div_ceil(PERMIT_ENTRY_COUNT).max(1);
-    let permit = (principal
-        .member
-        .feed_permits
-        .acquire_permits(permit_count as u32))
-    .await;
+    let Listing {
+        mut positions,
+        end,
+        timestamp_ms,
+    } = listing;
+    let permit = reserve_page(&principal.member.feed_permits, &mut positions).await;
+    let max_entry_count = permit.num_permits() * PERMIT_ENTRY_COUNT;
     let mut page = PageBuilder {
-        positions: positions[..entry_count].to_vec(),
+        positions: positions[..positions.len().min(max_entry_count)].to_vec(),
         entries: Vec::new(),
-        remaining_bytes: (permit_count * PERMIT_ENTRY_COUNT) << 10,
+        remaining_bytes: max_entry_count << 10,
         block: None,
     };
     let read_deadline = Instant::now() + PAGE_TIMEOUT;
@@ -214,8 +251,8 @@ pub(crate) async fn read_page(
     }
 
     let (included, excluded) = positions.split_at(page.entries.len());
-    let block_ranges = match find_followed_member(request, subject, start, height) {
-        Some(member) if excluded.is_empty() => {
+    let block_ranges = match find_followed_member(principal, request, subject, start, height) {
+        Some(member) if excluded.is_empty() && end.height > height => {
             certify_blocks(api, principal, member, start.height..=height).await
         }
         _ => None,
@@ -225,7 +262,7 @@ pub(crate) async fn read_page(
     } else {
         let end = match (included.last(), excluded) {
             (Some(last), [_, ..]) => last.get_successor(),
-            _ => FeedCursor::from_height(height + 1),
+            _ => end,
         };
         let predicate = Predicate::FeedRange {
             subject,
@@ -251,4 +288,32 @@ pub(crate) async fn read_page(
         entries: page.entries,
         ranges,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_page_that_waits_for_its_permit_keeps_only_the_positions_of_that_permit() {
+        let permits = AssertionPermits::default();
+        let mut held_permits = Vec::new();
+        loop {
+            let mut positions = vec![FeedCursor::default(); MAX_FEED_PAGE_ENTRIES + 1];
+            let mut reservation = Box::pin(reserve_page(&permits, &mut positions));
+            let Some(permit) = (&mut reservation).now_or_never() else {
+                assert_eq!(positions.capacity(), PERMIT_ENTRY_COUNT + 1);
+                drop(held_permits.pop());
+                assert_eq!(reservation.now_or_never().unwrap().num_permits(), 1);
+                return;
+            };
+            assert_eq!(
+                positions.len(),
+                permit.num_permits() * PERMIT_ENTRY_COUNT + 1
+            );
+            held_permits.push(permit);
+        }
+    }
 }

@@ -97,7 +97,7 @@ impl FeedReader {
         self.cursor
     }
 
-    /// Returns the next entries that have settled, possibly none.
+    /// Returns the next entries that have settled. Even a page before the head may have none.
     pub async fn read_page(&mut self) -> Result<FeedPage, ReadError> {
         self.request_page(false).await
     }
@@ -158,10 +158,10 @@ async fn verify_page(
         certificates,
         validator_index,
     };
-    if proofs.is_empty() && !page.is_at_head() {
+    if proofs.is_empty() && !page.is_at_head() && end.height <= start.height {
         return Err(NodeError::create_invalid_answer(format!(
-            "an empty page ends at {end}, expected the end of block {}",
-            page.get_last_assertion().height
+            "an empty page ends at {end}, expected the end of block {} or of a later one",
+            start.height
         )));
     }
     let mut proofs = proofs.into_iter();

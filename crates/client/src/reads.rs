@@ -252,6 +252,8 @@ impl Client {
         freshness: Freshness,
         purpose: Purpose<'_>,
     ) -> Result<Answer<Settled>, ReadError> {
+        // A sequence is consumed for every date.
+        let business_date = business_date.filter(|_| matches!(claim, Claim::Payment { .. }));
         let submitted = match purpose {
             Purpose::Query | Purpose::Connect | Purpose::NextPage { .. } => None,
             Purpose::Submission { transaction, .. } => Some(transaction),

@@ -23,10 +23,14 @@ use vatrena_types::{
     MAX_FEED_PAGE_ENTRIES, PeerIndex, Predicate, Signer, ValidatorIndex,
 };
 
-use crate::{ExecutionContext, LookupError, Settlements};
+use crate::{ExecutionContext, LookupError, Settlements, feeds::MAX_PAGE_RUN_COUNT};
 
 /// Holds a thousand messages of the largest size.
 const WITNESS_QUEUE_BYTES: usize = 1_024 * MAX_MESSAGE_BYTES;
+
+/// Bounds the disk reads of one assertion. It exceeds the limit of a page, since this node may have merged
+/// its runs less far than the serving node.
+pub(crate) const MAX_WITNESS_RUN_COUNT: usize = 4 * MAX_PAGE_RUN_COUNT;
 
 type Reply = oneshot::Sender<Arc<AssertionCertificate>>;
 
@@ -115,13 +119,16 @@ impl Settlements {
             }))
     }
 
-    /// Returns `None` if the range has more entries than a page.
+    /// Returns `None` if the range has more entries or more runs than a page.
     fn hash_feed_range(
         &self,
         subject: FeedSubject,
         start: FeedCursor,
         end: FeedCursor,
     ) -> Result<Option<Digest>, LookupError> {
+        if (self.shared.feed_index).find_prefix_end(start..end, MAX_WITNESS_RUN_COUNT) < end {
+            return Ok(None);
+        }
         let positions = self.list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)?;
         Ok((positions.len() <= MAX_FEED_PAGE_ENTRIES)
             .then(|| FeedCursor::hash_positions(&positions)))
@@ -139,15 +146,13 @@ impl Settlements {
             Predicate::AccountAbsent { name, .. } => {
                 self.read_ledger(|ledger| ledger.find_account(name).is_none())
             }
-            // On a later day than the asserted block's, this node may have forgotten the id.
             Predicate::ClaimUnused {
                 claim,
                 business_date,
                 ..
             } => {
-                (self.find_dated_settlement(claim, Some(*business_date))?).is_none()
-                    && self.shared.certified_state.read().get_day()
-                        <= Day::from_timestamp_ms(assertion.timestamp_ms)
+                let day = Day::from_timestamp_ms(assertion.timestamp_ms);
+                self.is_claim_unused(claim, *business_date, day)?
             }
             &Predicate::FeedRange {
                 subject,

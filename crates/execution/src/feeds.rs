@@ -14,6 +14,9 @@ use vatrena_types::{Batch, FeedCursor, FeedSubject, Height, SettlementProof};
 
 use crate::{ExecutionContext, LookupError, Settlements};
 
+/// A page ends after this many runs of the index, with or without an entry.
+pub(crate) const MAX_PAGE_RUN_COUNT: usize = 32;
+
 /// The entries of a feed that are in one batch.
 pub struct BatchEntries {
     pub block: Arc<SettledBlock>,
@@ -26,6 +29,11 @@ impl Settlements {
     /// For the background scan.
     pub fn get_feed_index(&self) -> &FeedIndex {
         &self.shared.feed_index
+    }
+
+    /// Returns how far into `range` one page may reach.
+    pub fn find_page_end(&self, range: Range<FeedCursor>) -> FeedCursor {
+        (self.shared.feed_index).find_prefix_end(range, MAX_PAGE_RUN_COUNT)
     }
 
     /// Returns the first `max_count` positions in `range` of the feed of `subject`. The range must end within

@@ -141,6 +141,32 @@ impl Settlements {
         }))
     }
 
+    /// Returns whether no executed block has consumed `claim` for a payment of `business_date`, and this
+    /// node can tell so for a block of `day`. It reads no batch. Blocks.
+    pub(crate) fn is_claim_unused(
+        &self,
+        claim: &Claim,
+        business_date: Day,
+        day: Day,
+    ) -> Result<bool, LookupError> {
+        let key = match *claim {
+            Claim::Payment { member, ref id } => Key::from_id(id.compute_digest(member)),
+            Claim::Sequence { payer, sequence } => {
+                return Ok(self.read_ledger(|ledger| {
+                    (ledger.find_account(&payer))
+                        .is_none_or(|(_, account)| !account.sequences.contains_sequence(sequence))
+                }));
+            }
+        };
+        // An uncertified entry counts too: if the id was reused, it hides the certified one.
+        let required_day = self.id_retention.compute_required_day(business_date, day);
+        let position = self.find_indexed_position(key, required_day)?;
+        // On a later day, the index may have dropped the id.
+        Ok(position.is_none()
+            && (self.id_retention.is_unlimited()
+                || self.shared.certified_state.read().get_day() <= day))
+    }
+
     /// Returns the receipt of a transaction that consumed one of the claims of `submitted`. Blocks.
     pub fn find_first_settlement(
         &self,
@@ -250,8 +276,14 @@ impl Settlements {
             }
         };
         let day = self.shared.certified_state.read().get_day();
+        match self.find_indexed_position(key, day)? {
+            None if is_consumed => Err(LookupError::Forgotten(claim.clone())),
+            position => Ok(position),
+        }
+    }
+
+    fn find_indexed_position(&self, key: Key, day: Day) -> Result<Option<Position>, LookupError> {
         match self.shared.index.find_position(key, day) {
-            Ok(Lookup::Absent) if is_consumed => Err(LookupError::Forgotten(claim.clone())),
             Ok(Lookup::Found(position)) => Ok(Some(position)),
             Ok(Lookup::Absent) => Ok(None),
             Ok(Lookup::Unknown) => Err(LookupError::Unavailable("sequence index")),

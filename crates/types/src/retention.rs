@@ -93,6 +93,14 @@ impl IdRetention {
         business_date.is_none_or(|date| self.add_period(date) <= last_day)
     }
 
+    /// Returns the lowest `last_day` of an id that is used, on `day`, for a payment of `business_date`.
+    pub fn compute_required_day(self, business_date: Day, day: Day) -> Day {
+        match self.0 {
+            Some(_) => self.add_period(business_date).max(day),
+            None => day,
+        }
+    }
+
     /// Returns whether the claims that `receipt` consumed are used for a payment of `business_date`.
     pub fn is_receipt_in_force(
         self,

@@ -130,8 +130,8 @@ def verify_page(
         entries.append(FeedEntry(FeedCursor(*position), certificate, proof, transaction))
     end, last = _verify_ranges(subject, start, response, positions, genesis), response.ranges[-1]
     page = FeedPage(tuple(entries), end, end.height > last.height, last.timestamp_ms)
-    if not (page.entries or page.is_at_head):
-        raise VerificationError(f"an empty page ends at {end}, before block {last.height} does")
+    if not (page.entries or page.is_at_head or end.height > start.height):
+        raise VerificationError(f"an empty page ends at {end}, before block {start.height} does")
     return page
 
 

@@ -7,13 +7,14 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
 use vatrena_types::{
     Assertion, Claim, Day, FeedCursor, FeedSubject, Height, Outcome, Predicate, ValidatorIndex,
     testing::parse_account,
 };
 
 use super::{append_payments, cluster::Cluster};
-use crate::Settlements;
+use crate::{Settlements, assertions::MAX_WITNESS_RUN_COUNT};
 
 const BLOCK_COUNT: u64 = 40;
 const FOLLOWER: usize = 3;
@@ -173,5 +174,33 @@ fn lost_or_damaged_feed_index_is_rebuilt_from_the_log() {
             let positions = list_feed(&cluster.get_node(0).settlements, subject);
             (positions.inspect(|positions| assert_eq!(*positions, expected))).is_some()
         });
+    }
+}
+
+#[test]
+fn validator_refuses_a_range_that_would_read_too_many_runs() {
+    let run_count = MAX_WITNESS_RUN_COUNT as u64 + 1;
+    let mut cluster = Cluster::new(1);
+    (0..run_count).for_each(|_| cluster.append_block(Vec::new()));
+    let directory = cluster.get_directory(0).get_feed_index_directory();
+    let index = FeedIndex::open(directory.clone(), Height(run_count + 1)).unwrap();
+    for height in 1..=run_count {
+        (index.fill_gap(Height(height), &[BlockPostings::default()])).unwrap();
+        // Runs of the highest tier are not merged.
+        let [source, target] = [0, 2].map(|tier| format!("{height}-{height}-{tier}.run"));
+        fs::rename(directory.join(source), directory.join(target)).unwrap();
+    }
+    cluster.start_nodes([0]);
+    cluster.run_until_complete();
+    for (first_height, expected) in [(1, false), (2, true)] {
+        let predicate = Predicate::FeedRange {
+            subject: FeedSubject::Account(parse_account("bob")),
+            start: FeedCursor::from_height(Height(first_height)),
+            end: FeedCursor::from_height(Height(run_count + 1)),
+            positions_digest: FeedCursor::hash_positions(&[]),
+        };
+        let assertion = create_assertion(&cluster, run_count, predicate);
+        let verdict = cluster.get_node(0).settlements.check_assertion(&assertion);
+        assert_eq!(verdict.unwrap(), expected, "from height {first_height}");
     }
 }

@@ -2,7 +2,9 @@
 
 use std::{fs, num::NonZeroUsize};
 
-use vatrena_types::{Day, Height, IdRetention, Outcome, PaymentDetails, Transaction};
+use vatrena_types::{
+    Assertion, Day, Height, IdRetention, Outcome, PaymentDetails, Predicate, Transaction,
+};
 
 use super::cluster::Cluster;
 use crate::{LookupError, audit::audit_log};
@@ -166,4 +168,74 @@ fn check_lookups(cluster: &Cluster) {
         (settlements.find_first_settlement(&payment).unwrap()).is_some()
     };
     assert_eq!([first_day + 3, first_day + 4].map(is_found), [true, false]);
+}
+
+/// Returns whether validator 0 signs that the claim of `payment` is unused for `date`, at `height`.
+fn signs_absence(cluster: &Cluster, height: usize, payment: &Transaction, date: u16) -> bool {
+    let assertion = Assertion {
+        height: Height(height as u64),
+        timestamp_ms: cluster.blocks[height - 1].0.header.timestamp_ms,
+        predicate: Predicate::ClaimUnused {
+            nonce: [1; 16],
+            claim: payment.get_claim(),
+            business_date: Day(date),
+        },
+    };
+    (cluster.get_node(0).settlements.check_assertion(&assertion)).unwrap()
+}
+
+#[test]
+fn uncertified_reuse_of_an_id_does_not_hide_its_first_payment() {
+    let mut cluster = Cluster::with_retention(3, IdRetention(Some(RETENTION_DAYS)));
+    cluster.snapshot_interval_blocks = 1;
+    let [first, second] = [1, 5].map(|date| sign_payment(&cluster, "counter", Some(date)));
+    for (day, contents) in [(1, vec![(0, vec![first.clone()])]), (5, Vec::new())] {
+        cluster.stop_nodes().unwrap();
+        cluster.time_ms = Day(day).get_start_ms();
+        cluster.append_block(contents);
+        cluster.start_nodes(0..3);
+        cluster.run_until(|cluster| {
+            (0..3)
+                .all(|index| cluster.get_node(index).snapshot_height.get() == cluster.get_height())
+        });
+    }
+    let list_verdicts =
+        |cluster: &Cluster| [0, 1, 4, 5].map(|date| signs_absence(cluster, 2, &first, date));
+    assert_eq!(list_verdicts(&cluster), [false, false, false, true]);
+    cluster.stop_nodes().unwrap();
+
+    // Without its peers, the validator executes the block and cannot certify it.
+    cluster.append_block(vec![(0, vec![second])]);
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| cluster.get_node(0).executed_height.get() == 3);
+    assert_eq!(list_verdicts(&cluster), [false; 4]);
+}
+
+#[test]
+fn consumed_sequence_is_used_for_every_business_date() {
+    let mut cluster = Cluster::with_retention(1, IdRetention(Some(RETENTION_DAYS)));
+    let payment = cluster.network.sign_payment("alice", 1, "bob", 1);
+    cluster.time_ms = Day(1).get_start_ms();
+    cluster.append_block(vec![(0, vec![payment.clone()])]);
+    run_and_check(&mut cluster, &[vec![Outcome::Settled]]);
+    let verdicts = [0, 1, 2].map(|date| signs_absence(&cluster, 1, &payment, date));
+    assert_eq!(verdicts, [false; 3]);
+}
+
+#[test]
+fn absence_of_the_previous_day_is_refused_only_if_ids_are_forgotten() {
+    for (retention_days, expected) in [(Some(RETENTION_DAYS), false), (None, true)] {
+        let mut cluster = Cluster::with_retention(1, IdRetention(retention_days));
+        for day in [1, 2] {
+            cluster.time_ms = Day(day).get_start_ms();
+            cluster.append_block(Vec::new());
+        }
+        cluster.start_nodes([0]);
+        cluster.run_until(|cluster| {
+            *(cluster.get_node(0).settlements.subscribe_state_height()).borrow() == 2
+        });
+        let payment = sign_payment(&cluster, "unsent", Some(1));
+        assert!(signs_absence(&cluster, 2, &payment, 1));
+        assert_eq!(signs_absence(&cluster, 1, &payment, 1), expected);
+    }
 }

@@ -82,7 +82,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// It has a credential of `member-0` with every scope.
     pub client: Client,
-    directory: TempDir,
+    pub directory: TempDir,
 }
 
 impl Cluster {

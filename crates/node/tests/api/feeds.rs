@@ -13,6 +13,7 @@ use vatrena_client::{
     },
 };
 use vatrena_node::Hooks;
+use vatrena_storage::feed_index::{BlockPostings, FeedIndex};
 use vatrena_types::{
     FeedCursor, FeedSubject, Height, SettlementReceipt, Transaction, ValidatorIndex,
     testing::{derive_key, parse_account},
@@ -21,6 +22,7 @@ use vatrena_types::{
 use crate::{
     access::start_with_two_banks,
     cluster::{Cluster, VALIDATOR_COUNT, wait_for_value},
+    harness::get_node_directory,
 };
 
 fn select_account(name: &str) -> FeedSubject {
@@ -183,7 +185,7 @@ async fn a_member_at_the_head_gets_a_range_per_block_and_none_can_be_dropped() {
     }
     let mut cluster = start_with_two_banks().await;
     restart_last_node_with(&mut cluster, Arc::new(RangeDropper)).await;
-    let subject = FeedSubject::Member(ValidatorIndex(1));
+    let subject = FeedSubject::Member(ValidatorIndex(0));
     for sequence in (4..100).step_by(2) {
         let mut heights = Vec::new();
         for sequence in [sequence, sequence + 1] {
@@ -326,4 +328,51 @@ async fn an_absence_takes_one_call_and_cannot_be_replayed() {
         error.to_string().contains("signature").then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_read_all_credential_has_no_blocks_of_other_members_signed_in_advance() {
+    let cluster = Cluster::start().await;
+    let mut start = FeedCursor::default();
+    for sequence in 1..=2 {
+        start = FeedCursor::from_height(Height(cluster.client.get_high_water_mark()));
+        let payment = cluster.network.sign_payment("alice", sequence, "bob", 1);
+        cluster.settle_transaction(payment).await;
+    }
+    for member in [1, u16::MAX] {
+        let subject = FeedSubject::Member(ValidatorIndex(member));
+        let mut reader = cluster.client.read_feed(subject, start);
+        let page = reader.wait_for_page().await.unwrap();
+        assert_eq!(page.get_certificates().len(), 1, "{subject}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_history_without_entries_is_read_in_several_pages() {
+    const RUN_COUNT: u64 = 40;
+    let mut cluster = Cluster::start().await;
+    let first_height = cluster.client.get_high_water_mark() + 1;
+    for sequence in 1..=RUN_COUNT + 1 {
+        let payee = if sequence > RUN_COUNT { "bob" } else { "alice" };
+        let payment = cluster.network.sign_payment("alice", sequence, payee, 1);
+        cluster.settle_transaction(payment).await;
+    }
+    cluster.stop_nodes();
+    for node_index in 0..VALIDATOR_COUNT {
+        let directory = get_node_directory(cluster.directory.path(), node_index);
+        let directory = directory.get_feed_index_directory();
+        std::fs::remove_dir_all(&directory).unwrap();
+        let index = FeedIndex::open(directory.clone(), Height::MAX).unwrap();
+        // These blocks have no entry of the subject. Runs of the highest tier are not merged.
+        for height in first_height..first_height + RUN_COUNT {
+            (index.fill_gap(Height(height), &[BlockPostings::default()])).unwrap();
+            let [source, target] = [0, 2].map(|tier| format!("{height}-{height}-{tier}.run"));
+            std::fs::rename(directory.join(source), directory.join(target)).unwrap();
+        }
+    }
+    cluster.restart_nodes();
+    let start = FeedCursor::from_height(Height(first_height));
+    let (entries, page_count) = read_entries(&cluster.client, select_account("bob"), start).await;
+    assert_eq!(describe_entries(&entries), ["alice 41"]);
+    assert_eq!(page_count, 2);
 }

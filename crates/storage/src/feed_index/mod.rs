@@ -142,6 +142,17 @@ impl FeedIndex {
         transaction_count >= MAX_UNWRITTEN_RUN_COUNT * RUN_TRANSACTION_COUNT
     }
 
+    /// Returns the end of the longest prefix of `range` that has at most `max_run_count` runs, each of which
+    /// costs [`Self::list_positions`] a search on the disk.
+    pub fn find_prefix_end(&self, range: Range<FeedCursor>, max_run_count: usize) -> FeedCursor {
+        let runs = &self.contents.lock().runs;
+        let first_index = runs.partition_point(|run| *run.heights.end() < range.start.height);
+        runs.get(first_index + max_run_count)
+            .map_or(range.end, |run| {
+                FeedCursor::from_height(*run.heights.start()).min(range.end)
+            })
+    }
+
     /// Returns the first `max_count` positions in `range` of the feed with `key`, or `None` if the index
     /// does not cover them all. A damaged run becomes a gap.
     pub fn list_positions(
