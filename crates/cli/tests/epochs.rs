@@ -511,3 +511,65 @@ fn crashes_around_a_boundary_lose_nothing() {
     });
     cluster.assert_passes_audit(&validators[2]);
 }
+
+/// Only `member join` confirms a first start. A node cannot tell a resumption from one that it had forgotten.
+#[test]
+fn added_member_that_loses_its_disk_does_not_count_as_new() {
+    let mut cluster = Cluster::create_stopped(3);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.snapshot_interval_blocks = 2);
+    }
+    cluster.start_validators();
+    let members = list_devnet_members(&cluster);
+    let apply_change = |cluster: &Cluster, options| {
+        let submit = prepare_devnet_change(cluster, options, &members);
+        submit_change(&cluster.get_path(""), &submit);
+    };
+    let port = reserve_ports(PORTS_PER_NODE);
+    cluster
+        .run_command(&format!(
+            "member init --dir added --name added --host 127.0.0.1 --base-port {port}"
+        ))
+        .assert_exit(0);
+    apply_change(
+        &cluster,
+        "--add-member added/descriptor.toml --suspend added",
+    );
+    cluster
+        .run_command("change export --output current.toml")
+        .assert_exit(0);
+    let chain_id = read_genesis(&cluster.get_path("genesis.toml"))
+        .unwrap()
+        .compute_chain_id();
+    cluster
+        .run_command(&format!(
+            "member join --dir added --genesis current.toml --chain-id {chain_id}"
+        ))
+        .assert_exit(0);
+    // A node that seems to be short of disk space does not fetch the older log, and so does not vote.
+    cluster.edit_config("added", |config| config.min_free_disk_mib = Some(1 << 30));
+    let start_by_transfer = |cluster: &mut Cluster| {
+        let height = cluster.read_status("validator-0").unwrap().finalized.height;
+        for name in cluster.list_validators() {
+            cluster.wait_for_report(&name, "a snapshot", |report| {
+                report.snapshot_height > height
+            });
+        }
+        cluster.start_node("added");
+        cluster.wait_for_report("added", "a transferred state", |report| {
+            report.certified_height > height && report.missing_heights.is_some()
+        });
+    };
+    let wal_directory = cluster.get_path("added/data/wal");
+    start_by_transfer(&mut cluster);
+    apply_change(&cluster, "--resume added");
+    assert!(wal_directory.exists(), "the first start is not confirmed");
+
+    cluster.stop_node("added", Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("added/data")).unwrap();
+    start_by_transfer(&mut cluster);
+    assert!(
+        !wal_directory.exists(),
+        "the lost disk is marked as complete"
+    );
+}

@@ -21,7 +21,6 @@ use crate::{
     epochs::{Restart, store_boundary_blocks, store_changes},
     fork::ensure_no_fork,
     identity::Identity,
-    setup::confirm_first_start,
     signals::StopSignals,
     status::Status,
     wiring::{Stores, start_subsystems},
@@ -101,16 +100,7 @@ impl Node {
         let Some(genesis) = self.restart.take_request() else {
             return Ok(false);
         };
-        let Identity {
-            directory, member, ..
-        } = &self.identity;
-        let was_suspended = |member| !self.identity.genesis.is_active_member(member);
-        if member.is_some_and(|member| was_suspended(member) && genesis.is_active_member(member))
-            && !directory.get_wal_directory().exists()
-        {
-            confirm_first_start(directory)?;
-        }
-        store_changes(directory, &genesis)?;
+        store_changes(&self.identity.directory, &genesis)?;
         tracing::info!(epoch = genesis.get_epoch(), "entering an epoch");
         // A read of the operator's thread, which nothing joins, may still lock the stores.
         while self.log.strong_count() > 0 {
@@ -127,7 +117,7 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         committee,
         ..
     } = identity;
-    LogGap::mark_if_empty(directory)?;
+    LogGap::mark_if_empty(directory, committee.get_epoch())?;
     let blocks = BlockStore::open_with_segment_bytes(
         &directory.get_blocks_directory(),
         config.segment_mib << 20,

@@ -47,11 +47,11 @@ pub enum LogGap {
 }
 
 impl LogGap {
-    /// Marks the data directory as [`Self::Undecided`] if it has neither a log nor a write-ahead log.
-    /// The first start of a network has the latter.
-    pub fn mark_if_empty(node: &NodeDirectory) -> Result<()> {
-        let mut directories =
-            (node.list_log_directories().into_iter()).chain([node.get_wal_directory()]);
+    /// Marks the data directory as [`Self::Undecided`] if it has no log, except at the first start of a
+    /// network: then it has a write-ahead log, and `epoch` is 0.
+    pub fn mark_if_empty(node: &NodeDirectory, epoch: u64) -> Result<()> {
+        let wal_directory = (epoch == 0).then(|| node.get_wal_directory());
+        let mut directories = (node.list_log_directories().into_iter()).chain(wal_directory);
         if directories.any(|directory| directory.exists()) {
             return Ok(());
         }

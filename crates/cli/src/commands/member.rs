@@ -262,7 +262,9 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
     let node_directory = NodeDirectory(dir.clone());
     // A repeated join must not make a lost or unmounted data directory look like a new one.
     let is_first_join = !check_same_network(&node_directory, *chain_id)?;
-    if (is_first_join && genesis.get_epoch() == 0) || arguments.first_start {
+    let is_suspended =
+        (genesis.find_member(&name)).is_some_and(|member| !genesis.is_active_member(member));
+    if (is_first_join && (genesis.get_epoch() == 0 || is_suspended)) || arguments.first_start {
         confirm_first_start(&node_directory)?;
     }
     write_file(
