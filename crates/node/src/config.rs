@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 pub use vatrena_storage::NodeDirectory;
-use vatrena_types::{Committee, Genesis, PublicKey};
+use vatrena_types::{Genesis, PublicKey};
 
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,10 +125,12 @@ impl NodeConfig {
         Duration::from_millis(self.batch_interval_ms.unwrap_or(recommended_ms))
     }
 
-    /// Returns the configured interval, or one that grows with the size of a burst.
-    pub(crate) fn get_wake_interval(&self, committee: &Committee) -> Duration {
-        let recommended_us = (16 * committee.get_size() as u64).min(1_000);
+    /// Returns the configured interval, or one that grows with the size of a burst. It adds to the delay
+    /// of every message, so it is at most a sixteenth of Δ.
+    pub(crate) fn get_wake_interval(&self, genesis: &Genesis) -> Duration {
+        let recommended_us = (16 * genesis.validators.len() as u64).min(1_000);
         Duration::from_micros(self.wake_interval_us.unwrap_or(recommended_us))
+            .min(Duration::from_millis(genesis.parameters.delta_ms) / 16)
     }
 
     pub(crate) fn get_link_bytes_per_second(&self) -> f64 {
@@ -209,4 +211,32 @@ fn parse_file<T>(path: &Path, parse_text: impl FnOnce(&str) -> Result<T>) -> Res
     let text = vatrena_storage::read_bounded_text(path)
         .with_context(|| format!("cannot read {}", path.display()))?;
     parse_text(&text).with_context(|| format!("cannot use {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn wake_interval_is_a_small_part_of_delta() {
+        let mut genesis = TestNetwork::new(64).genesis;
+        for (delta_ms, wake_interval_us, expected_us) in [
+            (100, None, 1_000),
+            (100, Some(2_000), 2_000),
+            (2, None, 125),
+            (2, Some(2_000), 125),
+        ] {
+            genesis.parameters.delta_ms = delta_ms;
+            let config = NodeConfig {
+                wake_interval_us,
+                ..NodeConfig::default()
+            };
+            assert_eq!(
+                config.get_wake_interval(&genesis),
+                Duration::from_micros(expected_us)
+            );
+        }
+    }
 }

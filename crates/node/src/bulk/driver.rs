@@ -54,7 +54,7 @@ pub(crate) fn start_threads(
     let mesh = Mesh::bind(
         MeshConfig {
             usage_meter: watches.usage.clone(),
-            wake_interval: context.config.get_wake_interval(&context.committee),
+            wake_interval: context.config.get_wake_interval(&context.genesis),
             ..MeshConfig::new_bulk(
                 chain_id,
                 &context.transport_key,

@@ -45,7 +45,7 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
         ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
         Duration::from_millis(context.genesis.parameters.delta_ms),
     );
-    config.wake_interval = context.config.get_wake_interval(&context.committee);
+    config.wake_interval = context.config.get_wake_interval(&context.genesis);
     let max_stall = config.get_max_stall();
     let mesh = Mesh::bind(config, hooks).context("cannot use control_listen")?;
     let waker = mesh.get_waker();
