@@ -16,20 +16,22 @@ static CONFIG: LazyLock<MeshConfig> = LazyLock::new(|| {
     MeshConfig::new_bulk(Digest::ZERO, &derive_key("acceptor"), None, vec![peer])
 });
 
-fn list_seeds() -> [Vec<u8>; 1] {
+fn list_seeds() -> [Vec<u8>; 2] {
     let prefix = [1, CONFIG.plane as u8];
-    [[
-        &b"VATRENA"[..],
-        &prefix,
-        &Digest::ZERO.0,
-        &CONFIG.peers[0].key.0,
-    ]
-    .concat()]
+    let preface = [&b"VATRENA"[..], &prefix, &Digest::ZERO.0, &CONFIG.peers[0].key.0];
+    // The size of a read, and a packed chunk of 100 bytes with runs of 40 and 28.
+    let packed_chunk = [&[7, 0x40, 100, 0, 0, 40, 0][..], &[1; 40], &[28, 0], &[2; 28]];
+    [preface.concat(), packed_chunk.concat()]
 }
 
 fuzz_target!(init: write_seeds(list_seeds()), |input: &[u8]| {
     fuzzing::check_handshake(&CONFIG, input);
     if let Some((&read_bytes, stream)) = input.split_first() {
         fuzzing::check_stream(stream, 1 + usize::from(read_bytes));
+        // The repetitions put chain ids across the ends of chunks.
+        let mut content = stream.repeat(1 + usize::from(read_bytes % 64));
+        content.truncate(fuzzing::MAX_FRAME_BYTES);
+        let (head, body) = content.split_at(content.len().min(read_bytes.into()));
+        fuzzing::check_round_trip(head, body, 1 + usize::from(read_bytes));
     }
 });

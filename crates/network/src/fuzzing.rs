@@ -7,10 +7,13 @@ use vatrena_types::Digest;
 use crate::MeshConfig;
 use crate::clock::Clock;
 use crate::decoder::{DecodeError, Decoded, Decoder};
+use crate::frame::{Frame, MAX_CHUNK_BYTES, PRIORITY_COUNT, Priority};
 use crate::preface::{PREFACE_BYTES, check_preface, decode_verdict, encode_protocol_name};
 use crate::probe::Prober;
+use crate::send_queue::SendQueue;
 
-const MAX_FRAME_BYTES: usize = 1_000;
+/// Large enough for a continuation chunk.
+pub const MAX_FRAME_BYTES: usize = 2 * MAX_CHUNK_BYTES + 1_000;
 
 /// Panics if a preface is accepted that does not name the network, the plane and a listed key.
 pub fn check_handshake(config: &MeshConfig, bytes: &[u8]) {
@@ -41,6 +44,27 @@ pub fn check_stream(stream: &[u8], read_bytes: usize) {
             }
         }
     }
+}
+
+/// Panics unless a frame of `head` and `body` is decoded as it was sent. Each run of 32 zeros in `body`
+/// is the chain id, and so is packed.
+pub fn check_round_trip(head: &[u8], body: &[u8], read_bytes: usize) {
+    let frame = Frame {
+        head: head.to_vec().into(),
+        body: body.to_vec().into(),
+    };
+    let (mut queue, mut stream) = (
+        SendQueue::new([usize::MAX; PRIORITY_COUNT], Digest::ZERO),
+        Vec::new(),
+    );
+    queue
+        .push_frame(Priority::Live, frame)
+        .expect("the queue is empty");
+    queue.encode_chunks(Priority::Live, usize::MAX, |part| stream.extend(part));
+    assert_eq!(
+        decode_stream(&stream, read_bytes),
+        (vec![Decoded::Frame([head, body].concat().into())], None)
+    );
 }
 
 fn decode_stream(stream: &[u8], read_bytes: usize) -> (Vec<Decoded>, Option<DecodeError>) {
