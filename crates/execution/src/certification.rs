@@ -15,7 +15,7 @@ use vatrena_replica::{
     },
     routing::{BulkInput, ChainInput, HeapSize},
 };
-use vatrena_runtime::{QueueReceiver, QueueSender, stages::Stage};
+use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, stages::Stage};
 use vatrena_storage::{FinalizedLog, ResultStore, StorageError};
 use vatrena_types::{Batch, BlockHeader, Height, PeerIndex, ValidatorIndex};
 
@@ -47,10 +47,6 @@ impl RecordStore for StoredRecords<'_> {
 
     fn get_stored_height(&self) -> Height {
         self.0.get_stored_height()
-    }
-
-    fn find_corrupt_height(&self) -> Option<Height> {
-        self.0.find_corrupt_height()
     }
 }
 
@@ -93,10 +89,9 @@ pub fn start_threads(
     let (request_sender, requests) = context
         .supervisor
         .create_queue("result_requests", REQUEST_QUEUE_BYTES);
-    let server = ResultServer::new(config.clone(), rand::random());
     let (server_shared, bulk) = (shared.clone(), queues.bulk.clone());
     context.spawn_thread("result-server", move |context| {
-        run_server(context, &server_shared.results, server, &requests, &bulk)
+        run_server(context, &server_shared.results, &requests, &bulk)
     })?;
     let mut thread = CertifierThread {
         shared: shared.clone(),
@@ -214,27 +209,21 @@ impl CertifierThread {
 fn run_server(
     context: &ExecutionContext,
     results: &ResultStore,
-    mut server: ResultServer,
     requests: &QueueReceiver<(PeerIndex, Request)>,
     bulk: &QueueSender<BulkInput>,
 ) -> Result<()> {
-    let origin = Instant::now();
+    let mut server = ResultServer::default();
     while !context.is_stopping() {
-        let now = origin.elapsed();
-        let first_request =
-            requests.pop_with_timeout(server.get_next_deadline(now).saturating_sub(now));
+        let first_request = (!server.has_waiting_requests())
+            .then(|| requests.pop_with_timeout(STOP_CHECK_INTERVAL))
+            .flatten();
         for (peer, request) in first_request
             .into_iter()
             .chain(requests.drain_items().take(MAX_INPUTS_PER_PASS))
         {
             server.handle_request(peer, request);
         }
-        server.handle_timers(
-            origin.elapsed(),
-            &mut StoredRecords(results),
-            &StoredLog(&context.log),
-        )?;
-        while let Some(input) = server.poll_action() {
+        if let Some(input) = server.serve_request(&StoredRecords(results))? {
             push_bulk(bulk, input);
         }
     }

@@ -5,32 +5,36 @@ use vatrena_storage::{
     sequence_index::{Key, PAGE_BYTES, SequenceIndex, page::decode_page},
     snapshot_store::decode_snapshot,
 };
-use vatrena_types::{Committee, Day, Height};
+use vatrena_types::{Committee, Day, Height, decode};
 
 use vatrena_replica::certification::messages::{
     BulkMessage, HeaderSignature, decode_message, encode_message,
 };
-use vatrena_replica::state_transfer::message::Message as TransferMessage;
+use vatrena_replica::state_transfer::message::{Message as TransferMessage, RecordAnswer};
 
 /// Decodes `bytes` as a message of either plane. A result record on disk has the same encoding.
 pub fn check_message(committee: &Committee, bytes: &[u8]) {
     if let Some(signatures) = decode_message::<Vec<HeaderSignature>>(bytes) {
         assert_eq!(encode_message(&signatures), bytes);
     }
-    if let Some(TransferMessage::Chunk {
-        chunk: Some(chunk), ..
-    }) = TransferMessage::decode(bytes)
-    {
-        assert_eq!(chunk.verify_accounts(&committee.get_chain_id()), None);
+    match TransferMessage::decode(bytes) {
+        Some(TransferMessage::Chunk {
+            chunk: Some(chunk), ..
+        }) => assert_eq!(chunk.verify_accounts(&committee.get_chain_id()), None),
+        Some(TransferMessage::Records { records, .. }) => {
+            if let Ok(RecordAnswer::Whole(records)) = decode(&records) {
+                for record in records {
+                    _ = record.certificates.verify_quorums(committee);
+                    _ = record.into_block().iter_outcomes().count();
+                }
+            }
+        }
+        _ => {}
     }
     let Some(message) = decode_message::<BulkMessage>(bytes) else {
         return;
     };
     assert_eq!(encode_message(&message), bytes);
-    if let BulkMessage::RecordResponse(record) = message {
-        _ = record.certificates.verify_quorums(committee);
-        _ = record.into_block().iter_outcomes().count();
-    }
 }
 
 /// Returns whether `bytes` is accepted as a snapshot.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
     Batch, CertificateError, Committee, Digest, Height, Outcome, ResultCertificate, ResultHeader,
-    SettlementProof, StateCertificate, ValidatorIndex,
+    SettlementProof, StateCertificate, ValidatorIndex, hash_batch_results,
     merkle::{MerklePath, MerkleTree},
 };
 
@@ -36,6 +36,15 @@ impl BatchResults {
             root: tree.get_root(),
             tree: keeps_tree.then(|| (batch.get_id().digest, Arc::new(tree))),
         }
+    }
+
+    /// Returns whether these are the results of `batch`, at the index of `path`, under `results_root`.
+    pub fn matches_root(&self, batch: &Batch, path: &MerklePath, results_root: Digest) -> bool {
+        let (id, transactions) = (batch.get_id(), batch.get_transactions());
+        (self.lane, self.lane_height) == (id.lane, id.height)
+            && path.compute_root(hash_batch_results(&self.root)) == Some(results_root)
+            && transactions.len() == self.outcomes.len()
+            && build_batch_result_tree(transactions, &self.outcomes).get_root() == self.root
     }
 
     fn get_memory_bytes(&self) -> usize {
@@ -209,4 +218,28 @@ impl ResultRecord {
     pub fn into_block(self) -> SettledBlock {
         SettledBlock::new(BlockResults::new(self.batches), self.certificates.results)
     }
+
+    /// Returns the batches from `first_batch_index` on, up to the one that reaches `max_bytes`.
+    pub fn into_part(self, first_batch_index: usize, max_bytes: usize) -> RecordPart {
+        let BlockResults { batches, tree } = BlockResults::new(self.batches);
+        let mut size_bytes = 0;
+        let add_path = |(index, results)| {
+            let entry = (size_bytes < max_bytes).then(|| (results, tree.get_path(index)))?;
+            size_bytes += borsh::object_length(&entry).expect("results are encodable");
+            Some(entry)
+        };
+        let batches = batches.into_iter().enumerate().skip(first_batch_index);
+        RecordPart {
+            certificates: self.certificates,
+            batches: batches.map_while(add_path).collect(),
+        }
+    }
+}
+
+/// Consecutive batches of a record that exceeds one message. Each has its path to the certified root, so
+/// the parts of a record can come from different peers.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct RecordPart {
+    pub certificates: Certificates,
+    pub batches: Vec<(BatchResults, MerklePath)>,
 }

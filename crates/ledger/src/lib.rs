@@ -23,9 +23,9 @@ mod state_tree;
 
 pub use account_state::{AccountIndex, AccountState};
 pub use block_results::{
-    BatchProver, BatchResults, BlockResults, Certificates, ResultRecord, SettledBlock,
+    BatchProver, BatchResults, BlockResults, Certificates, RecordPart, ResultRecord, SettledBlock,
 };
-pub use checkpoint::CheckpointSchedule;
+pub use checkpoint::{CheckpointSchedule, is_checkpoint};
 pub use ledger::{Execution, Ledger, LedgerError, UsedIds};
 pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use results::{

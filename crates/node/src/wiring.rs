@@ -264,6 +264,7 @@ pub(crate) fn start_subsystems(
         TransferContext {
             supervisor: supervisor.clone(),
             directory: directory.clone(),
+            genesis: genesis.clone(),
             committee: committee.clone(),
             peers: peers.clone(),
             log: log.clone(),

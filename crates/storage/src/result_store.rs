@@ -136,11 +136,6 @@ impl ResultStore {
             .put_record(certificates.results.statement.height, &record)
     }
 
-    /// Returns the lowest height at which a read found a corrupt record.
-    pub fn find_corrupt_height(&self) -> Option<Height> {
-        self.store.get_corrupt_heights().first().copied()
-    }
-
     pub fn sync_records(&self) -> Result<()> {
         self.store.sync_records()
     }

@@ -5,14 +5,16 @@ pub mod cluster;
 mod payment_ids;
 mod retention;
 
-use std::{collections::BTreeMap, fs, sync::Arc};
+use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatrena_ledger::Certificates;
 use vatrena_replica::certification::messages::{
     BulkMessage, HeaderSignature, decode_message, encode_message,
 };
-use vatrena_replica::routing::ChainInput;
+use vatrena_replica::routing::{BulkInput, ChainInput, PeerEvent};
+use vatrena_replica::state_transfer::message::{Message, RecordAnswer, Request};
+use vatrena_replica::{Peer, state_transfer::RecordFetcher};
 use vatrena_types::{
     AccountProof, Digest, Height, Operation, Outcome, PeerIndex, ResultHeader, Signature,
     Transaction, TransactionBody,
@@ -21,6 +23,7 @@ use vatrena_types::{
 
 use self::cluster::{CUSTOMERS, Cluster, OPENING_BALANCE, corrupt_segment, list_files};
 use super::LookupError;
+use crate::{StoredLog, StoredRecords};
 
 /// Appends `block_count` blocks with payments, overdrafts, duplicates and reused sequences.
 pub fn append_payments(cluster: &mut Cluster, block_count: u64) {
@@ -407,15 +410,10 @@ fn lost_or_corrupt_derived_files_are_rebuilt() {
 #[test]
 fn corrupt_result_record_is_replaced_from_an_honest_peer() {
     let mut cluster = create_stopped_cluster();
-    cluster.bulk_filter = Box::new(|sender, bytes| match decode_message(&bytes)? {
-        BulkMessage::RecordResponse(mut record) if sender == 1 => {
-            record.batches[0].outcomes[0] = Outcome::PayerFrozen;
-            Some(encode_message(&BulkMessage::RecordResponse(record)))
-        }
-        _ => Some(bytes),
-    });
+    let log = cluster.write_log(3);
     cluster.start_nodes(0..3);
-    for height in [1, 2, 4, 5, 6, 20] {
+    let heights = [1, 2, 4, 5, 6, 20];
+    for height in heights {
         corrupt_segment(
             &cluster.get_directory(0).get_results_directory(),
             &cluster.blocks[height - 1].0.header.get_hash().0,
@@ -425,6 +423,38 @@ fn corrupt_result_record_is_replaced_from_an_honest_peer() {
         cluster.get_node(0).settlements.get_block(Height(20)),
         Err(LookupError::Unavailable(_))
     ));
+
+    let stores = [0, 1, 2].map(|index| cluster.get_node(index).settlements.get_stores().0);
+    let peers = [false, true, true].map(|is_source| Peer {
+        key: derive_key("peer").get_public_key(),
+        bulk_address: None,
+        is_source,
+    });
+    let network = &cluster.network;
+    let genesis = Arc::new(network.genesis.clone());
+    let mut fetcher = RecordFetcher::new(genesis, network.committee.clone(), &peers, 0);
+    let (now, mut sources) = (Duration::ZERO, Vec::new());
+    let is_stored = |height| stores[0].read_record(height).unwrap().is_some();
+    for peer in [1, 2].map(PeerIndex) {
+        fetcher.handle_input(now, &PeerEvent::Connected(peer));
+        let ranges = heights.map(|height| Height(height as u64)..=Height(height as u64));
+        while let Some(BulkInput::Send { peer, payload, .. }) =
+            fetcher.poll_requests(now, ranges.clone(), is_stored).pop()
+        {
+            let Some(Message::Request(Request::Records(range))) = Message::decode(&payload) else {
+                panic!("the fetcher sent no request for records");
+            };
+            let mut answer = RecordAnswer::read_range(&StoredRecords(stores[peer.0]), range);
+            if let (1, RecordAnswer::Whole(records)) = (peer.0, &mut answer) {
+                records[0].batches[0].outcomes[0] = Outcome::PayerFrozen;
+            }
+            let payload = answer.into_message(range.first_height).encode();
+            fetcher.handle_input(now, &PeerEvent::Message(peer, payload));
+            (fetcher.store_answer(now, &mut StoredRecords(stores[0]), &StoredLog(&log))).unwrap();
+            sources.push(peer.0);
+        }
+    }
+    assert_eq!(sources, [1, 2, 2, 2, 2, 2, 2]);
     cluster.run_until_complete();
     assert_matches_model(&mut cluster, 0);
 }

@@ -2,13 +2,14 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `transfer` | Downloads the snapshot; then fetches the older log, and the results that execution needs |
+//! | `transfer` | Downloads the snapshot; then fetches the older log, and the result records that are needed or corrupt |
 //! | `transfer-server` | Reads the chunks and the result records that peers ask for |
 
 mod backfill;
 mod server;
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -29,13 +30,15 @@ use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Superviso
 use vatrena_storage::{
     FinalizedLog, LogCursor, LogGap, NodeDirectory, SnapshotEncoder, snapshot_store::write_snapshot,
 };
-use vatrena_types::{Committee, FinalizedBlock, Height, PeerIndex};
+use vatrena_types::{Committee, FinalizedBlock, Genesis, Height, PeerIndex};
 
 use self::backfill::Backfill;
 use crate::status::Status;
 
 /// How often requests are renewed while any data is missing.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The corrupt records that are requested at a time.
+const MAX_REPAIR_COUNT: usize = 32;
 const REQUEST_QUEUE_BYTES: usize = 1 << 20;
 
 /// The progress of a download. It exists until the node executes.
@@ -51,6 +54,7 @@ pub struct TransferReport {
 pub(crate) struct TransferContext {
     pub supervisor: Supervisor,
     pub directory: NodeDirectory,
+    pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
     pub peers: Arc<[Peer]>,
     pub log: Arc<FinalizedLog>,
@@ -90,7 +94,12 @@ pub(crate) fn start_threads(
     })?;
     let is_undecided = context.log.get_gap() == LogGap::Undecided;
     let mut thread = TransferThread {
-        records: RecordFetcher::new(context.committee.clone(), &context.peers, rand::random()),
+        records: RecordFetcher::new(
+            context.genesis.clone(),
+            context.committee.clone(),
+            &context.peers,
+            rand::random(),
+        ),
         context,
         inputs,
         server,
@@ -183,7 +192,7 @@ impl TransferThread {
     fn fetch_missing_data(&mut self, settlements: &Settlements) -> Result<()> {
         let context = self.context.clone();
         let (results, _) = settlements.get_stores();
-        let is_stored = |height| results.get_height_store().contains_height(height);
+        let (store, mut corrupt_heights) = (results.get_height_store(), BTreeSet::new());
         let mut backfill = Backfill::resume_from_log(&context, results);
         let (mut timeout, mut next_poll_at) = (Duration::ZERO, Duration::ZERO);
         while !context.supervisor.is_stopping() {
@@ -202,8 +211,13 @@ impl TransferThread {
                 let live_heights = needs_records.then(|| {
                     results.get_certified_height() + 1..=context.log.get_assembled_height()
                 });
+                corrupt_heights = store.get_corrupt_heights();
+                let is_stored =
+                    |height| store.contains_height(height) && !corrupt_heights.contains(&height);
+                let repairs = corrupt_heights.iter().take(MAX_REPAIR_COUNT);
                 let ranges = live_heights
                     .into_iter()
+                    .chain(repairs.map(|&height| height..=height))
                     .chain(backfill.as_ref().map(Backfill::get_assembled_heights));
                 for input in self.records.poll_requests(now, ranges, is_stored) {
                     context.push_bulk(input);
@@ -219,7 +233,7 @@ impl TransferThread {
                 )?;
             timeout = if is_busy {
                 Duration::ZERO
-            } else if needs_records || backfill.is_some() {
+            } else if needs_records || backfill.is_some() || !corrupt_heights.is_empty() {
                 POLL_INTERVAL
             } else {
                 STOP_CHECK_INTERVAL

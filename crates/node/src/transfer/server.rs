@@ -4,15 +4,14 @@
 use std::{collections::VecDeque, sync::OnceLock};
 
 use anyhow::Result;
-use vatrena_execution::Settlements;
-use vatrena_ledger::ResultRecord;
+use vatrena_execution::{Settlements, StoredRecords};
 use vatrena_replica::state_transfer::{
     MAX_PEER_REQUESTS,
-    message::{MAX_RECORD_BYTES, MAX_RECORD_COUNT, Message, Offer, Request},
+    message::{Message, Offer, RecordAnswer, Request},
 };
 use vatrena_runtime::{QueueReceiver, STOP_CHECK_INTERVAL};
-use vatrena_storage::{ResultStore, SnapshotSource};
-use vatrena_types::{Height, PeerIndex, encode};
+use vatrena_storage::SnapshotSource;
+use vatrena_types::{PeerIndex, encode};
 
 use super::TransferContext;
 
@@ -50,17 +49,12 @@ pub(super) fn run_server(
                 index,
                 chunk: snapshots.read_chunk(height, index),
             },
-            Request::Records {
-                first_height,
-                last_height,
-            } => {
-                let records = settlements.get().map_or_else(Vec::new, |settlements| {
-                    read_records(settlements.get_stores().0, first_height, last_height)
-                });
-                Message::Records {
-                    first_height,
-                    records: encode(&records).into(),
-                }
+            Request::Records(range) => {
+                let answer =
+                    (settlements.get()).map_or(RecordAnswer::Whole(Vec::new()), |settlements| {
+                        RecordAnswer::read_range(&StoredRecords(settlements.get_stores().0), range)
+                    });
+                answer.into_message(range.first_height)
             }
         };
         context.push_bulk(answer.address_to(peer));
@@ -83,23 +77,4 @@ fn list_offers(context: &TransferContext, snapshots: &mut SnapshotSource) -> Vec
             })
         });
     offers.collect()
-}
-
-fn read_records(
-    results: &ResultStore,
-    first_height: Height,
-    last_height: Height,
-) -> Vec<ResultRecord> {
-    let (mut records, mut size_bytes) = (Vec::new(), 0);
-    for height in Height::iter_range(first_height..=last_height).take(MAX_RECORD_COUNT as usize) {
-        let Ok(Some(record)) = results.read_record(height) else {
-            break;
-        };
-        size_bytes += borsh::object_length(&record).expect("a record is encodable");
-        if size_bytes > MAX_RECORD_BYTES && !records.is_empty() {
-            break;
-        }
-        records.push(record);
-    }
-    records
 }

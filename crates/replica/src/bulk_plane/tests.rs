@@ -267,7 +267,11 @@ fn requests_of_every_channel_share_one_serving_budget() {
     };
     let requests = [
         Message::Request(Request { id: 1, query }).address_to(PeerIndex(1)),
-        BulkMessage::RecordRequest { height: Height(1) }.address_to(PeerIndex(2)),
+        BulkMessage::CertificateRequest {
+            first_height: Height(1),
+            block_count: 1,
+        }
+        .address_to(PeerIndex(2)),
     ];
     let Fixture {
         mut plane, store, ..

@@ -151,7 +151,7 @@ impl Certifier {
                 );
             }
             Input::Peer(ExecutionInput::Peer(PeerEvent::Message(peer, bytes))) => {
-                self.handle_bulk_message(now, peer, bytes, store)?
+                self.handle_bulk_message(now, peer, bytes)?
             }
             Input::Peer(ExecutionInput::Peer(event)) => self.fetcher.handle_event(now, &event),
         }
@@ -215,15 +215,7 @@ impl Certifier {
         now: Duration,
         peer: PeerIndex,
         bytes: Bytes,
-        store: &impl RecordStore,
     ) -> Result<(), Divergence> {
-        if bytes.starts_with(BulkMessage::RECORD_RESPONSE_PREFIX) {
-            if store.find_corrupt_height().is_some() {
-                self.actions
-                    .push_back(Action::Serve(peer, Request::Repair(bytes)));
-            }
-            return Ok(());
-        }
         if bytes.starts_with(BulkMessage::CERTIFICATE_RESPONSE_PREFIX)
             && self.fetcher.accept_response(peer, now).is_none()
         {
@@ -241,7 +233,7 @@ impl Certifier {
                 };
                 self.actions.push_back(Action::Serve(
                     peer,
-                    Request::Certificates {
+                    Request {
                         first_height,
                         block_count,
                         signatures,
@@ -264,10 +256,7 @@ impl Certifier {
                 }
                 self.add_signatures(peer, &signatures);
             }
-            Some(BulkMessage::RecordRequest { height }) => self
-                .actions
-                .push_back(Action::Serve(peer, Request::Record { height })),
-            _ => tracing::debug!(
+            None => tracing::debug!(
                 peer = peer.0,
                 size_bytes = bytes.len(),
                 "malformed execution message"

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_ledger::{Certificates, ResultRecord};
+use vatrena_ledger::Certificates;
 use vatrena_types::{Height, PeerIndex, Signature, decode, encode};
 
 use crate::routing::{BulkInput, Channel};
@@ -45,20 +45,14 @@ pub enum BulkMessage {
         certificates: Vec<Certificates>,
         signatures: Vec<HeaderSignature>,
     },
-    /// Asks for a replacement of a corrupt record.
-    RecordRequest {
-        height: Height,
-    },
-    RecordResponse(ResultRecord),
 }
 
 impl BulkMessage {
     /// Responses are large, so the receiver looks at the tag and decodes only those that it asked for.
     pub const CERTIFICATE_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 1];
-    pub const RECORD_RESPONSE_PREFIX: &[u8] = &[FORMAT_VERSION, 3];
 
     pub(crate) fn is_request(payload: &[u8]) -> bool {
-        matches!(payload, [FORMAT_VERSION, 0 | 2, ..])
+        matches!(payload, [FORMAT_VERSION, 0, ..])
     }
 
     /// Returns the input that makes the bulk plane send the message to `peer`.

@@ -2,7 +2,7 @@
 //!
 //! A block is *executed*, then *certified* when its results have q signatures, then *complete* when
 //! its state, if it is a checkpoint, has q signatures too and its record is in the result store.
-//! [`Certifier`] signs and collects; [`ResultServer`] answers peers and repairs corrupt records.
+//! [`Certifier`] signs and collects; [`ResultServer`] answers peers.
 
 mod certifier;
 mod fetcher;
@@ -18,7 +18,6 @@ use vatrena_types::{
     ValidatorIndex,
 };
 
-pub(crate) use self::server::verify_record;
 pub use self::{
     certifier::Certifier,
     rounds::Divergence,
@@ -41,10 +40,6 @@ pub struct Config {
 }
 
 impl Config {
-    fn iter_sources(&self) -> impl Iterator<Item = PeerIndex> {
-        PeerIndex::iter_below(self.peers.len()).filter(|&peer| self.peers[peer].is_source)
-    }
-
     fn get_delta(&self) -> Duration {
         Duration::from_millis(self.parameters.delta_ms)
     }
@@ -66,9 +61,6 @@ pub trait RecordStore {
 
     /// Returns the height up to which every record was stored.
     fn get_stored_height(&self) -> Height;
-
-    /// Returns the lowest height at which a read found a corrupt record.
-    fn find_corrupt_height(&self) -> Option<Height>;
 }
 
 /// The assembled blocks, against which a record from a peer is checked. `None` means unreadable.

@@ -1,6 +1,7 @@
 //! Chooses a snapshot among those that the sources offer, and collects its chunks.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
@@ -8,7 +9,7 @@ use std::{
 };
 
 use vatrena_flow::Outcome;
-use vatrena_ledger::{AccountIndex, MAX_CHUNK_ACCOUNTS, StateChunk};
+use vatrena_ledger::{AccountIndex, MAX_CHUNK_ACCOUNTS, StateChunk, create_state_header};
 use vatrena_types::{BlockHeader, Committee, Height, PeerIndex, decode};
 
 use super::{
@@ -24,6 +25,11 @@ use crate::{
 const OFFER_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait for a majority's offers, and for the next chunk.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after which an attempt ends despite its progress, which a source may keep arbitrarily slow.
+/// It doubles with each failure of the snapshot's sources.
+const FIRST_ATTEMPT_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(4);
+/// After this many failures of every source of a snapshot, a source without one is believed.
+const MAX_FAILURE_COUNT: u32 = 3;
 
 #[derive(Debug)]
 pub enum DownloadAction {
@@ -54,7 +60,10 @@ struct Attempt {
     chunks: BTreeMap<AccountIndex, (AccountIndex, StateChunk)>,
     /// The indexes at which an absent chunk starts.
     missing: BTreeSet<AccountIndex>,
+    /// For the next chunk.
     deadline: Duration,
+    /// For the last chunk.
+    final_deadline: Duration,
 }
 
 pub struct Download {
@@ -63,8 +72,10 @@ pub struct Download {
     requests: Requests,
     survey: Survey,
     attempt: Option<Attempt>,
-    /// The sources that offered a snapshot and did not deliver it.
-    stalled_sources: BTreeSet<PeerIndex>,
+    /// The last attempt, until the next choice. Its chunks are kept if that is the same snapshot.
+    expired_attempt: Option<Attempt>,
+    /// How often each source has offered a snapshot that was then not delivered in time.
+    failure_counts: Vec<u32>,
     is_finished: bool,
     actions: VecDeque<DownloadAction>,
 }
@@ -77,7 +88,8 @@ impl Download {
             requests: Requests::new(peers, seed),
             survey: Survey::default(),
             attempt: None,
-            stalled_sources: BTreeSet::new(),
+            expired_attempt: None,
+            failure_counts: vec![0; peers.len()],
             is_finished: false,
             actions: VecDeque::new(),
         }
@@ -94,7 +106,7 @@ impl Download {
                 index,
                 chunk,
             }) if self.requests.accept_answer(peer, index.into()) => {
-                let attempt = self.attempt.as_mut();
+                let attempt = self.attempt.as_mut().or(self.expired_attempt.as_mut());
                 if let Some(attempt) =
                     attempt.filter(|attempt| attempt.offer.header.height == height)
                 {
@@ -116,14 +128,18 @@ impl Download {
             let chunks = attempt.chunks.into_values().map(|(_, chunk)| chunk);
             return self.finish_with(DownloadAction::Completed(attempt.offer, chunks.collect()));
         }
-        if let Some(attempt) = self.attempt.take_if(|attempt| attempt.deadline <= now) {
+        if let Some(attempt) = self
+            .attempt
+            .take_if(|attempt| attempt.deadline.min(attempt.final_deadline) <= now)
+        {
             let height = attempt.offer.header.height;
             tracing::warn!(
                 height = height.0,
-                "no peer delivers the snapshot, so the transfer starts again"
+                "the snapshot was not delivered in time, so the peers are asked for offers again"
             );
             let survey = std::mem::take(&mut self.survey);
-            self.stalled_sources.extend(survey.iter_holders(height));
+            (survey.iter_holders(height)).for_each(|peer| self.failure_counts[peer] += 1);
+            self.expired_attempt = Some(attempt);
         }
         self.request_offers(now);
         if self.attempt.is_none() {
@@ -146,7 +162,8 @@ impl Download {
 
     /// Returns the number of verified accounts, and of all accounts once that is known.
     pub fn count_accounts(&self) -> (u32, u32) {
-        let chunks = self.attempt.iter().flat_map(|attempt| &attempt.chunks);
+        let attempts = self.attempt.iter().chain(&self.expired_attempt);
+        let chunks = attempts.flat_map(|attempt| &attempt.chunks);
         chunks.fold((0, 0), |(count, _), (start, (end, chunk))| {
             (count + (end - start), chunk.path.leaf_count)
         })
@@ -187,11 +204,19 @@ impl Download {
     }
 
     /// Any peer can offer any past state, since certificates are public. So the choice is a snapshot that
-    /// most sources offer, of which one is honest; failing that, the one that the most sources offer.
+    /// most sources offer, of which one is honest; failing that, the one that the most sources offer,
+    /// of those that have failed least.
     fn choose_snapshot(&mut self, now: Duration) {
         let survey = &self.survey;
         let is_majority = |count| 2 * count > self.source_count;
-        let mut heights = survey.offers.keys().copied();
+        let heights = survey.offers.keys().copied();
+        let count_failures = |height| {
+            let holders = survey.iter_holders(height);
+            holders
+                .map(|peer| self.failure_counts[peer])
+                .min()
+                .unwrap_or(0)
+        };
         let mut choice =
             (heights.clone()).rfind(|&height| is_majority(survey.iter_holders(height).count()));
         if choice.is_none() {
@@ -207,12 +232,17 @@ impl Download {
             if !is_overdue && survey.heights.len() < self.source_count {
                 return;
             }
-            choice = heights.by_ref().max_by_key(|&height| {
-                let holders = survey.iter_holders(height);
-                holders
-                    .filter(|peer| !self.stalled_sources.contains(peer))
-                    .count()
-            });
+            // Retired keys can forge a state of an earlier epoch, and a true one can lack the approved
+            // change, which is in no account. No honest source offers either.
+            choice = (heights.filter(|&height| height >= self.committee.get_first_height()))
+                .filter(|&height| empty_count == 0 || count_failures(height) < MAX_FAILURE_COUNT)
+                .max_by_key(|&height| {
+                    let failure_count = count_failures(height);
+                    let holders = survey.iter_holders(height);
+                    let holders =
+                        holders.filter(|&peer| self.failure_counts[peer] == failure_count);
+                    (Reverse(failure_count), holders.count())
+                });
         }
         let Some(height) = choice else {
             return self.finish_with(DownloadAction::Declined);
@@ -220,12 +250,20 @@ impl Download {
         let offer = survey.offers[&height].clone();
         self.actions
             .push_back(DownloadAction::Started(offer.header.clone()));
+        let (chunks, missing) = match self.expired_attempt.take() {
+            Some(attempt) if attempt.offer.header.height == height => {
+                (attempt.chunks, attempt.missing)
+            }
+            // The path of the first account proves the number of accounts.
+            _ => (BTreeMap::new(), BTreeSet::from([0])),
+        };
         self.attempt = Some(Attempt {
             offer,
-            chunks: BTreeMap::new(),
-            // Its path proves the number of accounts.
-            missing: BTreeSet::from([0]),
+            chunks,
+            missing,
             deadline: now + STALL_TIMEOUT,
+            final_deadline: now
+                + FIRST_ATTEMPT_TIMEOUT * 2u32.saturating_pow(count_failures(height)),
         });
     }
 
@@ -247,7 +285,8 @@ fn is_valid_offer(
     }: &Offer,
     committee: &Committee,
 ) -> bool {
-    certificate.statement.block_hash == header.get_hash()
+    // The height of the statement selects the committee, so it must be that of the header.
+    certificate.statement == create_state_header(header, certificate.statement.accounts_root)
         && certificate.verify_quorum(committee).is_ok()
 }
 

@@ -2,16 +2,19 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use vatrena_ledger::{AccountIndex, StateChunk};
+use vatrena_ledger::{AccountIndex, RecordPart, ResultRecord, StateChunk};
 use vatrena_types::{BlockHeader, Height, PeerIndex, StateCertificate, decode, encode};
 
-use crate::routing::{BulkInput, Channel};
+use crate::{
+    certification::RecordStore,
+    routing::{BulkInput, Channel},
+};
 
 const PROTOCOL_VERSION: u8 = 1;
 
 /// The most records in one answer.
 pub const MAX_RECORD_COUNT: u64 = 32;
-/// An answer has no further record that would take it beyond this size.
+/// The size of the whole records in one answer. A larger record is sent in parts of about this size.
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// A node stores this many snapshots.
 pub(super) const MAX_OFFER_COUNT: usize = 2;
@@ -24,11 +27,51 @@ pub enum Request {
         height: Height,
         index: AccountIndex,
     },
-    /// The stored records from `first_height` on, up to the first absent one.
-    Records {
-        first_height: Height,
-        last_height: Height,
-    },
+    Records(RecordRange),
+}
+
+/// The stored records from `first_height` on, up to the first absent one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordRange {
+    pub first_height: Height,
+    pub last_height: Height,
+    /// Where the part starts if the first record exceeds [`MAX_RECORD_BYTES`].
+    pub first_batch_index: u32,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum RecordAnswer {
+    Whole(Vec<ResultRecord>),
+    Part(RecordPart),
+}
+
+impl RecordAnswer {
+    pub fn read_range(store: &impl RecordStore, range: RecordRange) -> Self {
+        let (mut records, mut size_bytes) = (Vec::new(), 0);
+        let heights = Height::iter_range(range.first_height..=range.last_height);
+        for height in heights.take(MAX_RECORD_COUNT as usize) {
+            let Ok(Some(record)) = store.read_record(height) else {
+                break;
+            };
+            size_bytes += borsh::object_length(&record).expect("a record is encodable");
+            if size_bytes <= MAX_RECORD_BYTES {
+                records.push(record);
+            } else if records.is_empty() {
+                let first_batch_index = range.first_batch_index as usize;
+                return Self::Part(record.into_part(first_batch_index, MAX_RECORD_BYTES));
+            } else {
+                break;
+            }
+        }
+        Self::Whole(records)
+    }
+
+    pub fn into_message(self, first_height: Height) -> Message {
+        Message::Records {
+            first_height,
+            records: encode(&self).into(),
+        }
+    }
 }
 
 /// A stored snapshot, and the block after which it was taken.
@@ -48,7 +91,7 @@ pub enum Message {
         index: AccountIndex,
         chunk: Option<StateChunk>,
     },
-    /// `records` encodes a `Vec<ResultRecord>`.
+    /// `records` encodes a [`RecordAnswer`].
     Records {
         first_height: Height,
         records: Bytes,

@@ -1,19 +1,19 @@
-//! Fetches the result records of blocks that this node has not executed.
+//! Fetches the result records of blocks that this node has not executed, and replaces corrupt ones.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use vatrena_flow::Outcome;
-use vatrena_ledger::ResultRecord;
-use vatrena_types::{Committee, Height, PeerIndex, decode};
+use vatrena_ledger::{BatchResults, RecordPart, ResultRecord, SettledBlock, is_checkpoint};
+use vatrena_types::{BlockHeader, Committee, Genesis, Height, PeerIndex, decode};
 
 use super::{
-    message::{MAX_RECORD_COUNT, Message, Request},
+    message::{MAX_RECORD_COUNT, Message, RecordAnswer, RecordRange, Request},
     requests::Requests,
 };
 use crate::{
     Peer,
-    certification::{OrderedLog, RecordStore, verify_record},
+    certification::{OrderedLog, RecordStore},
     routing::{BulkInput, PeerEvent},
 };
 
@@ -22,12 +22,15 @@ const WINDOW_REQUEST_COUNT: u64 = 32;
 
 /// A request is for heights of one *group*: an aligned range of [`MAX_RECORD_COUNT`].
 pub struct RecordFetcher {
+    genesis: Arc<Genesis>,
     committee: Arc<Committee>,
     requests: Requests,
     /// The last absent height whose block the log has, by group.
     needed_heights: BTreeMap<u64, Height>,
     /// The answers that await verification, by group and source.
     answers: BTreeMap<(u64, PeerIndex), Bytes>,
+    /// The verified first batches of the record with which each request starts, by height.
+    prefixes: BTreeMap<Height, Vec<BatchResults>>,
 }
 
 fn get_group(height: Height) -> u64 {
@@ -35,12 +38,19 @@ fn get_group(height: Height) -> u64 {
 }
 
 impl RecordFetcher {
-    pub fn new(committee: Arc<Committee>, peers: &[Peer], seed: u64) -> Self {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        committee: Arc<Committee>,
+        peers: &[Peer],
+        seed: u64,
+    ) -> Self {
         Self {
+            genesis,
             committee,
             requests: Requests::new(peers, seed),
             needed_heights: BTreeMap::new(),
             answers: BTreeMap::new(),
+            prefixes: BTreeMap::new(),
         }
     }
 
@@ -70,6 +80,7 @@ impl RecordFetcher {
     ) -> Vec<BulkInput> {
         let mut inputs = Vec::new();
         self.needed_heights.clear();
+        let mut old_prefixes = std::mem::take(&mut self.prefixes);
         for range in ranges {
             let window =
                 Height::iter_range(range).take((WINDOW_REQUEST_COUNT * MAX_RECORD_COUNT) as usize);
@@ -80,14 +91,19 @@ impl RecordFetcher {
                     .or_insert((height, height))
                     .1 = height;
             }
+            for &(height, _) in groups.values() {
+                (self.prefixes.entry(height))
+                    .or_insert_with(|| old_prefixes.remove(&height).unwrap_or_default());
+            }
             let is_answered = |group| self.answers.keys().any(|&(other, _)| other == group);
             let keys = groups.keys().copied().filter(|&group| !is_answered(group));
             for (peer, group) in self.requests.assign_keys(now, keys, |_| true) {
                 let (first_height, last_height) = groups[&group];
-                let request = Request::Records {
+                let request = Request::Records(RecordRange {
                     first_height,
                     last_height,
-                };
+                    first_batch_index: self.prefixes[&first_height].len() as u32,
+                });
                 inputs.push(Message::Request(request).address_to(peer));
             }
             for (group, (_, last_height)) in groups {
@@ -112,10 +128,14 @@ impl RecordFetcher {
         let Some(&last_height) = self.needed_heights.get(&group) else {
             return Ok(true);
         };
-        let (records, mut outcome) = match decode::<Vec<ResultRecord>>(&encoding) {
-            Ok(records) if records.len() as u64 <= MAX_RECORD_COUNT => {
+        let (records, mut outcome) = match decode(&encoding) {
+            Ok(RecordAnswer::Whole(records)) if records.len() as u64 <= MAX_RECORD_COUNT => {
                 (records, Outcome::Incomplete)
             }
+            Ok(RecordAnswer::Part(part)) => match self.add_part(part, log) {
+                Ok(record) => (Vec::from_iter(record), Outcome::Answered),
+                Err(failure) => (Vec::new(), failure),
+            },
             _ => (Vec::new(), Outcome::Invalid),
         };
         for record in records {
@@ -127,7 +147,7 @@ impl RecordFetcher {
                 continue;
             }
             let certificates = record.certificates.clone();
-            match verify_record(record, &self.committee, log) {
+            match self.verify_record(record, log) {
                 Ok(block) => {
                     store.write_record(&certificates, block.get_batches())?;
                     outcome = Outcome::Answered;
@@ -140,5 +160,87 @@ impl RecordFetcher {
         }
         self.requests.record_outcome(now, peer, outcome);
         Ok(true)
+    }
+
+    /// Extends the prefix of the record of `part`, and returns that record once it has every batch.
+    fn add_part(
+        &mut self,
+        RecordPart {
+            certificates,
+            batches,
+        }: RecordPart,
+        log: &impl OrderedLog,
+    ) -> Result<Option<ResultRecord>, Outcome> {
+        let statement = certificates.results.statement;
+        let prefix = (self.prefixes.get_mut(&statement.height)).ok_or(Outcome::Incomplete)?;
+        let header = (log.get_header(statement.height)).ok_or(Outcome::Incomplete)?;
+        if statement.block_hash != header.get_hash()
+            || certificates.results.verify_quorum(&self.committee).is_err()
+        {
+            return Err(Outcome::Invalid);
+        }
+        let previous_count = prefix.len();
+        let mut positions = header.iter_batches().skip(previous_count);
+        for (results, path) in batches {
+            // A late answer repeats batches that another source has supplied.
+            if path.index as usize == prefix.len() {
+                let (lane, lane_height) = positions.next().ok_or(Outcome::Invalid)?;
+                let batch = (log.read_batch(lane, lane_height)).ok_or(Outcome::Incomplete)?;
+                if !results.matches_root(&batch, &path, statement.results_root) {
+                    return Err(Outcome::Invalid);
+                }
+                prefix.push(results);
+            }
+        }
+        match positions.next() {
+            None => Ok(Some(ResultRecord {
+                certificates,
+                batches: prefix.clone(),
+            })),
+            Some(_) if prefix.len() > previous_count => Ok(None),
+            Some(_) => Err(Outcome::Incomplete),
+        }
+    }
+
+    /// Returns the block of a peer's `record` if its certificates are valid and it agrees with them and
+    /// with the log. The error is [`Outcome::Incomplete`] if the log lacks the block.
+    fn verify_record(
+        &self,
+        record: ResultRecord,
+        log: &impl OrderedLog,
+    ) -> Result<SettledBlock, Outcome> {
+        let certificates = record.certificates.clone();
+        let statement = certificates.results.statement;
+        let header = (log.get_header(statement.height)).ok_or(Outcome::Incomplete)?;
+        let block = record.into_block();
+        let positions = (block.get_batches().iter()).map(|batch| (batch.lane, batch.lane_height));
+        let is_valid = statement.block_hash == header.get_hash()
+            && certificates.verify_quorums(&self.committee).is_ok()
+            && (certificates.state.as_ref())
+                .is_none_or(|state| state.statement.height == statement.height)
+            && block.matches_certificate()
+            && positions.eq(header.iter_batches());
+        if !is_valid {
+            return Err(Outcome::Invalid);
+        }
+        for (lane, lane_height) in header.iter_batches() {
+            let batch = (log.read_batch(lane, lane_height)).ok_or(Outcome::Incomplete)?;
+            block.create_prover(&batch).ok_or(Outcome::Invalid)?;
+        }
+        // No validator signs an old state again, and a replay cannot pass a checkpoint without it.
+        let count_transactions = |other: &BlockHeader| match other.height == header.height {
+            true => Some(block.iter_outcomes().count() as u64),
+            false => (other.iter_batches())
+                .map(|(lane, height)| log.read_batch(lane, height))
+                .map(|batch| Some(batch?.get_transactions().len() as u64))
+                .sum(),
+        };
+        let get_header = |height| log.get_header(height);
+        if certificates.state.is_none()
+            && is_checkpoint(&self.genesis, &header, get_header, count_transactions) == Some(true)
+        {
+            return Err(Outcome::Invalid);
+        }
+        Ok(block)
     }
 }

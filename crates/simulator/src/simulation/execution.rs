@@ -5,10 +5,9 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use vatrena_ledger::{BatchResults, BlockResults, Certificates, ResultRecord, create_state_header};
 use vatrena_replica::certification::{
-    Action, Certifier, Config, Input, LogProgress, MAX_BACKLOG_BLOCKS, OrderedLog, RecordStore,
-    ResultServer,
+    Action, Certifier, Config, Input, LogProgress, MAX_BACKLOG_BLOCKS, RecordStore, ResultServer,
 };
-use vatrena_types::{Batch, BlockHeader, Digest, Height, Outcome, ValidatorIndex};
+use vatrena_types::{Batch, Digest, Height, Outcome};
 
 use super::{
     Failure, PaymentStage, Scenario, World,
@@ -58,23 +57,6 @@ impl RecordStore for Records<'_> {
     fn get_stored_height(&self) -> Height {
         Height(self.file.get_length() as u64)
     }
-
-    fn find_corrupt_height(&self) -> Option<Height> {
-        None
-    }
-}
-
-/// The server reads the log only to repair a corrupt record.
-struct UnreadLog;
-
-impl OrderedLog for UnreadLog {
-    fn get_header(&self, _: Height) -> Option<BlockHeader> {
-        unreachable!("the simulator corrupts no record")
-    }
-
-    fn read_batch(&self, _: ValidatorIndex, _: u64) -> Option<Arc<Batch>> {
-        unreachable!("the simulator corrupts no record")
-    }
 }
 
 pub(super) struct ExecutionThread {
@@ -87,7 +69,7 @@ pub(super) struct ExecutionThread {
 
 impl ExecutionThread {
     /// Resumes at the last checkpoint that has survived, where the node would have a snapshot.
-    pub fn recover(host: &Host, scenario: &Scenario, seed: u64) -> Self {
+    pub fn recover(host: &Host, scenario: &Scenario) -> Self {
         let config = Config {
             committee: host.signer.get_committee().clone(),
             parameters: scenario.parameters,
@@ -102,8 +84,8 @@ impl ExecutionThread {
         let stored_height = stored_height - u64::from(has_boundary);
         let height = Height(stored_height - stored_height % CHECKPOINT_PERIOD);
         Self {
-            certifier: Certifier::new(config.clone(), height),
-            server: ResultServer::new(config, seed),
+            certifier: Certifier::new(config, height),
+            server: ResultServer::default(),
             executed_height: height,
             certified_height: height,
             complete_height: height,
@@ -183,11 +165,13 @@ impl World {
         while let Some(action) = self.get_process(host).execution.certifier.poll_action() {
             self.perform_certifier_action(host, action);
         }
-        let (thread, mut records) = self.borrow_execution(host);
-        let Ok(()) = thread.server.handle_timers(now, &mut records, &UnreadLog);
-        let deadline =
-            (thread.certifier.get_next_deadline(now)).min(thread.server.get_next_deadline(now));
-        while let Some(input) = self.get_process(host).execution.server.poll_action() {
+        let (thread, records) = self.borrow_execution(host);
+        let Ok(response) = thread.server.serve_request(&records);
+        let deadline = match thread.server.has_waiting_requests() {
+            true => now,
+            false => thread.certifier.get_next_deadline(now),
+        };
+        if let Some(input) = response {
             self.post_bulk_input(host, input);
         }
         self.schedule_timer(host, Machine::Execution, deadline);

@@ -176,7 +176,7 @@ impl Host {
             finalized_at: true_time,
             bulk: BulkThread::recover(self, scenario, &chain.blocks),
             chain,
-            execution: ExecutionThread::recover(self, scenario, seed),
+            execution: ExecutionThread::recover(self, scenario),
             deadlines: [Duration::MAX; 3],
             connections: [(); 2].map(|()| vec![None; validator_count]),
             deferred_events: None,

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vatrena_consensus::{Message, StateSource};
-use vatrena_ledger::{AccountState, ResultRecord};
+use vatrena_ledger::AccountState;
 use vatrena_replica::header_sync::message::Message as ChainMessage;
-use vatrena_replica::state_transfer::message::Message as TransferMessage;
+use vatrena_replica::state_transfer::message::{Message as TransferMessage, RecordAnswer};
 use vatrena_types::{BlockFields, BlockHeader, FinalizedBlock, Outcome, decode, encode};
 
 use super::filter::{Disposition, Outbox, Strategy};
@@ -93,17 +93,23 @@ fn forge_transfer(message: &mut TransferMessage) -> &'static str {
             "false_chunks"
         }
         TransferMessage::Records { records: bytes, .. } => {
-            let mut records: Vec<ResultRecord> =
-                decode(bytes).expect("the own node encoded the records");
-            let batches = records.iter_mut().flat_map(|record| &mut record.batches);
-            for outcome in batches.flat_map(|batch| &mut batch.outcomes) {
+            let mut answer = decode(bytes).expect("the own node encoded the records");
+            let batches: Vec<_> = match &mut answer {
+                RecordAnswer::Whole(records) => {
+                    (records.iter_mut().flat_map(|record| &mut record.batches)).collect()
+                }
+                RecordAnswer::Part(part) => {
+                    part.batches.iter_mut().map(|(batch, _)| batch).collect()
+                }
+            };
+            for outcome in batches.into_iter().flat_map(|batch| &mut batch.outcomes) {
                 *outcome = if *outcome == Outcome::IdUsed {
                     Outcome::Settled
                 } else {
                     Outcome::IdUsed
                 };
             }
-            *bytes = encode(&records).into();
+            *bytes = encode(&answer).into();
             "false_records"
         }
         TransferMessage::Request(_) | TransferMessage::Offers(_) => {

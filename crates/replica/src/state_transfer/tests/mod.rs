@@ -1,31 +1,26 @@
-//! The download against sources that lie, and the record fetcher against forged records.
+//! The download against sources that lie.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    convert::Infallible,
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+mod records;
+
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use vatrena_ledger::{
-    AccountState, BatchResults, BlockResults, Certificates, MAX_CHUNK_ACCOUNTS, ResultRecord,
-    StateChunk, StateTree, create_result_header, create_state_header,
+    AccountState, MAX_CHUNK_ACCOUNTS, StateChunk, StateTree, create_result_header,
+    create_state_header,
 };
 use vatrena_types::{
-    Batch, BlockHeader, Digest, Height, Outcome, PeerIndex, PublicKey, Role, ValidatorIndex,
-    encode,
-    testing::{TestNetwork, extend_block, parse_account},
+    BlockHeader, CertifiedChange, Change, Committee, Digest, PeerIndex, PublicKey, Role,
+    StateHeader, ValidatorIndex, encode,
+    testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
 use super::{
-    Download, DownloadAction, RecordFetcher,
+    Download, DownloadAction,
     download::STALL_TIMEOUT,
     message::{Message, Offer, Request},
 };
 use crate::{
     Peer,
-    certification::{OrderedLog, RecordStore},
     routing::{BulkInput, PeerEvent},
 };
 
@@ -47,12 +42,16 @@ enum Behavior {
     Misplacing,
     /// Offers a later certified state that only it has, and withholds that.
     OfferingLater,
+    /// Offers that state, and answers with a valid chunk of one account.
+    TricklingLater,
     /// Offers a later state under the certificate of the real one.
     OfferingUncertified,
 }
 
 struct State {
     network: TestNetwork,
+    /// What the downloading node knows.
+    committee: Arc<Committee>,
     accounts: Vec<AccountState>,
     tree: StateTree,
     /// At heights 1 and 2. Honest sources have the first.
@@ -80,11 +79,29 @@ impl State {
             header,
         });
         Self {
+            committee: network.committee.clone(),
             network,
             accounts,
             tree,
             offers,
         }
+    }
+
+    /// Lets the downloading node know of a change, with `boundary`, that has replaced every key.
+    fn retire_keys(&mut self, boundary: BlockHeader) {
+        let results = create_result_header(&boundary, Digest::ZERO);
+        let change = CertifiedChange {
+            change: Change {
+                chain_id: self.committee.get_chain_id(),
+                epoch: 1,
+                expires_at_ms: u64::MAX,
+                actions: Vec::new(),
+            },
+            certificate: Arc::new(self.network.certify_statement(results)),
+            boundary,
+        };
+        let keys = ["a", "b", "c"].map(|label| Some(derive_key(label).get_public_key()));
+        self.committee = Arc::new(self.committee.create_successor(change.into(), keys.into()));
     }
 
     fn create_chunk(&self, indexes: Range<u32>, is_forged: bool) -> StateChunk {
@@ -103,7 +120,7 @@ impl State {
             let offers = match behavior {
                 Behavior::Silent => return None,
                 Behavior::WithoutSnapshot => vec![],
-                Behavior::OfferingLater => vec![later],
+                Behavior::OfferingLater | Behavior::TricklingLater => vec![later],
                 Behavior::OfferingUncertified => vec![Offer {
                     header: later.header,
                     ..stored
@@ -117,7 +134,9 @@ impl State {
         let chunk = Some(match behavior {
             Behavior::Honest => self.create_chunk(start..start + MAX_CHUNK_ACCOUNTS, false),
             Behavior::Forging => self.create_chunk(start..start + MAX_CHUNK_ACCOUNTS, true),
-            Behavior::Trickling => self.create_chunk(index..index + 1, false),
+            Behavior::Trickling | Behavior::TricklingLater => {
+                self.create_chunk(index..index + 1, false)
+            }
             Behavior::Misplacing => {
                 self.create_chunk(other_start..other_start + MAX_CHUNK_ACCOUNTS, false)
             }
@@ -132,15 +151,12 @@ impl State {
 
     /// Returns the last action and its time. An answer takes one step, and the first sources answer first.
     fn run_download(&self, behaviors: &[Behavior], seed: u64) -> (DownloadAction, Duration) {
-        let mut download = Download::new(
-            self.network.committee.clone(),
-            &list_sources(behaviors.len()),
-            seed,
-        );
+        let mut download =
+            Download::new(self.committee.clone(), &list_sources(behaviors.len()), seed);
         let mut events: VecDeque<_> = PeerIndex::iter_below(behaviors.len())
             .map(PeerEvent::Connected)
             .collect();
-        for now in (0..1_000).map(|step| step * STEP) {
+        for now in (0..10_000).map(|step| step * STEP) {
             for _ in 0..events.len().max(1) {
                 if let Some(event) = events.pop_front() {
                     download.handle_input(now, &event);
@@ -243,112 +259,62 @@ fn execution_starts_at_genesis_if_no_source_has_a_snapshot() {
     }
 }
 
-#[derive(Default)]
-struct Records(BTreeMap<Height, ResultRecord>);
-
-impl RecordStore for Records {
-    type Error = Infallible;
-
-    fn read_record(&self, height: Height) -> Result<Option<ResultRecord>, Infallible> {
-        Ok(self.0.get(&height).cloned())
-    }
-
-    fn write_record(
-        &mut self,
-        certificates: &Certificates,
-        batches: &[BatchResults],
-    ) -> Result<(), Infallible> {
-        let record = vatrena_types::decode(&encode(&(certificates, batches))).unwrap();
-        self.0.insert(certificates.results.statement.height, record);
-        Ok(())
-    }
-
-    fn get_stored_height(&self) -> Height {
-        Height(self.0.len() as u64)
-    }
-
-    fn find_corrupt_height(&self) -> Option<Height> {
-        None
-    }
-}
-
-impl OrderedLog for (BlockHeader, Arc<Batch>) {
-    fn get_header(&self, height: Height) -> Option<BlockHeader> {
-        (height == self.0.height).then(|| self.0.clone())
-    }
-
-    fn read_batch(&self, _: ValidatorIndex, _: u64) -> Option<Arc<Batch>> {
-        Some(self.1.clone())
-    }
-}
-
-/// A node without an index would pay twice if it believed that a repeated id had settled.
-#[test]
-fn only_the_certified_outcomes_are_stored() {
-    let network = TestNetwork::new(3);
-    let payment = network.sign_detailed_payment("alice", "bob", 1, &Default::default());
-    let batch = Batch::seal_transactions(&network.signers[0], 1, Digest::ZERO, vec![payment]);
-    let header = extend_block(
-        &BlockHeader::create_genesis(&network.committee),
-        &[batch.get_id()],
-    );
-    let create_record = |outcome| {
-        let batches = vec![BatchResults::new(&batch, vec![outcome], false)];
-        let root = BlockResults::new(batches.clone()).get_root();
-        let results = Arc::new(network.certify_statement(create_result_header(&header, root)));
-        ResultRecord {
-            certificates: Certificates {
-                results,
-                state: None,
-            },
-            batches,
-        }
-    };
-    let (certified, settled) = (
-        create_record(Outcome::IdUsed),
-        create_record(Outcome::Settled),
-    );
-    let mut forgeries = [
-        certified.clone(),
-        certified.clone(),
-        settled.clone(),
-        certified.clone(),
-    ];
-    forgeries[3].batches[0].outcomes.push(Outcome::IdUsed);
-    forgeries[0].batches[0].outcomes[0] = Outcome::Settled;
-    forgeries[1].batches = settled.batches;
-    Arc::make_mut(&mut forgeries[2].certificates.results).signatures =
-        certified.certificates.results.signatures.clone();
-
-    let log = (header.clone(), Arc::new(batch.clone()));
-    let mut fetcher = RecordFetcher::new(network.committee.clone(), &list_sources(5), 0);
-    let (now, mut store) = (Duration::ZERO, Records::default());
-    PeerIndex::iter_below(5)
-        .for_each(|peer| fetcher.handle_input(now, &PeerEvent::Connected(peer)));
-    let mut asked_peers = Vec::new();
-    for record in forgeries.into_iter().chain([certified]) {
-        assert!(store.0.is_empty());
-        let inputs = fetcher.poll_requests(now, [Height(1)..=Height(1)], |_| false);
-        let (peer, _) = decode_request(inputs.into_iter().next().unwrap());
-        assert!(
-            !asked_peers.contains(&peer),
-            "a source that lied is asked again"
-        );
-        asked_peers.push(peer);
-        let answer = Message::Records {
-            first_height: Height(1),
-            records: encode(&vec![record]).into(),
-        };
-        fetcher.handle_input(now, &PeerEvent::Message(peer, answer.encode()));
-        assert_eq!(fetcher.store_answer(now, &mut store, &log), Ok(true));
-    }
-    assert_eq!(store.0[&Height(1)].batches[0].outcomes, [Outcome::IdUsed]);
-}
-
 /// That leaves the node time to learn of the committee that has certified them.
 #[test]
 fn offers_that_do_not_verify_are_declined_only_after_the_timeout() {
     let (action, time) = State::new().run_download(&[Behavior::OfferingUncertified; 3], 0);
     assert!(matches!(action, DownloadAction::Declined));
     assert_eq!(time, STALL_TIMEOUT);
+}
+
+#[test]
+fn a_follower_leaves_an_upstream_that_trickles_its_snapshot() {
+    let sources = [Behavior::TricklingLater, Behavior::Honest];
+    State::new().assert_completes(&sources, 0, 5 * STALL_TIMEOUT);
+}
+
+/// The source needs two rounds of one step per account of a chunk, and a step per request for offers.
+#[test]
+fn a_slow_download_keeps_its_chunks_when_the_sources_are_asked_again() {
+    let timeout = 2 * MAX_CHUNK_ACCOUNTS * STEP + Duration::from_secs(1);
+    State::new().assert_completes(&[Behavior::Trickling], 0, timeout);
+}
+
+/// The honest source takes no snapshot while its quorum needs the downloading validator.
+#[test]
+fn execution_starts_at_genesis_if_the_only_offer_is_never_delivered() {
+    use Behavior::*;
+    let state = State::new();
+    for behavior in [OfferingLater, TricklingLater] {
+        let (action, _) = state.run_download(&[behavior, WithoutSnapshot], 0);
+        assert!(matches!(action, DownloadAction::Declined), "{behavior:?}");
+    }
+}
+
+#[test]
+fn retired_keys_cannot_offer_the_state_of_a_later_block() {
+    let mut state = State::new();
+    let [boundary, later] = state.offers.clone().map(|offer| offer.header);
+    let statement = StateHeader {
+        height: boundary.height,
+        ..create_state_header(&later, state.tree.get_root())
+    };
+    state.offers[0] = Offer {
+        certificate: state.network.certify_statement(statement),
+        header: later,
+    };
+    state.retire_keys(boundary);
+    let (action, _) = state.run_download(&[Behavior::Honest], 0);
+    assert!(matches!(action, DownloadAction::Declined));
+}
+
+/// Retired keys can forge such a state, and a certified one can lack the approved change.
+#[test]
+fn a_state_of_an_earlier_epoch_needs_a_majority_of_sources() {
+    use Behavior::*;
+    let mut state = State::new();
+    state.retire_keys(state.offers[1].header.clone());
+    state.assert_completes(&[Silent, Honest, Honest], 0, STALL_TIMEOUT / 2);
+    let (action, _) = state.run_download(&[Silent, Honest], 0);
+    assert!(matches!(action, DownloadAction::Declined));
 }
