@@ -22,7 +22,11 @@ fn list_seeds() -> [Vec<u8>; 4] {
     let results = NETWORK.certify_statement(create_result_header(&BLOCKS[0].header, Digest::ZERO));
     let (version, record_tag, no_state) = (1_u8, 3_u8, 0_u8);
     // One whole record of one batch.
-    let answer = [encode(&(0_u8, 1_u32, results, no_state, 1_u32)), vec![0; 46]].concat();
+    let answer = [
+        encode(&(0_u8, 1_u32, results, no_state, 1_u32)),
+        vec![0; 46],
+    ]
+    .concat();
     let footer = encode(&(1_u16, [1_u64; 8]));
     // Heights, tier, no page, stride, no fence, and one id, whose filter is the file's only page.
     let filter_footer = encode(&(2_u16, [1_u64; 2], 0_u8, [0_u64, 1], 0_u32, 1_u64));

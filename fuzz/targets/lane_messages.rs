@@ -58,6 +58,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
             fetched_lanes: vec![ValidatorIndex(1)],
             stored_ids: vec![range.tip.into()],
             missed_heights: vec![1],
+            refused_lanes: vec![ValidatorIndex(2)],
         }),
         Message::Tip(Some(Box::new(*BATCHES[0].get_signed_header()))),
     ];

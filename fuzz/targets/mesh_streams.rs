@@ -18,9 +18,19 @@ static CONFIG: LazyLock<MeshConfig> = LazyLock::new(|| {
 
 fn list_seeds() -> [Vec<u8>; 2] {
     let prefix = [1, CONFIG.plane as u8];
-    let preface = [&b"VATRENA"[..], &prefix, &Digest::ZERO.0, &CONFIG.peers[0].key.0];
+    let preface = [
+        &b"VATRENA"[..],
+        &prefix,
+        &Digest::ZERO.0,
+        &CONFIG.peers[0].key.0,
+    ];
     // The size of a read, and a packed chunk of 100 bytes with runs of 40 and 28.
-    let packed_chunk = [&[7, 0x40, 100, 0, 0, 40, 0][..], &[1; 40], &[28, 0], &[2; 28]];
+    let packed_chunk = [
+        &[7, 0x40, 100, 0, 0, 40, 0][..],
+        &[1; 40],
+        &[28, 0],
+        &[2; 28],
+    ];
     [preface.concat(), packed_chunk.concat()]
 }
 
