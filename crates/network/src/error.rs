@@ -53,6 +53,10 @@ pub(crate) enum ConnectionError {
     Decode(#[from] DecodeError),
     #[error("protocol violation: a TLS record of {0} bytes has no data")]
     EmptyRecord(usize),
+    #[error(
+        "{0} bytes of kernel memory hold input that is out of order or beyond the receive limit"
+    )]
+    ExcessInput(usize),
     #[error("closed by the peer")]
     ClosedByPeer,
     #[error("closed by this node")]
@@ -107,6 +111,7 @@ impl ConnectionError {
                 | Self::HandshakeTooLong
                 | Self::Decode(_)
                 | Self::EmptyRecord(_)
+                | Self::ExcessInput(_)
                 | Self::Refused(_)
                 | Self::RefusedByPeer(_)
         )

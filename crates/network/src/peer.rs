@@ -229,6 +229,20 @@ impl Peer {
         result.map(|()| turn)
     }
 
+    /// Fails if input that cannot be read occupies more than `max_bytes` of kernel memory. No stall of
+    /// this node causes that for a peer within its limit, whose input is readable and not throttled.
+    pub(crate) fn check_excess_input(&self, max_bytes: usize) -> Result<(), ConnectionError> {
+        if let (Some(Connection { transport, .. }), Some(_)) =
+            (&self.connection, &self.receive_budget)
+            && let Some([allocated_bytes, _]) = transport.socket.get_receive_memory()
+            && allocated_bytes > max_bytes
+            && (self.throttled_until.is_some() || transport.get_unread_bytes() == Some(0))
+        {
+            return Err(ConnectionError::ExcessInput(allocated_bytes));
+        }
+        Ok(())
+    }
+
     /// Fails if the connection is idle or its socket has stayed full.
     pub(crate) fn check_timeouts(
         &mut self,

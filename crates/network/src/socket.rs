@@ -89,6 +89,14 @@ impl Socket {
     /// Whether unread segments occupy three quarters of the receive buffer, and `max_bytes` could. The
     /// kernel closes the window at 15/16. Small segments occupy far more than their payload.
     pub(crate) fn is_receive_buffer_filled(&self, max_bytes: usize) -> bool {
+        self.get_receive_memory()
+            .is_none_or(|[allocated_bytes, buffer_bytes]| {
+                max_bytes.min(allocated_bytes) >= buffer_bytes / 4 * 3
+            })
+    }
+
+    /// Returns the kernel memory of the unread segments, and its limit.
+    pub(crate) fn get_receive_memory(&self) -> Option<[usize; 2]> {
         let mut counters = [0_u32; 2];
         let mut length = size_of_val(&counters) as libc::socklen_t;
         // SAFETY: the kernel writes at most `length` bytes, which is the size of `counters`.
@@ -101,8 +109,7 @@ impl Socket {
                 &mut length,
             )
         };
-        let [allocated_bytes, buffer_bytes] = counters;
-        result != 0 || max_bytes.min(allocated_bytes as usize) >= buffer_bytes as usize / 4 * 3
+        (result == 0).then(|| counters.map(|bytes| bytes as usize))
     }
 }
 

@@ -46,7 +46,10 @@ impl Mesh {
         for peer in 0..self.peers.len() {
             self.resume_writes(peer, now);
             let (has_input, config) = (self.read_queue.contains(peer), &self.shared.config);
-            if let Err(error) = self.peers[peer].check_timeouts(self.idle_at, has_input, config) {
+            let state = &mut self.peers[peer];
+            let result = (state.check_timeouts(self.idle_at, has_input, config))
+                .and_then(|()| state.check_excess_input(config.max_excess_input_bytes));
+            if let Err(error) = result {
                 self.close_connection(peer, error);
             }
         }

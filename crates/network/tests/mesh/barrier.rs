@@ -266,3 +266,30 @@ fn only_the_end_that_did_not_close_a_connection_reports_it_closed_by_the_peer() 
     });
     assert!(nodes[0].mesh.is_closed_by_peer(1) && !nodes[1].mesh.is_closed_by_peer(0));
 }
+
+/// Otherwise each Byzantine peer occupies a whole receive buffer for good. Together they can reach
+/// `net.ipv4.tcp_mem`, above which the kernel drops the segments of honest peers.
+#[test]
+fn backlog_in_the_kernel_closes_the_connection_only_of_a_peer_above_its_limit() {
+    const FRAME_COUNT: usize = 3;
+    let mut nodes = start_control_nodes(|config| config.max_excess_input_bytes = 500_000);
+    for (peer, burst_bytes) in [(1, 16 << 20), (2, 1_000)] {
+        let limit = ReceiveLimit {
+            bytes_per_second: 1,
+            burst_bytes,
+            handling_cost_bytes: 0,
+        };
+        nodes[0].mesh.set_receive_limit(peer, Some(limit));
+        for _ in 0..FRAME_COUNT {
+            let frame = create_frame(0, 1_000_000);
+            (nodes[peer].mesh.send_frame(0, Priority::Live, frame)).unwrap();
+        }
+    }
+    poll_for(&mut nodes[1..], Duration::from_millis(200));
+    poll_until(&mut nodes, |nodes| {
+        nodes[0].events.contains(&Event::Disconnected(2))
+            && nodes[0].list_messages(1).len() == FRAME_COUNT
+    });
+    assert!(nodes[0].has_error(2, "beyond the receive limit"));
+    assert!(!nodes[0].events.contains(&Event::Disconnected(1)));
+}

@@ -93,6 +93,8 @@ fn start_control_node(index: usize, acceptor: Option<&Node>) -> Node {
         Duration::from_secs(5),
     );
     config.receive_limit = Some(LIMIT);
+    // A flooder can keep its backlog just below any such limit.
+    config.max_excess_input_bytes = usize::MAX;
     start_node(config, MeshHooks::default())
 }
 
