@@ -5,11 +5,13 @@ mod common;
 use std::time::Duration;
 
 use common::{assert_seeds_pass, find_failure, run_passing_scenario};
+use rayon::prelude::*;
 use vatrena_consensus::RemovedRule;
 use vatrena_simulator::simulation::{
     Behavior, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Mark, Report, Scenario,
     run_scenario,
 };
+use vatrena_types::Parameters;
 
 /// Returns a scenario without faults or behaviors. The seed still selects delays and parameters.
 fn build_scenario(seed: u64, validator_count: usize, byzantine_count: usize) -> Scenario {
@@ -458,4 +460,32 @@ fn power_loss_of_all_loses_no_boundary() {
 #[test]
 fn a_dropped_boundary_block_is_stored() {
     run_passing_scenario(&Scenario::generate(2373).add_change());
+}
+
+/// Forced view changes bring the silent leaders back until the hop allowance has doubled several times.
+#[test]
+fn payments_settle_after_silent_leaders_whose_terms_the_back_off_has_extended() {
+    let run_seed = |seed| {
+        let report = run_passing_scenario(&Scenario {
+            parameters: Parameters::recommend_values(100, 11),
+            max_control_delay: Duration::from_millis(80),
+            delay_profile: DelayProfile::Maximal,
+            max_bulk_delay: Duration::from_millis(10),
+            first_byzantine_view: Some(1),
+            leader_strategies: vec![LeaderStrategy::Silent],
+            fault_kinds: vec![FaultKind::ForcedViewChange],
+            fault_interval: Duration::from_secs(3),
+            fault_period: Duration::from_secs(120),
+            batch_interval: Duration::from_secs(1),
+            reactive_fault_percent: 0,
+            ..build_scenario(seed, 11, 5)
+        });
+        report.outcome.unwrap()
+    };
+    // The progress check allows 10 s, and 4 s for each Byzantine leader without a back-off.
+    assert!(
+        (0..200)
+            .par_bridge()
+            .any(|seed| run_seed(seed) > Duration::from_secs(31))
+    );
 }

@@ -172,6 +172,12 @@ impl World {
         [first, 5 * hop + 2 * delta + sync + first].map(|bound| bound + bound / 32)
     }
 
+    /// Returns the bound on the current term if the hop allowance may have doubled by now.
+    pub fn get_backed_off_term_bound(&self) -> Option<Duration> {
+        let term_count = self.payments.term_starts.len();
+        (term_count >= FIRST_DOUBLING_TERMS).then(|| self.get_term_bounds(term_count, false)[1])
+    }
+
     /// Returns when `batch` must have reached `stage`.
     fn get_payment_deadline(
         &self,

@@ -36,6 +36,8 @@ pub(super) struct Progress {
     disturbed_until: Duration,
     /// The committed height when the last disturbance was over, which everyone must have settled.
     catch_up_height: Option<Height>,
+    /// By how much the back-off has extended Byzantine leaders' terms since `fault_end`.
+    back_off_time: Duration,
     /// The batches that validators lacked at `fault_end`, summed over the validators.
     missing_copy_count: Option<usize>,
     /// Per validator, the lane height of a batch that it sealed after `fault_end`.
@@ -52,6 +54,7 @@ impl Progress {
             first_blamed_views: BTreeMap::new(),
             disturbed_until: Duration::ZERO,
             catch_up_height: None,
+            back_off_time: Duration::ZERO,
             missing_copy_count: None,
             final_batch_heights: vec![None; validator_count],
             recovery_time: None,
@@ -144,6 +147,21 @@ impl World {
         }
     }
 
+    /// Counts the time since the last review if a Byzantine leader has outlasted an ordinary term, but
+    /// not the documented back-off. Every term still uses up its share of the timeout.
+    fn review_back_off(&mut self) {
+        let view = self.checker.highest_view;
+        let term_start = self.payments.term_starts.last().copied();
+        let term_age = self.now - term_start.unwrap_or_default();
+        if !self.committee.is_election_view(view)
+            && self.byzantine.contains(self.committee.get_leader(view))
+            && (self.get_backed_off_term_bound())
+                .is_some_and(|bound| (self.get_max_term()..bound).contains(&term_age))
+        {
+            self.progress.back_off_time += self.delta;
+        }
+    }
+
     pub fn review_progress(&mut self) {
         self.queue.push_event(self.now + self.delta, Event::Review);
         self.review_fault_count();
@@ -165,9 +183,11 @@ impl World {
                     self.submit_batch(host).map(|id| id.height);
             }
         }
+        self.review_back_off();
         let elapsed = self.now - self.progress.fault_end;
         let timeout = BASE_RECOVERY_TIMEOUT
             + self.get_max_term() * self.byzantine.len() as u32
+            + self.progress.back_off_time
             + self.scenario.max_bulk_delay * FETCH_BULK_DELAYS
             + self.get_transfer_time();
         if self.scenario.change_time.is_some() {
