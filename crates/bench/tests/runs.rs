@@ -120,6 +120,19 @@ fn smoke_workload_resolves_every_payment_and_can_be_plotted() {
 }
 
 #[test]
+fn parameter_change_during_a_shaped_run_is_fully_checked() {
+    let fixture = Fixture::new();
+    let tables = "[network]\nbulk_delay_ms = [1, 2]\n\
+                  [change]\nat_s = 1\nparameter = \"max_clock_skew_ms\"\nvalue = 1001";
+    fixture.write_file("change.toml", &format!("{SMALL_WORKLOAD}{tables}"));
+    fixture.run_command(
+        "run change.toml --dir run --report report.json --with audit=[0]",
+        0,
+    );
+    assert_fully_checked(&fixture.read_report());
+}
+
+#[test]
 fn archived_and_discarded_log_is_fully_checked() {
     let fixture = Fixture::new();
     let workload = SMALL_WORKLOAD

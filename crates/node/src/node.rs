@@ -173,14 +173,18 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
 /// Runs the node in `directory` until SIGINT, SIGTERM, [`Node::request_stop`] or a failure.
 /// `handle_start` is called once all threads run. A signal during start-up takes effect after it.
 ///
-/// All threads start again in each epoch, without `hooks`.
-pub fn run_node(directory: &Path, hooks: Hooks, handle_start: impl FnOnce(&Node)) -> Result<()> {
+/// All threads start again in each epoch, with new hooks.
+pub fn run_node(
+    directory: &Path,
+    create_hooks: impl Fn() -> Hooks,
+    handle_start: impl FnOnce(&Node),
+) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
-    let mut node = Node::start_threads(directory, hooks)?;
+    let mut node = Node::start_threads(directory, create_hooks())?;
     handle_start(&node);
     loop {
         let is_signaled = runtime.block_on(async {
@@ -201,6 +205,6 @@ pub fn run_node(directory: &Path, hooks: Hooks, handle_start: impl FnOnce(&Node)
         if !node.finish_run()? || is_signaled {
             return Ok(());
         }
-        node = Node::start_threads(directory, Hooks::default())?;
+        node = Node::start_threads(directory, create_hooks())?;
     }
 }

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use vatrena_execution::audit::audit_log;
 use vatrena_storage::{BatchReader, BatchStore, BlockStore, Location, LogGap, NodeDirectory};
 use vatrena_types::{
-    Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, ValidatorIndex,
+    Batch, BatchId, BlockHeader, Committee, Digest, Genesis, Height, LaneEntry, Operation,
+    ValidatorIndex,
 };
 
 use super::HostState;
@@ -189,8 +190,10 @@ fn read_transferred_states(
 /// Runs the product's own audit, which also verifies every signature and state root.
 fn audit_validator(host: &HostState, validator: usize, genesis: &Genesis) -> Result<()> {
     let directory = host.directory.get_node_directory(validator);
+    let mut genesis = genesis.clone();
+    vatrena_node::epochs::apply_stored_changes(&directory, &mut genesis)?;
     audit_log(
-        genesis,
+        &genesis,
         &directory,
         std::thread::available_parallelism()?,
         |_| {},
@@ -310,8 +313,11 @@ impl StoredLog {
             for batch in self.read_lane_range(lane, entry)?.iter().rev() {
                 body.size_bytes += batch.get_bytes().len() as u64;
                 if keeps_payments {
-                    body.payments
-                        .extend(batch.get_transactions().iter().map(describe_payment));
+                    // The approvals of the workload's change move no money.
+                    let payments = (batch.get_transactions().iter()).filter(|transaction| {
+                        transaction.get_body().operation != Operation::ApproveChange
+                    });
+                    body.payments.extend(payments.map(describe_payment));
                 }
             }
         }

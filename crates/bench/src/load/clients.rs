@@ -19,7 +19,7 @@ use crate::random::{Stream, create_generator};
 /// Over all load processes. A longer queue can make clients judge the busiest validators as slow.
 const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
-const VALIDATOR_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub const VALIDATOR_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Clients connect this long before the start at the latest, even if some validator is not up.
 const CONNECT_LEAD_S: f64 = 4.0;

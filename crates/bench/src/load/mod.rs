@@ -3,6 +3,7 @@
 //! It writes [`LoadReady`] and later [`LoadResult`] to its standard output, and reads the Unix
 //! start time from its standard input, each as one line of JSON.
 
+mod change;
 mod clients;
 mod dispatch;
 mod feeds;
@@ -141,6 +142,7 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
     let reader_runtime = build_runtime("log-reader", core_count.min(2))?;
     let log_readers = reader_runtime.spawn(reads::run_log_readers(context.clone()));
     let feed_readers = reader_runtime.spawn(feeds::run_feed_readers(context.clone()));
+    let change = reader_runtime.spawn(change::run_change(context.clone()));
     std::thread::scope(|scope| {
         scope.spawn(|| reads::run_lookups(&context, &runtime));
         payments::submit_payments(&context, &runtime, payments);
@@ -149,7 +151,8 @@ pub fn run_load_process(directory: &RunDirectory, process: usize) -> Result<()> 
         log_readers.await?;
         feed_readers.await?;
         reads::read_final_balances(&context).await;
-        usage.await
+        change.await?.context("the [change] has failed")?;
+        anyhow::Ok(usage.await?)
     })?;
 
     let Records {

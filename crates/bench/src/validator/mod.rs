@@ -35,32 +35,39 @@ pub fn run_validator(directory: &RunDirectory, validator: usize) -> Result<()> {
         read_lie_counts(directory, validator),
     );
 
-    let mut hooks = Hooks::default();
-    if shaper.is_needed() {
-        hooks.control.link_layer = Some(Box::new(shaper.clone()));
-        hooks.bulk.link_layer = Some(Box::new(shaper.clone()));
-    }
     let may_lie = (FaultSchedule::new(&workload).faults.iter()).any(|fault| {
         fault.behavior.is_some()
             && (fault.validators.is_none() || fault.affects_validator(validator))
     });
     if may_lie {
-        adversary.install_hooks(&mut hooks);
         let (adversary, path) = (adversary.clone(), directory.get_lie_counts_path(validator));
         spawn_thread(move || save_lie_counts(&adversary, path))?;
     }
 
-    let fault_adversary = adversary.clone();
+    let (fault_adversary, fault_shaper) = (adversary.clone(), shaper.clone());
     let apply_faults = move |faults: Vec<ScheduledFault>| {
-        shaper.apply_faults(&faults);
+        fault_shaper.apply_faults(&faults);
         fault_adversary.apply_faults(&faults);
     };
     // A validator that restarts during a fault is affected from its first message.
     apply_faults(read_faults().context("no list of faults on standard input")?);
     spawn_thread(move || std::iter::from_fn(read_faults).for_each(apply_faults))?;
-    run_node(&directory.get_node_directory(validator).0, hooks, |node| {
-        adversary.attach_node(node.get_status())
-    })
+    let create_hooks = || {
+        let mut hooks = Hooks::default();
+        if shaper.is_needed() {
+            hooks.control.link_layer = Some(Box::new(shaper.clone()));
+            hooks.bulk.link_layer = Some(Box::new(shaper.clone()));
+        }
+        if may_lie {
+            adversary.install_hooks(&mut hooks);
+        }
+        hooks
+    };
+    run_node(
+        &directory.get_node_directory(validator).0,
+        create_hooks,
+        |node| adversary.attach_node(node.get_status()),
+    )
 }
 
 fn spawn_thread(body: impl FnOnce() + Send + 'static) -> Result<()> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use vatrena_types::ParameterName;
 
 pub use fault::{Behavior, Fault, FaultKind, FaultTarget, Role};
 pub use overrides::{Overrides, merge_tables};
@@ -52,6 +53,16 @@ pub struct Workload {
     pub network: Option<Network>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    pub change: Option<ParameterChange>,
+}
+
+/// A protocol parameter that a quorum of members sets at `at_s`, which begins epoch 1.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ParameterChange {
+    pub at_s: f64,
+    pub parameter: ParameterName,
+    pub value: u64,
 }
 
 fn get_default_delta_ms() -> u64 {

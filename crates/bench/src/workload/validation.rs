@@ -43,6 +43,14 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
         check_range("phase rate", phase.rate, 0.0..=MAX_RATE)?;
         check_range("end_rate", phase.end_rate.unwrap_or(0.0), 0.0..=MAX_RATE)?;
     }
+    if let Some(change) = workload.change {
+        let duration_s = workload.get_duration().as_secs_f64();
+        check_range("[change] at_s", change.at_s, 0.0..=duration_s)?;
+        ensure!(
+            (workload.faults.iter()).all(|fault| fault.kind != FaultKind::Byzantine),
+            "Byzantine validators sign only for epoch 0, so [change] excludes them"
+        );
+    }
     if let Some(network) = &workload.network {
         validate_network(network, workload.validators).context("invalid [network]")?;
     }

@@ -24,6 +24,6 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         _ => LogFormat::Text,
     };
     let _flush_guard = install_logger(format)?;
-    run_node(&arguments.dir, Hooks::default(), |_| {})?;
+    run_node(&arguments.dir, Hooks::default, |_| {})?;
     Ok(Exit::Success)
 }
