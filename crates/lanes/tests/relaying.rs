@@ -65,6 +65,45 @@ fn an_owner_cannot_have_every_relay_forward_a_batch_to_the_same_targets() {
     assert!(share < 0.05, "{share}");
 }
 
+/// The relays get their routes just before finality, so their copies arrive after assembly.
+#[test]
+fn copies_that_arrive_after_assembly_exclude_their_relays() {
+    let mut cluster = Cluster::new(SIZE);
+    cluster.muted_count = SIZE - HONEST_COUNT;
+    let mut tip = None;
+    for _ in 0..40 {
+        let (signed_header, bytes) = cluster.create_padded_batch(15, tip, 20_000);
+        tip = Some(signed_header.header.compute_id());
+        (0..HONEST_COUNT).for_each(|holder| cluster.push_bytes(15, holder, bytes.clone()));
+        cluster.run_for_ms(100);
+        (1..HONEST_COUNT).for_each(|relay| cluster.request_relay(relay, 0..1, bytes.clone()));
+        cluster.finalize_tips(tip.as_slice());
+    }
+    let copy_count = count_bytes(&cluster, 0, Cause::Duplicate) / 20_000;
+    assert!(copy_count <= 40 + HONEST_COUNT as u64, "{copy_count}");
+}
+
+/// Validator 0 already has as many branches at each height as it stores.
+#[test]
+fn copies_that_their_target_discards_exclude_their_relays() {
+    let mut cluster = Cluster::new(SIZE);
+    cluster.muted_count = SIZE - HONEST_COUNT;
+    let mut tip = None;
+    for _ in 0..40 {
+        for _ in 0..4 {
+            let (_, rival_bytes) = cluster.create_padded_batch(15, tip, 200);
+            cluster.push_bytes(15, 0, rival_bytes);
+        }
+        let (signed_header, bytes) = cluster.create_padded_batch(15, tip, 20_000);
+        tip = Some(signed_header.header.compute_id());
+        (1..HONEST_COUNT).for_each(|relay| cluster.request_relay(relay, 0..1, bytes.clone()));
+        cluster.run_for_ms(100);
+        cluster.finalize_tips(tip.as_slice());
+    }
+    let copy_count = count_bytes(&cluster, 0, Cause::Discarded) / 20_000;
+    assert!(copy_count <= 40 + HONEST_COUNT as u64, "{copy_count}");
+}
+
 /// Validator 3 forwards the first batch unasked, before or after the relay that the owner chose.
 #[test]
 fn an_unasked_copy_excludes_its_sender_and_not_the_relay() {

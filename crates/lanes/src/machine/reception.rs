@@ -50,7 +50,8 @@ impl<L: Copy> Lanes<L> {
         };
         let lane = &self.lanes[id.lane];
         let is_known = lane.get_entry(&id).is_some();
-        let cause = if need.is_none() && !self.intake.admit_message(now, peer, 0) {
+        let exceeds_rate = need.is_none() && !self.intake.admit_message(now, peer, 0);
+        let cause = if exceeds_rate {
             Cause::Discarded
         } else if is_known || (need.is_none() && id.height <= lane.progress.assembled_height) {
             self.receive_duplicate(now, id, delivery);
@@ -68,13 +69,13 @@ impl<L: Copy> Lanes<L> {
         if let Some(ticket) = ticket {
             self.fetcher.handle_answer(now, peer, ticket, id.height);
         }
-        if cause == Cause::Discarded || !is_pushed {
+        if exceeds_rate || !is_pushed {
             return;
         }
         // Another peer's copy, genuine or not, may have overtaken the owner's.
         if peer != PeerIndex::from(id.lane) {
             self.audit_relay(now, id, peer, routes.as_deref());
-        } else if let Some(routes) = routes {
+        } else if let Some(routes) = routes.filter(|_| cause != Cause::Discarded) {
             self.relay_batch(now, id, &routes, &bytes);
         }
     }
@@ -105,10 +106,9 @@ impl<L: Copy> Lanes<L> {
                 (self.intake).ban_sender(now, Sender::from_relay(refused_peer), id.lane);
                 self.statuses.schedule_status(now, refused_peer);
             }
-            None if self.lanes[id.lane].get_entry(&id).is_some() => {
-                self.relay_history.set_relay(now, id, peer)
-            }
-            _ => {}
+            // Also without an entry: an owner can make its targets discard the copies, or time them
+            // to arrive after assembly. The peer's message rate bounds these records.
+            _ => self.relay_history.set_relay(now, id, peer),
         }
     }
 
