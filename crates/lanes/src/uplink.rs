@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use vatrena_flow::{MIN_ANSWER_BYTES, RateLimit, RateLimiter, RateMeter, ServingBudget};
-use vatrena_types::{BatchId, MAX_BATCH_BYTES, PeerIndex, ValidatorIndex};
+use vatrena_types::{BatchId, MAX_BATCH_BYTES, PeerIndex, ValidatorIndex, ValidatorSet};
 
 use crate::{
     BatchRange, Cause, PacedRates, Priority, Routes, Ticket,
@@ -26,6 +26,8 @@ const MAX_QUEUED_TRANSFERS: usize = 4_096;
 const MAX_SPARE_READS: usize = 8;
 /// Of each lane, this many of the latest batches are answered from credit.
 const RECENT_BATCH_COUNT: usize = 1_024;
+/// Served copies count for this long. Their holders may be Byzantine, and serve nobody.
+const REFERRAL_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// From first to last. A batch that few validators have spreads fastest if each source sends
 /// different batches to different peers, so the classes count the copies that this node has served.
@@ -33,11 +35,11 @@ const RECENT_BATCH_COUNT: usize = 1_024;
 pub(crate) enum Class {
     /// An unfinalized batch of the own lane, however many copies were served.
     OwnLane,
-    /// A relayed copy for a contributor.
+    /// A relayed copy for a contributor, paid from its credit.
     Relay,
     FirstCopy,
     SecondCopy,
-    /// A relayed copy for a validator that only acknowledges.
+    /// A relayed copy for a contributor without credit, or for a validator that only acknowledges.
     UnpaidRelay,
     FurtherCopy,
     /// A relayed or own copy for an idle validator.
@@ -106,18 +108,30 @@ impl Transfer {
     }
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 struct RecentBatch {
     size_bytes: usize,
     /// The validators to which it was last served.
     holders: Vec<ValidatorIndex>,
+    served_validators: ValidatorSet,
+    /// From then on, a copy for an unserved validator is a first copy. Each validator defers it once.
+    referral_deadline: Duration,
 }
 
 impl RecentBatch {
     /// Returns the first class for which `transfer` of this batch qualifies. A started range is
     /// completed like a first copy.
-    fn select_class(&self, transfer: &Transfer, contributions: &Contributions) -> Class {
-        let copy_count = usize::from(!transfer.is_started) * self.holders.len();
+    fn select_class(
+        &self,
+        now: Duration,
+        transfer: &Transfer,
+        validator: Option<ValidatorIndex>,
+        contributions: &Contributions,
+    ) -> Class {
+        let is_unserved = validator.is_some_and(|index| !self.served_validators.contains(index));
+        let is_first_copy =
+            self.holders.is_empty() || (is_unserved && now > self.referral_deadline);
+        let copy_count = usize::from(!transfer.is_started && !is_first_copy) * self.holders.len();
         match (
             copy_count,
             contributions.has_credit(transfer.receiver, copy_count == 0),
@@ -127,12 +141,15 @@ impl RecentBatch {
             (0, true) => Class::FirstCopy,
             (1, true) => Class::SecondCopy,
             (_, true) => Class::FurtherCopy,
-            (_, false) if self.holders.is_empty() => Class::SpareFirstCopy,
+            (_, false) if is_first_copy => Class::SpareFirstCopy,
             (_, false) => Class::Spare,
         }
     }
 
-    fn add_holder(&mut self, holder: ValidatorIndex) {
+    fn add_holder(&mut self, now: Duration, holder: ValidatorIndex) {
+        if self.served_validators.insert(holder) {
+            self.referral_deadline = now + REFERRAL_TIMEOUT;
+        }
         self.holders.truncate(1);
         self.holders.insert(0, holder);
     }
@@ -241,7 +258,7 @@ impl Uplink {
         }
         let batch = RecentBatch {
             size_bytes,
-            holders: Vec::new(),
+            ..RecentBatch::default()
         };
         self.recent_batches.insert(id, batch);
         let ids = &mut self.recent_ids[id.lane];
@@ -307,10 +324,11 @@ impl Uplink {
                 Content::Range(Ticket::NONE, range) => (self.recent_batches.get(&range.tip))
                     .map_or(MAX_BATCH_BYTES, |batch| batch.size_bytes),
                 Content::Range(_, range) => {
-                    let receiver = transfer.receiver;
+                    let (receiver, owner) = (transfer.receiver, PeerIndex::from(range.tip.lane));
+                    let validator = receiver.to_validator(self.recent_ids.len());
                     let batch = self.recent_batches.get_mut(&range.tip);
                     let class = batch.as_ref().map_or(Class::Spare, |batch| {
-                        batch.select_class(&transfer, contributions)
+                        batch.select_class(now, &transfer, validator, contributions)
                     });
                     if class > transfer.class {
                         transfer.class = class;
@@ -320,10 +338,8 @@ impl Uplink {
                         }
                     }
                     let size_bytes = batch.as_ref().map_or(0, |batch| batch.size_bytes);
-                    if let Some((batch, holder)) =
-                        batch.zip(receiver.to_validator(self.recent_ids.len()))
-                    {
-                        batch.add_holder(holder);
+                    if let Some((batch, holder)) = batch.zip(validator) {
+                        batch.add_holder(now, holder);
                     }
                     if transfer.class.is_spare() {
                         self.spare_read_count += 1;
@@ -332,6 +348,10 @@ impl Uplink {
                     }
                     let size_bytes = size_bytes.max(MIN_ANSWER_BYTES);
                     contributions.charge_credit(receiver, size_bytes);
+                    // A withheld batch must not earn the credit with which its copies are diverted.
+                    if contributions.has_credit(owner, true) {
+                        contributions.charge_credit(owner, size_bytes);
+                    }
                     size_bytes
                 }
             };
