@@ -6,7 +6,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::load::{Load, get_percentile};
-use vatrena_lanes::{Cause, Input, Message, Status, Ticket};
+use vatrena_lanes::{Cause, Input, Message, Routes, Status, Ticket};
 use vatrena_types::{Height, PeerIndex, SignedBatchHeader, ValidatorIndex};
 
 const LINK_FACTOR: f64 = 2.2;
@@ -29,6 +29,10 @@ enum Behavior {
     Feign,
     /// Has no lane, acknowledges, and relays and answers only for the other Byzantine validators.
     Clique,
+    /// Delivers its lane, and has every honest validator relay each batch to all Byzantine ones.
+    Reflect,
+    /// Withholds, and requests each withheld batch from its holders before any honest validator does.
+    Preempt,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -99,7 +103,10 @@ fn start_behavior(load: &mut Load, scenario: Scenario) {
     ) {
         set_rates(load, scenario, honest_count);
     }
-    if matches!(behavior, Behavior::Withhold | Behavior::Deny) {
+    if matches!(
+        behavior,
+        Behavior::Withhold | Behavior::Deny | Behavior::Preempt
+    ) {
         (load.owners[honest_count..].iter_mut()).for_each(|owner| owner.receivers = vec![0, 1]);
     }
     if matches!(behavior, Behavior::Crash | Behavior::Silent) {
@@ -113,11 +120,17 @@ fn start_behavior(load: &mut Load, scenario: Scenario) {
                 .deliver_input(node, Input::Disconnected(PeerIndex(peer)));
         }
     }
+    let signers = load.cluster.network.signers.clone();
     load.cluster.filter = Box::new(move |sender, receiver, message| match message {
         message if sender < honest_count || receiver >= honest_count => Some(message),
-        Message::Batch { routes, bytes } => {
-            let lane = SignedBatchHeader::decode_prefix(&bytes).ok()?.header.lane;
-            (usize::from(lane) == sender).then_some(Message::Batch { routes, bytes })
+        Message::Batch { mut routes, bytes } => {
+            let id = (SignedBatchHeader::decode_prefix(&bytes).ok()?.header).compute_id();
+            if behavior == Behavior::Reflect {
+                let entries = (honest_count..size)
+                    .map(|target| [target, receiver].map(ValidatorIndex::from_usize).into());
+                routes = Some(Routes::sign_entries(&signers[sender], id, entries.collect()).into());
+            }
+            (usize::from(id.lane) == sender).then_some(Message::Batch { routes, bytes })
         }
         Message::Fetched { ticket, .. } => {
             (behavior == Behavior::Deny).then_some(Message::Declined {
@@ -128,10 +141,11 @@ fn start_behavior(load: &mut Load, scenario: Scenario) {
         Message::Declined { .. } if behavior != Behavior::Deny => None,
         Message::Status(status) => Some(Message::Status(Status {
             assembled_height: match behavior {
-                Behavior::Withhold | Behavior::Deny => Height::MAX,
+                Behavior::Withhold | Behavior::Deny | Behavior::Preempt => Height::MAX,
                 _ => Height(0),
             },
             spare_bytes_per_second: u64::MAX,
+            refused_lanes: Vec::new(),
             ..status
         })),
         message => Some(message),
@@ -165,6 +179,23 @@ fn feign_misses(load: &mut Load) {
                     .deliver_input(node, Input::Message(peer, message));
             }
         }
+    }
+}
+
+/// Has two Byzantine validators request the withheld batches that `holder` stored from `disk_index` on.
+fn request_withheld_batches(load: &mut Load, holder: usize, disk_index: usize) {
+    let ids: Vec<_> = (load.cluster.nodes[holder].disk[disk_index..].iter())
+        .map(|bytes| (SignedBatchHeader::decode_prefix(bytes).unwrap().header).compute_id())
+        .filter(|id| usize::from(id.lane) >= load.honest_count)
+        .collect();
+    let byzantine_count = load.owners.len() - load.honest_count;
+    for (id, offset) in ids.into_iter().flat_map(|id| [(id, 0), (id, 1)]) {
+        let peer = load.honest_count + (usize::from(id.lane) + offset) % byzantine_count;
+        let message = Message::Fetch {
+            ranges: vec![(Ticket(u64::MAX), id.into())],
+            is_urgent: true,
+        };
+        (load.cluster).deliver_input(holder, Input::Message(PeerIndex(peer), message));
     }
 }
 
@@ -211,7 +242,15 @@ fn run_scenario(scenario: Scenario, duration_ms: u64) -> Outcome {
     );
     let mut initial_bytes = None;
     while load.cluster.now < Duration::from_millis(duration_ms) {
-        load.run_for_ms(25);
+        for _ in 0..25 {
+            let disk_indices = [0, 1].map(|holder| (holder, load.cluster.nodes[holder].disk.len()));
+            load.run_for_ms(1);
+            if scenario.behavior == Behavior::Preempt {
+                for (holder, disk_index) in disk_indices {
+                    request_withheld_batches(&mut load, holder, disk_index);
+                }
+            }
+        }
         if is_feigning {
             feign_misses(&mut load);
         }
@@ -265,6 +304,7 @@ fn create_scenario(behavior: Behavior) -> Scenario {
 
 fn assert_bounds(scenario: Scenario, holding_ms: u64, assembly_ms: u64, sent_ratio: f64) {
     let outcome = run_scenario(scenario, 10_000);
+    println!("{scenario:?}: {outcome:?}");
     assert!(
         outcome.holding_delay <= Duration::from_millis(holding_ms)
             && outcome.assembly_delay <= Duration::from_millis(assembly_ms)
@@ -326,4 +366,24 @@ fn a_lane_with_two_fifths_of_the_ledger_finds_honest_relays() {
         };
         assert_bounds(scenario, 400, 550, 1.6);
     }
+}
+
+#[test]
+fn copies_that_byzantine_validators_request_first_do_not_stop_the_spread() {
+    assert_bounds(create_scenario(Behavior::Preempt), 200, 900, 1.45);
+    let scenario = Scenario {
+        idle_count: 4,
+        ..create_scenario(Behavior::Preempt)
+    };
+    assert_bounds(scenario, 500, 1_800, 1.4);
+}
+
+/// The copies take all that the honest transfers leave, so what is sent is bounded only by the link.
+#[test]
+fn copies_relayed_to_byzantine_validators_do_not_stall_a_hot_lane() {
+    let scenario = Scenario {
+        zipf_exponent: 1.2,
+        ..create_scenario(Behavior::Reflect)
+    };
+    assert_bounds(scenario, 900, 650, 1.8);
 }

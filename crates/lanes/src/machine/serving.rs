@@ -39,8 +39,12 @@ impl<L: Copy> Lanes<L> {
         let deadline = self.get_push_deadline(now, targets.len() * bytes.len());
         for receiver in targets {
             let class = match self.get_standing(now, receiver) {
-                Standing::Contributor => Class::Relay,
-                Standing::Holder => Class::UnpaidRelay,
+                // A Byzantine target refuses no relay, so it could get each batch from all of them.
+                Standing::Contributor if self.contributions.has_credit(receiver, false) => {
+                    self.contributions.charge_credit(receiver, bytes.len());
+                    Class::Relay
+                }
+                Standing::Contributor | Standing::Holder => Class::UnpaidRelay,
                 Standing::Idle => Class::IdlePush,
             };
             let content = Content::Batch(Cause::Relayed, Some(routes.clone()), bytes.clone());
