@@ -53,14 +53,11 @@ def test_every_spelling_of_an_id_names_one_payment(devnet: Path, binary: str) ->
 
 def test_a_repetition_may_omit_the_remittance_and_change_the_agent(devnet: Path) -> None:
     with Client(devnet / "genesis.toml") as client:
-        for remittance, agent, expected in [
-            ("Invoice 17", "BANKBBBB", Outcome.SETTLED),
-            ("", "BANKBBBB123", Outcome.SETTLED),
-            ("Invoice 18", "BANKBBBB", Outcome.ID_USED),
-        ]:
+        for remittance, agent in [("Invoice 17", "BANKBBBB"), ("", "BANKBBBB123")]:
             details = PaymentDetails(0, reference="A", creditor_agent=agent)
-            settlement = send_payment(client, devnet, details=details, remittance=remittance)
-            assert settlement.outcome is expected
+            assert send_payment(client, devnet, details=details, remittance=remittance).is_settled
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            send_payment(client, devnet, details=details, remittance="Invoice 18")
         assert client.get_balance("bob") == Decimal("1000001")
 
 
@@ -81,8 +78,20 @@ def test_an_added_id_names_the_settled_payment(devnet: Path, binary: str) -> Non
         receipt = client.find_payment("member-0", first_uetr)
         assert receipt
         assert receipt.transaction == first.receipt.transaction
-        other = send_payment(client, devnet, details=PaymentDetails(0, second_uetr), remittance="X")
-        assert other.outcome is Outcome.ID_USED
+        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+            send_payment(client, devnet, details=PaymentDetails(0, second_uetr), remittance="X")
+        assert client.get_balance("bob") == Decimal("1000002")
+
+
+def test_no_version_of_a_settled_payment_is_rejected_or_paid(devnet: Path) -> None:
+    first_uetr, second_uetr = uuid.uuid4(), uuid.uuid4()
+    with Client(devnet / "genesis.toml") as client:
+        assert send_payment(client, devnet, details=PaymentDetails(0, first_uetr, "A")).is_settled
+        other = PaymentDetails(0, second_uetr)
+        assert send_payment(client, devnet, "member-0.EUR", details=other).is_settled
+        for uetr, reference in [(first_uetr, "B"), (None, "B"), (second_uetr, "A")]:
+            with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+                send_payment(client, devnet, details=PaymentDetails(0, uetr, reference))
         assert client.get_balance("bob") == Decimal("1000002")
 
 

@@ -14,6 +14,7 @@ mod local_network;
 mod node_user;
 mod output;
 mod payment_file;
+mod payment_versions;
 mod session;
 mod supervisor;
 mod survey;

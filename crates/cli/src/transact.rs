@@ -12,6 +12,7 @@ use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SettlementReceipt};
 use crate::added_ids::describe_unresolved_id;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
+use crate::payment_versions::may_reserve_ids;
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session};
 
 #[derive(clap::Args)]
@@ -146,19 +147,15 @@ pub async fn send_instruction(
         }
         session.state_file.reset_sequences(instruction.payer)?;
     };
-    if let Resolution::Repeated(receipt) = &resolution
-        && receipt.proof.outcome == Outcome::Settled
-        && let Some(original) = receipt.transaction.get_details()
-        && let original_ids = Vec::from_iter(original.iter_ids())
-        && ids.iter().any(|id| !original_ids.contains(id))
-        && let Some(original_id) = original_ids.first()
-    {
+    let mut possible_version = None;
+    if !ids.is_empty() {
         let result = tokio::select! {
-            result = session.reserve_added_ids(instruction, original_id, true, key) => result,
+            result = reconcile_ids(session, instruction, &resolution, key) => result,
             () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
         };
-        if let Err(error) = result {
-            resolution = Resolution::Unknown(error.to_string());
+        match result {
+            Ok(receipt) => possible_version = receipt,
+            Err(error) => resolution = Resolution::Unknown(error.to_string()),
         }
     }
     session.save_high_water_mark();
@@ -173,13 +170,62 @@ pub async fn send_instruction(
     if let Some(Deadline { time, .. }) = arguments.deadline {
         idempotency_key.arguments += &format!(" and --deadline {time:.3}");
     }
-    let (exit, text, object) = describe_resolution(&session.genesis, idempotency_key, &resolution);
+    let (exit, text, object) = match &possible_version {
+        Some(receipt) => describe_possible_version(&session.genesis, receipt),
+        None => describe_resolution(&session.genesis, idempotency_key, &resolution),
+    };
     warn_on_error(if arguments.json {
         print_line(object)
     } else {
         print_line(text)
     });
     Ok(exit)
+}
+
+/// Reserves the ids that `instruction` adds to a settled payment. Returns a receipt that may be that of a
+/// version of it, unless `resolution` shows that it has settled.
+async fn reconcile_ids(
+    session: &Session,
+    instruction: Instruction<'_>,
+    resolution: &Resolution,
+    key: &SigningKey,
+) -> Result<Option<SettlementReceipt>> {
+    let (first, is_repeated) = match resolution {
+        Resolution::Repeated(receipt) => (receipt, true),
+        Resolution::SequenceUsed(receipt) => (receipt, false),
+        _ => return Ok(None),
+    };
+    if !instruction.may_be_version(first) {
+        return Ok((session.find_version(instruction, !is_repeated, |_| false)).await?);
+    }
+    if let Some((own, other)) = instruction.details.zip(first.transaction.get_details())
+        && instruction.has_same_transfer(&first.transaction)
+        && (is_repeated || may_reserve_ids(own, other))
+        && let original_ids = Vec::from_iter(other.iter_ids())
+        && own.iter_ids().any(|id| !original_ids.contains(&id))
+        && let Some(original_id) = original_ids.first()
+    {
+        (session.reserve_added_ids(instruction, original_id, is_repeated, key)).await?;
+    }
+    Ok((!is_repeated).then(|| first.clone()))
+}
+
+fn describe_possible_version(
+    genesis: &Genesis,
+    receipt: &SettlementReceipt,
+) -> (Exit, String, Value) {
+    let cause = describe_unresolved_id(receipt).unwrap_or_else(|| {
+        format!(
+            "one of its ids is that of a payment which may be this one: {}; \
+             if it is another payment, send this one under new ids",
+            describe_settlement(genesis, receipt)
+        )
+    });
+    (
+        Exit::Unknown,
+        format!("unknown: {cause}\nthis attempt has no effect"),
+        json!({ "status": "unknown", "error": cause, "height": null, "sequence": null }),
+    )
 }
 
 fn describe_resolution(
@@ -204,13 +250,6 @@ fn describe_resolution(
             (classify_outcome(receipt.proof.outcome).1, text, object)
         }
         Resolution::SequenceUsed(receipt) => {
-            if let Some(cause) = describe_unresolved_id(receipt) {
-                return (
-                    Exit::Unknown,
-                    format!("unknown: {cause}\nthis attempt has no effect"),
-                    json!({ "status": "unknown", "error": cause, "height": null, "sequence": sequence }),
-                );
-            }
             let reason = sequence.map_or(Outcome::IdUsed, |_| Outcome::SequenceUsed);
             let text = format!(
                 "rejected ({reason}): a different transaction has used {description}\n  {}",

@@ -30,12 +30,15 @@ fn a_payment_id_settles_once_under_races_edits_and_restarts() {
     for arguments in [
         format_payment("alice", "11"),
         format_payment("member-0.EUR", "10"),
-        "pay --from alice --to bob --amount 10 --reference TX-1 --debtor-name Other --json --receipt first".to_owned(),
     ] {
         let conflict = devnet.run_command(&arguments).assert_exit(3).parse_json();
         assert_eq!(conflict["reason"], "id_used");
         assert_eq!(conflict["used_by"]["id"], outputs[0]["id"]);
     }
+    // An equal transfer with other details may be the same payment, so it is not called rejected.
+    let arguments = "pay --from alice --to bob --amount 10 --reference TX-1 --debtor-name Other";
+    let output = devnet.run_command(&format!("{arguments} --json --receipt first"));
+    assert_eq!(output.assert_exit(4).parse_json()["status"], "unknown");
     devnet
         .run_command("verify --genesis genesis.toml first")
         .assert_exit(0)

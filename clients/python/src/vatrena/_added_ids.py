@@ -6,13 +6,13 @@ The ledger does not execute such a repetition, so a later one with only the adde
 import uuid
 
 from .payment import Attribute, PaymentClaim, PaymentDetails
-from .receipt import SettlementReceipt
-from .transaction import ReserveId
+from .receipt import Outcome, SettlementReceipt
+from .transaction import ReserveId, Transaction
 
 # The remittance of the reservation, and the attributes that name the original payment.
 ADDED_ID_KIND = b"an id that was added to a settled payment"
 # The same for a row of a file that is not known to be the original. Readers do not follow it.
-_UNCONFIRMED_ID_KIND = b"an id of a row that may repeat a settled payment"
+UNCONFIRMED_ID_KIND = b"an id of a row that may repeat a settled payment"
 _ORIGINAL_UETR_ATTRIBUTE = "original_uetr"
 _ORIGINAL_REFERENCE_ATTRIBUTE = "original_reference"
 
@@ -20,7 +20,7 @@ _ORIGINAL_REFERENCE_ATTRIBUTE = "original_reference"
 def parse_original_claim(receipt: SettlementReceipt) -> PaymentClaim | None:
     """Return a claim of the original payment, if `receipt` is that of an added id."""
     transaction, details = receipt.transaction, receipt.transaction.details
-    kinds = (ADDED_ID_KIND, _UNCONFIRMED_ID_KIND)
+    kinds = (ADDED_ID_KIND, UNCONFIRMED_ID_KIND)
     if transaction.body.operation != ReserveId() or transaction.remittance not in kinds:
         return None
     if details is None or not details.attributes:
@@ -48,6 +48,21 @@ def is_original_receipt(original: SettlementReceipt, reservation: SettlementRece
 def has_conflicting_ids(own: PaymentDetails, other: PaymentDetails) -> bool:
     pairs = ((own.uetr, other.uetr), (own.reference, other.reference))
     return any(None not in pair and pair[0] != pair[1] for pair in pairs)
+
+
+def may_be_version(submitted: Transaction, receipt: SettlementReceipt) -> bool:
+    """Return whether `receipt`, which has an id of `submitted`, settled the same transfer."""
+    own, other = submitted.body, receipt.transaction.body
+    has_same_transfer = (own.payer, own.operation) == (other.payer, other.operation)
+    return has_same_transfer and receipt.proof.outcome is Outcome.SETTLED
+
+
+def may_reserve_ids(own: PaymentDetails, other: PaymentDetails) -> bool:
+    """Return false if the sender may mean a new payment, which could then not keep its UETR."""
+    if own.uetr is None or other.uetr is not None:
+        return own.uetr in (None, other.uetr)
+    end_to_end_ids = {own.end_to_end_id, other.end_to_end_id}
+    return len(end_to_end_ids) == 1 or "" in end_to_end_ids
 
 
 def list_reservations(own: PaymentDetails, original: PaymentDetails) -> list[PaymentDetails]:

@@ -19,9 +19,12 @@ import grpc
 
 from ._added_ids import (
     ADDED_ID_KIND,
+    UNCONFIRMED_ID_KIND,
     has_conflicting_ids,
     is_original_receipt,
     list_reservations,
+    may_be_version,
+    may_reserve_ids,
     parse_original_claim,
 )
 from ._borsh import AccountName, Reference, decode_value, encode_value
@@ -292,7 +295,10 @@ class Client:
         settle = self._settle_transaction if deadline is None else self.submit_until_final
         settlement = settle(transaction)
         if settlement.outcome is Outcome.ID_USED:
-            return self._settle_added_ids(key, transaction, settlement.receipt)
+            settlement = self._settle_added_ids(key, transaction, settlement.receipt)
+        is_earlier_outcome = settlement.is_repeated or settlement.outcome is Outcome.ID_USED
+        if sequence is None and is_earlier_outcome and not settlement.is_settled:
+            self._check_no_version_settled(transaction, settlement.receipt)
         return settlement
 
     def _settle_transaction(self, transaction: Transaction) -> Settlement:
@@ -307,23 +313,43 @@ class Client:
         """Return the outcome of `submitted`, which may repeat a payment that had fewer ids."""
         receipt = self._resolve_added_id(first)
         own, original = submitted.details, receipt.transaction.details
-        if not own or not original or (receipt is first and has_conflicting_ids(own, original)):
-            return Settlement(Outcome.ID_USED, False, receipt)
-        details = replace(own, uetr=original.uetr, reference=original.reference)
-        settlement = _create_settlement(replace(submitted, details=details), receipt)
-        for reservation in list_reservations(own, original) if settlement.is_settled else []:
+        settlement = Settlement(Outcome.ID_USED, False, receipt)
+        if not own or not original:
+            return settlement
+        if receipt is not first or not has_conflicting_ids(own, original):
+            details = replace(own, uetr=original.uetr, reference=original.reference)
+            settlement = _create_settlement(replace(submitted, details=details), receipt)
+        if not may_be_version(submitted, receipt):
+            return settlement
+        is_reserving = settlement.is_settled or may_reserve_ids(own, original)
+        for reservation in list_reservations(own, original) if is_reserving else []:
             transaction = self.sign_operation(
                 key,
                 submitted.body.payer,
                 0,
                 ReserveId(),
-                ADDED_ID_KIND,
+                ADDED_ID_KIND if settlement.is_settled else UNCONFIRMED_ID_KIND,
                 details=reservation,
                 business_date=submitted.business_date,
             )
             with contextlib.suppress(IdUsedError):
                 self._settle_transaction(transaction)
         return settlement
+
+    def _check_no_version_settled(self, submitted: Transaction, first: SettlementReceipt) -> None:
+        """Raise `OutcomeUnknownError` if an id of `submitted` has settled the same transfer."""
+        receipts = [first]
+        claims = submitted.list_claims()
+        for claim in claims if len(claims) > 1 else []:
+            with contextlib.suppress(AccessDeniedError):
+                if receipt := self._find_claim(claim, self._get_minimum_timestamp_ms()):
+                    receipts.append(self._resolve_added_id(receipt))
+        for receipt in receipts:
+            if may_be_version(submitted, receipt):
+                raise OutcomeUnknownError(
+                    f"the payment with {receipt.transaction.list_claims()[0]} has one of its ids, "
+                    "and may be this one; if it is another payment, send this one under new ids"
+                )
 
     def _resolve_added_id(self, receipt: SettlementReceipt) -> SettlementReceipt:
         """Return the original payment's receipt if `receipt` is that of an added id."""

@@ -1,5 +1,7 @@
 //! Finds the earlier outcome of a row by looking up each id under which it can have been paid.
 
+use std::sync::OnceLock;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_client::ReadError;
 use vatrena_payment_file::{Message, Transfer, TransferIds};
@@ -9,6 +11,7 @@ use vatrena_types::{
 
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status, is_undated_message};
 use super::plan::MAX_READS_IN_FLIGHT;
+use crate::output::print_diagnostic;
 use crate::session::Session;
 
 /// Looks up the ids of `entries`, and sets the status of those that are used.
@@ -40,6 +43,54 @@ pub async fn find_by_id(
         .buffer_unordered(MAX_READS_IN_FLIGHT)
         .try_collect()
         .await
+}
+
+/// Withholds each row that would be reported as rejected, although one of its ids leads to a settled payment
+/// that may be a version of it. After a failed lookup, the remaining such rows are reported as unknown.
+pub async fn withhold_rejections(
+    session: &Session,
+    entries: &mut [Entry],
+    is_unpaid_before_upgrade: bool,
+) {
+    let stop_cause = OnceLock::new();
+    let check_entry = async |entry: &mut Entry| {
+        let is_duplicate = match entry.status {
+            Status::Duplicate(Duplication::OtherSettled | Duplication::OtherRejected, _) => true,
+            Status::Refused(_) => false,
+            Status::Final {
+                outcome,
+                is_repeated: true,
+                ..
+            } if outcome != Outcome::Settled => false,
+            _ => return,
+        };
+        // A row without a reference has one claim, which its status already reflects.
+        let Some(payment) = (entry.payment.as_ref()).filter(|own| own.details.reference.is_some())
+        else {
+            return;
+        };
+        if stop_cause.get().is_none() {
+            let lookup = session.find_version(payment.get_instruction(), is_duplicate, |other| {
+                payment.has_reused_reference(other, is_unpaid_before_upgrade)
+            });
+            match lookup.await {
+                Ok(None) => return,
+                Ok(Some(receipt)) => {
+                    let first = FirstOutcome::from_receipt(&receipt);
+                    return entry.withhold_row(format!(
+                        "one of its ids is that of a payment which may be this one: {}",
+                        first.describe_outcome(&session.genesis)
+                    ));
+                }
+                Err(error) => _ = stop_cause.set(format!("line {}: {error}", entry.line)),
+            }
+        }
+        entry.status = Status::Unknown;
+    };
+    (stream::iter(entries).for_each_concurrent(MAX_READS_IN_FLIGHT, check_entry)).await;
+    if let Some(cause) = stop_cause.get() {
+        print_diagnostic(format_args!("stopped: {cause}"));
+    }
 }
 
 /// Returns the status that sending `payment` would give, or `None` if its ids are unused.

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use vatrena_payment_file::PaymentFile;
 use vatrena_types::BusinessDateError;
 
-pub use identity::UnknownReservation;
+pub use identity::{UnknownReservation, derive_reference};
 pub use payment::Entry;
 pub use report::{Summary, write_report};
 
@@ -111,6 +111,7 @@ pub async fn pay_rows(
         send::send_payments(session, &mut plan, is_unpaid_before_upgrade).await?;
         send::reserve_added_ids(session, &mut plan).await;
     }
+    lookups::withhold_rejections(session, &mut plan.entries, is_unpaid_before_upgrade).await;
     Ok(plan.entries)
 }
 

@@ -12,6 +12,7 @@ use super::identity::derive_reference;
 use crate::added_ids::parse_original_id;
 use crate::describe::{describe_claims, describe_outcome, describe_transaction};
 use crate::output::format_timestamp;
+use crate::payment_versions::{compare_ids, may_reserve_ids};
 use crate::session::Instruction;
 
 /// The attribute that names the file or the message of a payment.
@@ -148,8 +149,7 @@ impl Payment {
 
     /// Returns whether `transaction` moves the same amount between the same accounts.
     pub fn has_same_transfer(&self, transaction: &Transaction) -> bool {
-        let (instruction, body) = (self.get_instruction(), transaction.get_body());
-        (body.payer, body.operation) == (instruction.payer, instruction.operation)
+        self.get_instruction().has_same_transfer(transaction)
     }
 
     /// Returns the status of this payment, given that `first` has one of its ids.
@@ -189,20 +189,22 @@ impl Payment {
         Status::Duplicate(duplication, description.into())
     }
 
-    /// Returns an id of `first` if that has settled, and lacks one of this payment's ids. Another UETR is
-    /// not an added one, nor is one that comes with another `EndToEndId`.
+    /// Returns an id of `first` if that has settled, and lacks one of this payment's ids. A `TxId` with
+    /// another `EndToEndId` or date is such an id too, since a new UETR would then make it a new payment.
     fn find_original_id(&self, first: &FirstOutcome) -> Option<Box<PaymentId>> {
         let (own, other) = (&*self.details, first.transaction.get_details()?);
         let other_references = [
             other.reference.as_ref().map(|reference| reference.as_str()),
             get_attribute(other, REUSED_REFERENCE_ATTRIBUTE),
         ];
-        let has_added_id = match (own.uetr, other.uetr) {
-            (Some(own_uetr), Some(other_uetr)) if own_uetr != other_uetr => false,
-            (Some(_), None) => compare_ids(&own.end_to_end_id, &other.end_to_end_id) != Some(true),
-            _ => (own.reference.as_ref())
-                .is_some_and(|reference| !other_references.contains(&Some(reference.as_str()))),
-        };
+        let has_other_scope = self.is_reference_reusable
+            && own.uetr.is_some()
+            && get_reference_scope(own) != get_reference_scope(other);
+        let has_added_reference = (own.reference.as_ref()).is_some_and(|reference| {
+            has_other_scope || !other_references.contains(&Some(reference.as_str()))
+        });
+        let has_added_uetr = own.uetr.is_some() && other.uetr.is_none();
+        let has_added_id = may_reserve_ids(own, other) && (has_added_uetr || has_added_reference);
         let original_id = other.iter_ids().next()?;
         (has_added_id && first.outcome == Outcome::Settled).then(|| original_id.into())
     }
@@ -287,9 +289,10 @@ impl Payment {
     }
 }
 
-/// Returns whether two ids differ, or `None` if one is omitted, which tells no two payments apart.
-fn compare_ids(own: &str, other: &str) -> Option<bool> {
-    (!own.is_empty() && !other.is_empty()).then_some(own != other)
+/// Returns the `EndToEndId` and the settlement date, within which a reused `TxId` is unique.
+fn get_reference_scope(details: &PaymentDetails) -> (&str, Option<&str>) {
+    let date = get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE);
+    (&details.end_to_end_id, date)
 }
 
 pub fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Option<&'a str> {

@@ -9,7 +9,7 @@ use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
 use vatrena_types::{Operation, PaymentDetails, PaymentId, encode};
 
-use super::identity::{derive_reference, submit_reservation};
+use super::identity::submit_reservation;
 use super::lookups::look_up_payment;
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan};
@@ -154,10 +154,9 @@ async fn reserve_payment_ids(
 /// amount, for one of the two qualifiers, and returns whether that is the one of `payment`.
 async fn reserve_qualifier(session: &Session, payment: &Payment, key: &SigningKey) -> Result<bool> {
     let own = &*payment.details;
-    let content = encode(&(&own.reference, payment.get_instruction().operation));
     let details = PaymentDetails {
         member: own.member,
-        reference: Some(derive_reference("txid-transfer", &content)),
+        reference: payment.get_instruction().derive_reuse_reference(),
         business_date: session.get_business_date(own),
         ..PaymentDetails::default()
     };

@@ -110,7 +110,21 @@ fn a_payment_is_not_paid_again_after_several_edits_that_keep_an_id() {
     add_or_drop_the_end_to_end_id(&mut network);
     add_instruction_ids_to_a_large_file(&mut network);
     report_no_outcome_for_an_unconfirmed_id(&mut network);
+    change_the_date_and_then_the_uetr(&mut network);
     change_the_payer_on_a_second_machine(&mut network);
+}
+
+fn change_the_date_and_then_the_uetr(network: &mut Network) {
+    for (uetr_number, date, status) in [
+        (20, "2024-01-08", "ACSC"),
+        (20, "2024-01-09", "ACSC"),
+        (21, "2024-01-09", "PDNG"),
+    ] {
+        let message = create_message(&[(&format_ids("T-20", uetr_number), 20)]);
+        network.pay_text(&message.replace("2024-01-08", date), "");
+        assert_eq!(network.read_report_fields("TxSts"), [status]);
+    }
+    network.assert_credits(&[("emma", 20)]);
 }
 
 fn format_end_to_end_id(number: u64) -> String {

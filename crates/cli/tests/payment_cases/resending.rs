@@ -57,7 +57,8 @@ fn add_and_remove_ids(network: &mut Network) {
     (network.devnet.run_command(arguments).assert_exit(0)).assert_contains("first attempt");
     (network.devnet)
         .run_command(&format!("{arguments} --remittance Other"))
-        .assert_exit(3);
+        .assert_exit(4)
+        .assert_contains("which may be this one");
     network.assert_credits(&[("emma", 3)]);
 
     // A rejected transaction has moved nothing, so it may be sent again under a new id.
