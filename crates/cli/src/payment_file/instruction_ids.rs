@@ -253,7 +253,9 @@ async fn find_status(
     }
     let own_status =
         look_up_payment(session, payment.clone(), options.is_unpaid_before_upgrade).await?;
-    if own_status.as_ref().is_some_and(Status::is_final) {
+    if (own_status.as_ref())
+        .is_some_and(|status| status.is_final() || status.get_original_id().is_some())
+    {
         return Ok(own_status);
     }
     let claim = create_claim(own.member, instruction_id);

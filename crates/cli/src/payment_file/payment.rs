@@ -217,13 +217,17 @@ impl Payment {
         id_name: &str,
     ) -> Status {
         match self.classify_outcome(genesis, first) {
-            Status::Duplicate(..) => {
+            Status::Duplicate(duplication, _) => {
+                let (duplication, new_ids) = match duplication {
+                    Duplication::PossibleOriginal(_) => (duplication, "new ids".to_owned()),
+                    _ => (Duplication::Possible, format!("another {id_name}")),
+                };
                 let description = format!(
                     "a payment without a TxId has its {id_name}, and may be this one: {}; \
-                     if this one is new, give it another {id_name}",
+                     if this one is new, give it {new_ids}",
                     first.describe_outcome(genesis)
                 );
-                Status::Duplicate(Duplication::Possible, description.into())
+                Status::Duplicate(duplication, description.into())
             }
             status => status,
         }

@@ -111,7 +111,23 @@ fn a_payment_is_not_paid_again_after_several_edits_that_keep_an_id() {
     add_instruction_ids_to_a_large_file(&mut network);
     report_no_outcome_for_an_unconfirmed_id(&mut network);
     change_the_date_and_then_the_uetr(&mut network);
+    replace_the_instruction_id_in_new_messages(&mut network);
     change_the_payer_on_a_second_machine(&mut network);
+}
+
+fn replace_the_instruction_id_in_new_messages(network: &mut Network) {
+    for (ids, message_id, status) in [
+        ("<InstrId>I-21</InstrId>", ">M1<", "ACSC"),
+        ("<InstrId>I-21</InstrId><TxId>T-21</TxId>", ">M2<", "PDNG"),
+        ("<TxId>T-21</TxId>", ">M3<", "PDNG"),
+    ] {
+        network.pay_text(
+            &create_message(&[(ids, 21)]).replace(">E1<", message_id),
+            "",
+        );
+        assert_eq!(network.read_report_fields("TxSts"), [status]);
+    }
+    network.assert_credits(&[("emma", 21)]);
 }
 
 fn change_the_date_and_then_the_uetr(network: &mut Network) {

@@ -124,17 +124,26 @@ impl Submission {
     }
 }
 
-/// Returns the submission of `step` if it is known to be a version of one of `paid`: by its report, or by its
-/// UETR and its transfer. One that keeps the `TxId` stands for the original, unless it is a pacs.008
-/// transaction with a UETR: only that can give the `TxId` another `EndToEndId` or date.
-fn find_paid_version(step: &Step, paid: &[Submission]) -> Option<Submission> {
+/// Returns the last submission of `history` if it has paid, or if its ids belong to an earlier one that has. One
+/// that keeps the `TxId` stands for the original, unless it is a pacs.008 transaction with a UETR: only that
+/// can give the `TxId` another `EndToEndId` or date.
+fn find_paid_version(history: &[Step]) -> Option<Submission> {
+    let (step, earlier_steps) = history.split_last()?;
     let own = step.submission;
     if step.has_moved {
         return Some(own);
     }
-    let original = paid.iter().find(|other| {
+    let paid_steps = earlier_steps.iter().filter(|step| step.has_moved);
+    let original = paid_steps.map(|step| &step.submission).find(|other| {
+        let has_only_added_ids = own.is_version(other)
+            && own.has_payment_id()
+            && !other.lacks_ids()
+            && other.sequence == 0
+            && !are_different(own.uetr, other.uetr)
+            && !are_different(own.end_to_end_id, other.end_to_end_id);
         own.has_same_transfer(other)
             && (are_equal(own.uetr, other.uetr)
+                || has_only_added_ids
                 || step.report == Report::Settled && own.shares_id(other))
     });
     match original {
@@ -157,8 +166,9 @@ pub fn find_violation(history: &[Step], step: &Step) -> Option<&'static str> {
     let own = &step.submission;
     let paid_steps = history.iter().filter(|step| step.has_moved);
     let paid = Vec::from_iter(paid_steps.map(|step| step.submission));
-    let settled =
-        Vec::from_iter((history.iter()).filter_map(|step| find_paid_version(step, &paid)));
+    let settled = Vec::from_iter(
+        (1..=history.len()).filter_map(|count| find_paid_version(&history[..count])),
+    );
     if step.has_moved {
         return match settled.iter().any(|other| own.is_version(other)) {
             true => Some("paid twice"),
