@@ -22,7 +22,7 @@ use vatrena_types::{Committee, Genesis};
 
 pub use disk::remove_path;
 pub use logs::{LogInspection, LogSizes};
-pub use monitor::{ControlDelays, Observations};
+pub use monitor::{ControlDelays, Observations, VIEWS_PER_EPOCH};
 
 use self::archiver::ArchiverHandle;
 use self::process::ChildProcess;

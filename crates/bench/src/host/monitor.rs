@@ -15,6 +15,9 @@ use crate::workload::FaultKind;
 /// A validator has caught up once its log is at most this far behind the wall clock.
 const CATCH_UP_LAG_S: f64 = 1.0;
 
+/// Views start at 0 in every epoch, so [`Observations`] numbers them from the epoch times this.
+pub const VIEWS_PER_EPOCH: u64 = 1_000_000_000;
+
 /// The one-way delays of a set of control messages.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct ControlDelays {
@@ -138,13 +141,12 @@ impl Monitor {
         observations
             .stages
             .add_difference(&self.previous_stages, &previous_stages);
-        observations
-            .leaders
-            .insert(status.view, status.leader.into());
-        if Some(status.view) > observations.initial_view {
+        let view = status.epoch * VIEWS_PER_EPOCH + status.view;
+        observations.leaders.insert(view, status.leader.into());
+        if Some(view) > observations.initial_view {
             observations
                 .view_times_s
-                .entry(status.view)
+                .entry(view)
                 .or_insert(clock.get_time_s());
         }
         for (peer, link) in status.iter_control_links() {
@@ -221,8 +223,13 @@ impl Monitor {
                 }
             }
         }
+        let mut epoch = 0;
+        let blames = log.lines().filter_map(|line| {
+            epoch += u64::from(line.contains("entering an epoch"));
+            parse_blame(line).map(|(view, reason)| (epoch * VIEWS_PER_EPOCH + view, reason))
+        });
         Observations {
-            blame_reasons: log.lines().filter_map(parse_blame).collect(),
+            blame_reasons: blames.collect(),
             catch_up_s: self.catch_up.get_worst_s(),
             execute_s: self.execute.get_worst_s(),
             rejoin_s: self.rejoin.get_worst_s(),

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::timeliness::LateLinks;
 use crate::counters::Counters;
 use crate::history::Violations;
+use crate::host::VIEWS_PER_EPOCH;
 use crate::result::ValidatorResult;
 use crate::schedule::FaultSchedule;
 use crate::workload::{FaultKind, Workload};
@@ -131,8 +132,14 @@ impl<'a> FaultHistory<'a> {
             })
         };
         // An election skips to the winner's view, so view numbers are not consecutive.
-        (leaders.range(initial_view.unwrap_or(0)..))
-            .map_while(|(&view, _)| describe_change(view))
+        let views = (leaders.range(initial_view.unwrap_or(0)..)).map(|(&view, _)| view);
+        // No leader is replaced by the end of an epoch, or by the next one's first election.
+        let is_replacement = |&(view, next_view): &(u64, u64)| {
+            view / VIEWS_PER_EPOCH == next_view / VIEWS_PER_EPOCH
+                && (view == 0 || view % VIEWS_PER_EPOCH != 0)
+        };
+        (views.clone().zip(views.skip(1)).filter(is_replacement))
+            .map_while(|(view, _)| describe_change(view))
             .collect()
     }
 }
