@@ -49,13 +49,13 @@ sequences showed it by chance.
 
 A credential with only the scope `submit` cannot look up a second id, so it can still be told `rejected` in the third case above.
 
-## Access, tried by hand
+## Access, tried with one-off scripts
 
 | Attempt | Result |
 |---|---|
 | A client of one follower, with another bank's credential or only `submit`: `lookup`, `balance`, `statement`, `feed` | Denied, in the same words for present and absent subjects |
 | The follower is paused during a payment | `lookup` finds it. A statement within the age limit omits it, and names the lower height. Without upstreams every read fails |
-| Credentials revoked before a restart, during it and during a stall, sent only to that validator, which replays 300,000 payments | None of 44 attempts settled; a valid credential settled 82 |
+| Credentials revoked before a restart, during it and during a stall, sent only to that validator, which replays 300,000 payments | None of 45 attempts settled; a valid credential settled 82 |
 | `archive` as root with umask 077, for nodes of another user | They serve an archived receipt after a restart |
 | One member stores 560,000 payments, about 230 MiB, on disks of 360 MiB that are archived | Never refused |
 | The same with payments of 3 kB on 300 MiB | Refused with 161 MiB free, while another member paid. `archive` moves nothing before the index has a run, which takes 400,000 ids or 16,384 blocks |
