@@ -16,6 +16,9 @@ import pytest
 REPOSITORY = Path(__file__).parents[3]
 VECTORS: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/v1.json").read_text())
 VECTORS_2: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/v2.json").read_text())
+ASSERTION_VECTORS: dict[str, Any] = json.loads(
+    (REPOSITORY / "test-vectors/assertions.json").read_text()
+)
 VECTORS_3: dict[str, Any] = json.loads((REPOSITORY / "test-vectors/v3.json").read_text())
 
 _MAX_START_ATTEMPTS = 5

@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import Any
 
 import pytest
-from conftest import VECTORS, VECTORS_2, VECTORS_3
+from conftest import ASSERTION_VECTORS, VECTORS, VECTORS_2, VECTORS_3
 
 from vatrena import (
     AccountProof,
@@ -21,7 +21,11 @@ from vatrena import (
 )
 from vatrena._borsh import decode_value, encode_value
 from vatrena._zip215 import check_cofactored_equation, is_valid_signature
+from vatrena.assertion import FeedRange
+from vatrena.certificate import AssertionCertificate, verify_certificate
+from vatrena.feed import verify_page
 from vatrena.merkle import compute_root, hash_leaf
+from vatrena.v1 import ledger_pb2
 
 GENESIS = Genesis.parse_toml(VECTORS["genesis"]["toml"])
 GENESIS_2 = Genesis.parse_toml(VECTORS_2["genesis"]["toml"])
@@ -161,3 +165,40 @@ def test_amounts_are_exact() -> None:
     for amount in invalid_amounts:
         with pytest.raises(FormatError):
             euro.parse_amount(amount)
+
+
+@pytest.mark.parametrize("vector", ASSERTION_VECTORS["certificates"], ids=lambda item: item["name"])
+def test_assertion_certificate(vector: dict[str, Any]) -> None:
+    content = bytes.fromhex(vector["bytes"])
+    certificate = decode_value(AssertionCertificate, content)
+    assert encode_value(certificate) == content
+    if vector["is_valid"]:
+        verify_certificate(certificate, certificate.statement, GENESIS)
+    else:
+        with pytest.raises(VerificationError):
+            verify_certificate(certificate, certificate.statement, GENESIS)
+
+
+@pytest.mark.parametrize(
+    ("name", "is_valid"),
+    [("empty account feed", True), ("empty prefix", True), ("empty part of a block", False)],
+)
+def test_empty_page_must_reach_a_later_block(name: str, *, is_valid: bool) -> None:
+    (vector,) = (item for item in ASSERTION_VECTORS["certificates"] if item["name"] == name)
+    content = bytes.fromhex(vector["bytes"])
+    assertion = decode_value(AssertionCertificate, content).statement
+    predicate = assertion.predicate
+    assert isinstance(predicate, FeedRange)
+    response = ledger_pb2.GetFeedResponse()
+    response.ranges.add(
+        end=ledger_pb2.Cursor(**vars(predicate.end)),
+        height=assertion.height,
+        timestamp_ms=assertion.timestamp_ms,
+        signatures=content.removeprefix(encode_value(assertion)),
+    )
+    if is_valid:
+        page = verify_page(predicate.subject, predicate.start, response, GENESIS)
+        assert page.next_cursor == predicate.end
+    else:
+        with pytest.raises(VerificationError, match="an empty page"):
+            verify_page(predicate.subject, predicate.start, response, GENESIS)

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
 use vatrena_client::proto::{
     Absence, GetAccountRequest, GetSettlementRequest, get_account_response, get_settlement_response,
@@ -17,7 +17,8 @@ use crate::{
 
 /// For each member: the absences that await their signatures, and likewise the small pages of feeds.
 const MEMBER_PERMIT_COUNT: usize = 128;
-/// Validators still work for a call that was cancelled, so it keeps its permit this long.
+/// Validators still work for a call that was cancelled, so it keeps its permit until they have signed,
+/// but at most this long.
 const CANCELLED_PERMIT_DELAY: Duration = Duration::from_secs(1);
 
 /// Bounds the work that one member's reads cause at the validators.
@@ -40,19 +41,25 @@ impl AssertionPermits {
     }
 }
 
-/// Releases its permit late, unless that has been taken out.
-struct CancellationGuard(Option<OwnedSemaphorePermit>);
-
-impl Drop for CancellationGuard {
-    fn drop(&mut self) {
-        if let (Some(permit), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
-        {
-            runtime.spawn(async move {
-                tokio::time::sleep(CANCELLED_PERMIT_DELAY).await;
-                drop(permit);
-            });
-        }
-    }
+/// Runs `work` in a task of its own, which holds `permit` even if the caller is cancelled.
+async fn run_with_permit<T: Send + 'static>(
+    permit: OwnedSemaphorePermit,
+    work: impl Future<Output = Option<T>> + Send + 'static,
+) -> Option<T> {
+    let (mut sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let wait_for_release = async {
+            sender.closed().await;
+            tokio::time::sleep(CANCELLED_PERMIT_DELAY).await;
+        };
+        let result = tokio::select! {
+            result = work => result,
+            () = wait_for_release => None,
+        };
+        drop(permit);
+        _ = sender.send(result);
+    });
+    receiver.await.ok()?
 }
 
 /// Returns the encoded signatures of f + 1 validators on `assertion`.
@@ -62,12 +69,11 @@ pub(crate) async fn collect_signatures(
     permit: OwnedSemaphorePermit,
     assertion: Assertion,
 ) -> Result<bytes::Bytes, Status> {
-    let (mut guard, height) = (CancellationGuard(Some(permit)), assertion.height);
-    let certificate = (api
-        .settlements
-        .certify_assertion(principal.member.index, assertion))
-    .await;
-    guard.0 = None;
+    let (settlements, requester) = (api.settlements.clone(), principal.member.index);
+    let height = assertion.height;
+    let certify_assertion =
+        async move { settlements.certify_assertion(requester, assertion).await };
+    let certificate = run_with_permit(permit, certify_assertion).await;
     let certificate = certificate.ok_or_else(|| {
         Status::unavailable(format!(
             "fewer than {} validators have confirmed the answer at height {height} in time",
@@ -177,4 +183,29 @@ async fn certify_result<T, Call: Future<Output = Result<T, Status>>>(
         result = wait_for_subject => return result,
     }
     Ok(result)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cancelled_call_keeps_its_permit_only_while_validators_work() {
+        let (short_duration, long_duration) = (CANCELLED_PERMIT_DELAY / 10, Duration::MAX);
+        for (work_duration, expected) in [
+            (short_duration, short_duration),
+            (long_duration, CANCELLED_PERMIT_DELAY),
+        ] {
+            let (permits, started_at) =
+                (AssertionPermits(Semaphore::new(1).into()), Instant::now());
+            let work = tokio::time::sleep(work_duration).map(Some);
+            let call = run_with_permit(permits.acquire_permit().await, work);
+            assert_eq!(call.now_or_never(), None);
+            drop(permits.acquire_permit().await);
+            assert_eq!(started_at.elapsed(), expected);
+        }
+    }
 }

@@ -7,6 +7,8 @@ mod harness;
 
 use harness::{Devnet, Process, wait_until};
 use serde_json::Value;
+use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_types::{Claim, Day, Genesis};
 
 fn read_feed(devnet: &Devnet, options: &str) -> Vec<Value> {
     let output = devnet.run_command(&format!("feed --json {options}"));
@@ -138,4 +140,19 @@ async fn example_pays_once_and_finds_the_payment_in_the_feed() {
     let entries = read_feed(&devnet, "--account bob");
     assert_eq!(list_amounts(&entries), ["12.50"]);
     assert_eq!(entries[0]["cursor"], cursor.to_string());
+}
+
+#[tokio::test]
+async fn consumed_sequence_is_found_for_a_later_business_date() {
+    let directory = tempfile::tempdir().unwrap();
+    let devnet = Devnet::start_with_options(directory, 1, "--id-retention-days 2");
+    (devnet.run_command("pay --from alice --to bob --amount 1 --sequence 7")).assert_exit(0);
+    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+    let claim = Claim::Sequence {
+        payer: "alice".parse().unwrap(),
+        sequence: 7,
+    };
+    let settled = client.get_dated_settlement(claim, Some(Day::MAX)).await;
+    assert!(settled.unwrap().is_some());
 }

@@ -8,7 +8,8 @@ use std::{sync::Arc, time::Duration};
 use vatrena_types::{
     Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
     MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate,
-    SettlementProof, SettlementReceipt, Transaction, TransactionError, decode, verify_signatures,
+    SettlementProof, SettlementReceipt, Transaction, TransactionError, ValidatorIndex,
+    ValidatorSet, decode, verify_signatures,
 };
 
 use crate::{
@@ -132,12 +133,35 @@ impl FeedReader {
         self.cursor = page.next_cursor;
         // A node could hold a reader back with short or old pages, so only a current one keeps it.
         let age_ms = get_unix_time_ms().saturating_sub(page.get_last_assertion().timestamp_ms);
+        let is_current = page.is_at_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY;
+        let (group, previous_node) = (client.get_group(), page.validator_index);
+        let avoided_nodes = match self.purpose {
+            _ if is_current || group.iter_nodes().len() == 1 => ValidatorSet::default(),
+            Purpose::NextPage { avoided_nodes, .. } => {
+                avoid_node(avoided_nodes, previous_node, group.get_witness_count())
+            }
+            _ => ValidatorSet::from_iter([ValidatorIndex(previous_node)]),
+        };
         self.purpose = Purpose::NextPage {
-            previous_node: page.validator_index,
-            keeps_node: page.is_at_head() && Duration::from_millis(age_ms) < PAGE_HEDGE_DELAY,
+            previous_node,
+            avoided_nodes,
         };
         Ok(page)
     }
+}
+
+/// Adds `node` to `avoided_nodes`, and starts anew once `witness_count` nodes, of which one is honest,
+/// have each served a page. If only the last one were avoided, two faulty nodes could alternate.
+fn avoid_node(
+    mut avoided_nodes: ValidatorSet,
+    node: NodeIndex,
+    witness_count: usize,
+) -> ValidatorSet {
+    if avoided_nodes.len() + 1 >= witness_count {
+        avoided_nodes = ValidatorSet::default();
+    }
+    avoided_nodes.insert(ValidatorIndex(node));
+    avoided_nodes
 }
 
 async fn verify_page(
@@ -249,4 +273,25 @@ fn check_entry(
         proof,
         certificate,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faulty_nodes_cannot_serve_every_short_page() {
+        const FAULT_LIMIT: u16 = 3;
+        let mut avoided_nodes = ValidatorSet::default();
+        // The faulty nodes have the lowest indexes, and the client ranks them first.
+        let nodes = (0..20).map(|_| {
+            let is_candidate = |&node: &NodeIndex| !avoided_nodes.contains(ValidatorIndex(node));
+            let node = (0..=2 * FAULT_LIMIT).find(is_candidate).unwrap();
+            avoided_nodes = avoid_node(avoided_nodes, node, usize::from(FAULT_LIMIT) + 1);
+            node
+        });
+        for window in Vec::from_iter(nodes).windows(2 * usize::from(FAULT_LIMIT)) {
+            assert!(window.iter().any(|&node| node >= FAULT_LIMIT), "{window:?}");
+        }
+    }
 }

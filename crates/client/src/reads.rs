@@ -46,10 +46,10 @@ pub(crate) enum Purpose<'a> {
     Query,
     /// Only establishes the client's own connection.
     Connect,
-    /// A query that continues a feed: at the node of the previous page, or else at any other.
+    /// A query that continues a feed: at a node that is not avoided, and first at that of the previous page.
     NextPage {
         previous_node: NodeIndex,
-        keeps_node: bool,
+        avoided_nodes: ValidatorSet,
     },
     /// The lookup of a submitted transaction, which does not wait behind queries.
     Submission {
@@ -423,16 +423,14 @@ impl Client {
         let first_connection = match purpose {
             Purpose::NextPage {
                 previous_node,
-                keeps_node,
-            } if keeps_node || group.iter_nodes().len() == 1 => {
-                Some(group.get_read_connection(previous_node, started_at))
+                avoided_nodes,
+            } => {
+                failed = avoided_nodes;
+                (!avoided_nodes.contains(ValidatorIndex(previous_node)))
+                    .then(|| group.get_read_connection(previous_node, started_at))
             }
             // A late settlement is looked up at a validator whose execution is known to be current.
-            Purpose::NextPage {
-                previous_node: avoided,
-                ..
-            }
-            | Purpose::Submission {
+            Purpose::Submission {
                 late_validator: Some(avoided),
                 ..
             } => {

@@ -141,8 +141,8 @@ impl Settlements {
         }))
     }
 
-    /// Returns whether no executed block has consumed `claim` for a payment of `business_date`, and this
-    /// node can tell so for a block of `day`. It reads no batch. Blocks.
+    /// Returns whether no executed block has consumed `claim` for a payment of `business_date`, among
+    /// the ids that are remembered on `day`. It reads no batch. Blocks.
     pub(crate) fn is_claim_unused(
         &self,
         claim: &Claim,
@@ -160,11 +160,7 @@ impl Settlements {
         };
         // An uncertified entry counts too: if the id was reused, it hides the certified one.
         let required_day = self.id_retention.compute_required_day(business_date, day);
-        let position = self.find_indexed_position(key, required_day)?;
-        // On a later day, the index may have dropped the id.
-        Ok(position.is_none()
-            && (self.id_retention.is_unlimited()
-                || self.shared.certified_state.read().get_day() <= day))
+        Ok(self.find_indexed_position(key, required_day)?.is_none())
     }
 
     /// Returns the receipt of a transaction that consumed one of the claims of `submitted`. Blocks.

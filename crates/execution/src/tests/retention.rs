@@ -148,6 +148,14 @@ fn check_lookups(cluster: &Cluster) {
     assert!(find_by_id(first_day - RETENTION_DAYS - 1).is_some());
     assert!(find_by_id(first_day - RETENTION_DAYS - 2).is_none());
     assert!(find_by_sequence(first_day).unwrap().is_some());
+    // No id is reported as unused at its own block, whether or not the index has dropped it.
+    for date in 1..=LAST_DAY {
+        let payment = sign_payment(cluster, &format!("TX-{date}"), Some(date));
+        assert!(
+            !signs_absence(cluster, date.into(), &payment, date),
+            "{date}"
+        );
+    }
     // A used sequence is never reported as unused.
     assert!(matches!(
         find_by_sequence(first_day - 1),
@@ -181,7 +189,7 @@ fn signs_absence(cluster: &Cluster, height: usize, payment: &Transaction, date: 
             business_date: Day(date),
         },
     };
-    (cluster.get_node(0).settlements.check_assertion(&assertion)).unwrap()
+    (cluster.get_node(0).settlements.check_assertion(&assertion)).is_ok_and(|is_true| is_true)
 }
 
 #[test]
@@ -223,19 +231,16 @@ fn consumed_sequence_is_used_for_every_business_date() {
 }
 
 #[test]
-fn absence_of_the_previous_day_is_refused_only_if_ids_are_forgotten() {
-    for (retention_days, expected) in [(Some(RETENTION_DAYS), false), (None, true)] {
-        let mut cluster = Cluster::with_retention(1, IdRetention(retention_days));
-        for day in [1, 2] {
-            cluster.time_ms = Day(day).get_start_ms();
-            cluster.append_block(Vec::new());
-        }
-        cluster.start_nodes([0]);
-        cluster.run_until(|cluster| {
-            *(cluster.get_node(0).settlements.subscribe_state_height()).borrow() == 2
-        });
-        let payment = sign_payment(&cluster, "unsent", Some(1));
-        assert!(signs_absence(&cluster, 2, &payment, 1));
-        assert_eq!(signs_absence(&cluster, 1, &payment, 1), expected);
+fn absence_from_just_before_midnight_is_signed() {
+    let mut cluster = Cluster::with_retention(1, IdRetention(Some(RETENTION_DAYS)));
+    for time_ms in [Day(2).get_start_ms() - 1, Day(2).get_start_ms() + 1_000] {
+        cluster.time_ms = time_ms;
+        cluster.append_block(Vec::new());
     }
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| {
+        *(cluster.get_node(0).settlements.subscribe_state_height()).borrow() == 2
+    });
+    let payment = sign_payment(&cluster, "unsent", Some(1));
+    assert!(signs_absence(&cluster, 1, &payment, 1));
 }

@@ -113,8 +113,14 @@ impl Message {
         encode(&(FORMAT_VERSION, self)).into()
     }
 
-    /// Returns `None` for a malformed message or another version.
+    /// Returns `None` for a malformed message, another version, or a list of more than [`MAX_MESSAGE_ITEMS`].
     pub fn decode_payload(payload: &[u8]) -> Option<Self> {
+        // The length is checked first, since a frame can hold twenty times as many small items.
+        if let [_, 0..=2, list @ ..] = payload
+            && u32::from_le_bytes(*list.first_chunk()?) as usize > MAX_MESSAGE_ITEMS
+        {
+            return None;
+        }
         decode(payload.strip_prefix(&[FORMAT_VERSION])?).ok()
     }
 }

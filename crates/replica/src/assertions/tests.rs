@@ -338,3 +338,19 @@ fn members_that_fill_the_queue_of_a_peer_leave_capacity_for_another() {
     push_request(&mut queue, 0, create_request(31, 1, 0), 0);
     assert_eq!(drain_heights(&mut queue, START), [1]);
 }
+
+#[test]
+fn message_with_too_many_items_is_not_decoded() {
+    let (request, assertion) = create_block_request(1);
+    let signature = TestNetwork::new(1).signers[0].sign_statement(&assertion);
+    for (item_count, expected) in [(MAX_MESSAGE_ITEMS, true), (MAX_MESSAGE_ITEMS + 1, false)] {
+        for message in [
+            Message::Sign(vec![request.clone(); item_count]),
+            Message::Signatures(vec![(Digest::ZERO, signature); item_count]),
+            Message::Collect(vec![request.clone(); item_count]),
+        ] {
+            let decoded = Message::decode_payload(&message.encode_payload());
+            assert_eq!(decoded.is_some(), expected);
+        }
+    }
+}

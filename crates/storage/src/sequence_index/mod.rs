@@ -59,7 +59,7 @@ const TABLE_BLOCK_COUNT: u64 = 16_384;
 pub enum Lookup {
     Found(Position),
     Absent,
-    /// The key was not found, but it may be in a gap.
+    /// The key was not found, but it may be in a gap, or have been dropped since the requested day.
     Unknown,
 }
 
@@ -296,7 +296,9 @@ impl SequenceIndex {
                 return Ok(Lookup::Found(entry.position));
             }
         }
-        Ok(if gap_end.is_some() {
+        // A merge for a later day may have dropped the entry.
+        let is_incomplete = |run: &Arc<Run>| run.get_metadata().first_complete_day > day;
+        Ok(if gap_end.is_some() || runs.iter().any(is_incomplete) {
             Lookup::Unknown
         } else {
             Lookup::Absent

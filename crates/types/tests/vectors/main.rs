@@ -3,6 +3,7 @@
 //!
 //! After adding a vector, run this test with `UPDATE_VECTORS=1`.
 
+mod assertions;
 mod nonces;
 mod version_2;
 

@@ -1,0 +1,111 @@
+//! The vectors of assertion certificates, for the genesis file of `v1.json`.
+
+use serde_json::json;
+use vatrena_types::testing::parse_account;
+use vatrena_types::{
+    Assertion, AssertionCertificate, Claim, Day, FeedCursor, FeedSubject, Height, PaymentId,
+    Predicate, ValidatorIndex, encode,
+};
+
+use crate::{check_vectors, create_network};
+
+fn list_predicates(positions: &[FeedCursor]) -> [(&'static str, Predicate); 8] {
+    let (nonce, member, alice) = ([7; 16], ValidatorIndex(1), parse_account("alice"));
+    let assert_unused = |claim, date| Predicate::ClaimUnused {
+        nonce,
+        claim,
+        business_date: Day(date),
+    };
+    let assert_id_unused = |id| assert_unused(Claim::Payment { member, id }, 19_675);
+    let assert_range = |subject, end: &str, positions| Predicate::FeedRange {
+        subject,
+        start: "3.0.1".parse().unwrap(),
+        end: end.parse().unwrap(),
+        positions_digest: FeedCursor::hash_positions(positions),
+    };
+    let sequence = Claim::Sequence {
+        payer: alice,
+        sequence: 5,
+    };
+    let uetr = "97ed4827-7b6f-4491-a06f-b548d5a7512d".parse().unwrap();
+    let reference = "TX-1".parse().unwrap();
+    [
+        ("account", Predicate::AccountAbsent { nonce, name: alice }),
+        ("sequence", assert_unused(sequence, 0)),
+        ("uetr", assert_id_unused(PaymentId::Uetr(uetr))),
+        (
+            "reference",
+            assert_id_unused(PaymentId::Reference(reference)),
+        ),
+        (
+            "member feed",
+            assert_range(FeedSubject::Member(member), "8", positions),
+        ),
+        (
+            "empty account feed",
+            assert_range(FeedSubject::Account(alice), "8", &[]),
+        ),
+        (
+            "empty prefix",
+            assert_range(FeedSubject::Account(alice), "4", &[]),
+        ),
+        (
+            "empty part of a block",
+            assert_range(FeedSubject::Account(alice), "3.1.0", &[]),
+        ),
+    ]
+}
+
+#[test]
+fn committed_vectors_are_current() {
+    let network = create_network("test", 1);
+    let positions = ["3.0.1", "7.2.40"].map(|text| text.parse().unwrap());
+    let sign_predicate = |predicate, signers: &[usize]| {
+        let statement = Assertion {
+            height: Height(7),
+            timestamp_ms: 1_700_000_000_000,
+            predicate,
+        };
+        let signers = signers.iter().map(|&index| &network.signers[index]);
+        let signatures = signers
+            .map(|signer| (signer.get_index(), signer.sign_statement(&statement)))
+            .collect();
+        AssertionCertificate {
+            statement,
+            signatures,
+        }
+    };
+    let predicates = list_predicates(&positions);
+    let mut cases = Vec::from_iter(
+        (predicates.clone())
+            .map(|(name, predicate)| (name, sign_predicate(predicate, &[1, 3]), true)),
+    );
+    for (name, signers) in [
+        ("f signers", &[1][..]),
+        ("f + 2 signers", &[0, 1, 3]),
+        ("repeated signer", &[1, 1]),
+        ("descending signers", &[3, 1]),
+    ] {
+        cases.push((
+            name,
+            sign_predicate(predicates[0].1.clone(), signers),
+            false,
+        ));
+    }
+    let mut replayed = cases[0].1.clone();
+    replayed.statement.predicate = Predicate::AccountAbsent {
+        nonce: [8; 16],
+        name: parse_account("alice"),
+    };
+    cases.push(("another nonce", replayed, false));
+    let certificates = cases.into_iter().map(|(name, certificate, is_valid)| {
+        let result = certificate.verify_witnesses(&network.committee);
+        assert_eq!(result.is_ok(), is_valid, "{name}");
+        json!({ "name": name, "bytes": hex::encode(encode(&certificate)), "is_valid": is_valid })
+    });
+    let vectors = json!({
+        "certificates": Vec::from_iter(certificates),
+        "positions": { "cursors": positions, "digest": FeedCursor::hash_positions(&positions) },
+    });
+    check_vectors("assertions.json", &vectors);
+}
