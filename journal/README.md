@@ -65,7 +65,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [What a client does beyond capacity, and with old answers](client-overload.md)
 - [Why readers of the whole log fell behind](log-reader.md)
 - [What a lookup and a proven balance cost](reads.md)
-- [Feeds and proofs of absence](feeds.md)
+- [Feeds and proofs of absence](feeds.md), and [their review](feeds-review.md)
 - [Python client: ZIP-215 and TLS without native code of our own](python-client.md)
 
 ## Structure and operation

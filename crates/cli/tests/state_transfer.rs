@@ -133,12 +133,39 @@ fn new_follower_proves_balances_and_names_the_heights_that_it_lacks() {
     cluster
         .run_command("log --config reader.toml --from 1")
         .assert_contains(&format!("still fetching the blocks 1 to {last_height}"));
+    // It reports neither an old payment as absent, nor a feed that starts in the gap as complete.
+    let read_feed = |cluster: &Cluster, height| {
+        cluster.run_command(&format!(
+            "feed --config reader.toml --account bob --from {height}"
+        ))
+    };
+    for (command, cause) in [
+        ("lookup --member member-0 --reference OLD", "sequence index"),
+        ("feed --account bob", "feed index"),
+    ] {
+        wait_until("the follower names what it lacks", || {
+            let output = cluster.run_command(&format!("{command} --config reader.toml"));
+            output.assert_exit(1).stderr.contains(cause)
+        });
+    }
+    wait_until("the follower serves the later entries", || {
+        read_feed(&cluster, last_height + 1).exit_code == Some(0)
+    });
 
     cluster.stop_node(FOLLOWER, Signal::KILL);
     set_backfill_paused(&cluster, FOLLOWER, false);
     cluster.start_node(FOLLOWER);
     cluster.wait_for_report(FOLLOWER, "the log is complete", |report| {
         report.certified_height > 0 && report.missing_heights.is_none()
+    });
+    wait_until("the follower serves the whole feed", || {
+        let output = read_feed(&cluster, Height(1));
+        let is_complete = output.exit_code == Some(0);
+        assert!(
+            !is_complete || output.stdout.lines().count() == 160,
+            "{output:?}"
+        );
+        is_complete
     });
     cluster.assert_serves_payments(FOLLOWER);
     cluster.assert_passes_audit(FOLLOWER);
