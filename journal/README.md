@@ -84,6 +84,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [A model's review of the send budget, the lottery and the budget of lateness](protocol-review-4.md)
 - [A model's review of the bulk plane](bulk-plane-review.md)
 - [A model's review of the byte budget](byte-budget-review.md)
+- [A model's second review of the byte budget](byte-budget-review-2.md)
 - [A model's review of payments and credentials](payments-review.md)
 - [A model's review of payment identity in 0.3.0](payments-review-3.md)
 - [A model's second review of access, and the upgrade from both releases](access-second-review.md)
