@@ -87,6 +87,7 @@ pub enum Behavior {
     FalseAck,
     Flood,
     FreeRide,
+    ReflectBatches,
     BadSync,
     StaleRead,
     StallControl,

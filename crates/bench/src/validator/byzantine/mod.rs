@@ -16,6 +16,7 @@ mod filter;
 mod flood;
 mod free_ride;
 mod junk_headers;
+mod reflect_batches;
 mod silent;
 mod slow_leader;
 mod stale_read;
@@ -155,7 +156,7 @@ fn create_control_strategy(behavior: Behavior) -> Box<dyn Strategy<ControlMessag
         Behavior::FalseAck => Box::<false_ack::Acknowledgements>::default(),
         Behavior::Flood => Box::<flood::ControlFlood>::default(),
         Behavior::BadSync => Box::new(bad_sync::FalseState),
-        Behavior::StaleRead => Box::new(Honest),
+        Behavior::StaleRead | Behavior::ReflectBatches => Box::new(Honest),
         Behavior::StallControl => Box::<stall_control::Bursts>::default(),
         Behavior::DelayFinality => Box::<delay_finality::FinalityDelay>::default(),
         Behavior::JunkHeaders => Box::<false_ack::Acknowledgements>::default(),
@@ -172,6 +173,7 @@ fn create_bulk_strategy(behavior: Behavior) -> Box<dyn Strategy<BulkMessage>> {
         Behavior::Silent => Box::new(silent::Silence),
         Behavior::FalseAck => Box::new(false_ack::Discarding),
         Behavior::FreeRide => Box::<free_ride::FreeRiding>::default(),
+        Behavior::ReflectBatches => Box::new(reflect_batches::Reflection),
         Behavior::Flood => Box::<flood::BulkFlood>::default(),
         Behavior::BadSync => Box::<bad_sync::FalseHistory>::default(),
         Behavior::JunkHeaders => Box::<junk_headers::JunkHeaders>::default(),
