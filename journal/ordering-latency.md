@@ -171,7 +171,10 @@ After a block had become cheaper for the control thread ([packets-and-wake-ups.m
 | Defaults, with an interval of 51 ms | 178, 264 |
 | `wake_interval_us=1` | 176, 264 |
 | `verification_pool_us=1000` | 178, 257 |
-| An interval of 40 ms (now the default) | 172, 240 |
+| An interval of 40 ms | 172, 240 |
 
 With 30 Byzantine validators, 51 and 40 ms gave 296, 672 and 287, 662. With 31 down they gave 385, 822 and 721, 3,398; in that last run one of the 33 hosts had 22% of its CPU
 time withheld, and 9% of its control messages missed Δ. Three further runs were lost to a timeout of the script.
+
+40 ms was the default for a few commits, and was withdrawn. The client's tolerance includes the interval, and two of its tests then failed: a view change demoted
+three honest validators, and lossy links displaced 13% of the payments instead of 8%. A larger margin in the client failed five others.

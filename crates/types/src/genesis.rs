@@ -112,10 +112,10 @@ impl Parameters {
     pub const MIN_RECOMMENDED_INTERVAL_MS: u64 = 25;
 
     /// Returns the recommended parameters. The block interval grows with the committee, so that a
-    /// validator gets at most 1,600 votes of each kind a second; see `journal/ordering-latency.md`.
+    /// validator gets at most 1,250 votes of each kind a second; see `journal/ordering-latency.md`.
     pub fn recommend_values(delta_ms: u64, validator_count: usize) -> Self {
         let block_interval_ms =
-            (validator_count as u64 * 5 / 8).max(Self::MIN_RECOMMENDED_INTERVAL_MS);
+            (validator_count as u64 * 4 / 5).max(Self::MIN_RECOMMENDED_INTERVAL_MS);
         Self {
             delta_ms,
             block_interval_ms,
