@@ -4,8 +4,7 @@ mod common;
 
 use std::time::Duration;
 
-use common::{assert_seeds_pass, find_failure, run_passing_scenario};
-use rayon::prelude::*;
+use common::{assert_seeds_pass, find_failure, find_report, run_passing_scenario};
 use vatrena_consensus::RemovedRule;
 use vatrena_simulator::simulation::{
     Behavior, DelayProfile, Failure, FaultKind, FaultModel, LeaderStrategy, Mark, Report, Scenario,
@@ -465,27 +464,37 @@ fn a_dropped_boundary_block_is_stored() {
 /// Forced view changes bring the silent leaders back until the hop allowance has doubled several times.
 #[test]
 fn payments_settle_after_silent_leaders_whose_terms_the_back_off_has_extended() {
-    let run_seed = |seed| {
-        let report = run_passing_scenario(&Scenario {
-            parameters: Parameters::recommend_values(100, 11),
-            max_control_delay: Duration::from_millis(80),
-            delay_profile: DelayProfile::Maximal,
-            max_bulk_delay: Duration::from_millis(10),
-            first_byzantine_view: Some(1),
-            leader_strategies: vec![LeaderStrategy::Silent],
-            fault_kinds: vec![FaultKind::ForcedViewChange],
-            fault_interval: Duration::from_secs(3),
-            fault_period: Duration::from_secs(120),
-            batch_interval: Duration::from_secs(1),
-            reactive_fault_percent: 0,
-            ..build_scenario(seed, 11, 5)
-        });
-        report.outcome.unwrap()
+    let build = |seed| Scenario {
+        parameters: Parameters::recommend_values(100, 11),
+        max_control_delay: Duration::from_millis(80),
+        delay_profile: DelayProfile::Maximal,
+        max_bulk_delay: Duration::from_millis(10),
+        first_byzantine_view: Some(1),
+        leader_strategies: vec![LeaderStrategy::Silent],
+        fault_kinds: vec![FaultKind::ForcedViewChange],
+        fault_interval: Duration::from_secs(3),
+        fault_period: Duration::from_secs(120),
+        batch_interval: Duration::from_secs(1),
+        reactive_fault_percent: 0,
+        ..build_scenario(seed, 11, 5)
     };
     // The progress check allows 10 s, and 4 s for each Byzantine leader without a back-off.
-    assert!(
-        (0..200)
-            .par_bridge()
-            .any(|seed| run_seed(seed) > Duration::from_secs(31))
-    );
+    assert!(find_report(0..200, build, |report| {
+        *report.outcome.as_ref().unwrap() > Duration::from_secs(31)
+    }));
+}
+
+/// They keep the hop allowance at its minimum, while every quorum of attestations takes 1.6Δ.
+#[test]
+fn byzantine_validators_that_are_near_everyone_and_attest_nothing_stop_no_lane() {
+    assert_seeds_pass(0..12, &[Mark::CensorshipBlamed], |seed| Scenario {
+        parameters: Parameters::recommend_values(200, 5),
+        max_control_delay: Duration::from_millis(160),
+        delay_profile: DelayProfile::NearByzantine,
+        first_byzantine_view: Some(1 + seed % 2),
+        behaviors: vec![Behavior::WithholdAttestations],
+        leader_strategies: vec![LeaderStrategy::Censor],
+        fault_period: Duration::from_secs(10),
+        ..build_scenario(seed, 5, 2)
+    });
 }

@@ -71,7 +71,10 @@ impl Network {
                 DelayProfile::Fast => limit / 10,
                 DelayProfile::Noisy => limit,
                 DelayProfile::Uniform => random.draw_duration(limit),
-                DelayProfile::Extreme | DelayProfile::Maximal | DelayProfile::Grouped => limit,
+                DelayProfile::Extreme
+                | DelayProfile::Maximal
+                | DelayProfile::Grouped
+                | DelayProfile::NearByzantine => limit,
             };
             bulk.max_delay = random.draw_duration(scenario.max_bulk_delay);
             if index < host_count || index.is_multiple_of(host_count) {
@@ -282,7 +285,15 @@ impl World {
             DelayProfile::Grouped if self.hosts[from].group == self.hosts[to].group => {
                 Duration::ZERO
             }
-            DelayProfile::Extreme | DelayProfile::Maximal | DelayProfile::Grouped => max_delay,
+            DelayProfile::NearByzantine
+                if self.hosts[from].is_byzantine || self.hosts[to].is_byzantine =>
+            {
+                Duration::ZERO
+            }
+            DelayProfile::Extreme
+            | DelayProfile::Maximal
+            | DelayProfile::Grouped
+            | DelayProfile::NearByzantine => max_delay,
         };
         match self.find_slow_control(from, to) {
             Some((until, max_extra_delay)) => {
@@ -397,7 +408,7 @@ impl World {
             || self.find_slow_control(host, peer_host).is_some()
             || self.find_slow_control(peer_host, host).is_some();
         (!is_overdue).then(|| match self.scenario.delay_profile {
-            DelayProfile::Noisy => {
+            DelayProfile::Noisy | DelayProfile::NearByzantine => {
                 self.draw_control_delay(host, peer_host) + self.draw_control_delay(peer_host, host)
             }
             _ => self.network.get_round_trip(Plane::Control, host, peer_host),

@@ -34,6 +34,8 @@ pub enum DelayProfile {
     Maximal,
     /// Zero within each of two groups, and Δ between them. Rival chains go to the same groups.
     Grouped,
+    /// Zero to and from a Byzantine validator, probes included, and Δ between honest ones.
+    NearByzantine,
     /// As measured on 64 loaded hosts, whatever Δ: 17 ms at the median, 70 ms at p99, and 0.4% above
     /// 100 ms. Probes take as long.
     Noisy,
@@ -113,6 +115,9 @@ pub enum Behavior {
     JunkHeaders,
     /// Valid complaints are saved up, and sent to an honest leader all at once.
     ComplaintFlood,
+    /// No poll of an honest validator is answered. It needs [`DelayProfile::NearByzantine`] to differ
+    /// from [`Self::Silent`], so generated scenarios lack it.
+    WithholdAttestations,
 }
 
 /// What the Byzantine validators do in a view that one of them leads.

@@ -260,6 +260,11 @@ impl World {
         if self.byzantine.contains(peer) {
             return frame.clone();
         }
+        if matches!(message, Message::Attest { .. })
+            && self.scenario.has_behavior(Behavior::WithholdAttestations)
+        {
+            return None;
+        }
         let awaits_states = self.hosts[peer].process.as_ref().is_some_and(|process| {
             process.status.phase == Phase::Starting || process.recovering_since.is_some()
         });
