@@ -212,8 +212,10 @@ impl World {
                     .is_some_and(|(start, commit)| commit.sealed_at >= start)
             {
                 break Ok(Duration::ZERO);
-            } else if event_count == MAX_EVENT_COUNT {
-                break Err(Failure::EventLimit(MAX_EVENT_COUNT));
+            } else if event_count >= MAX_EVENT_COUNT
+                && event_count >= MAX_EVENT_COUNT + self.get_back_off_event_count()
+            {
+                break Err(Failure::EventLimit(event_count));
             }
             let (time, event) = self.queue.pop_event().expect("a review is always due");
             self.now = time;

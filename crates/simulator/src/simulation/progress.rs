@@ -22,6 +22,9 @@ const FETCH_BULK_DELAYS: u32 = 4;
 /// With [`IDLE_BLOCK_INTERVAL`], bounds the term of a leader that fails some lane.
 const TERM_DELTAS: u32 = 30;
 
+/// The heartbeats of one link, their handling and the timers, per Δ.
+const IDLE_EVENTS_PER_LINK: u64 = 4;
+
 /// A batch counts as 4 KiB, and half of the link is available for serving.
 const SERVED_BYTES_PER_BATCH: usize = 2 * 4_096;
 
@@ -160,6 +163,12 @@ impl World {
         {
             self.progress.back_off_time += self.delta;
         }
+    }
+
+    /// Returns the events of an idle network in the time that the back-off has added to the run.
+    pub fn get_back_off_event_count(&self) -> u64 {
+        let delta_count = self.progress.back_off_time.div_duration_f64(self.delta) as u64;
+        delta_count * IDLE_EVENTS_PER_LINK * (self.hosts.len() as u64).pow(2)
     }
 
     pub fn review_progress(&mut self) {
