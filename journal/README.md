@@ -82,6 +82,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [Review of the protocol against the code](protocol-review.md)
 - [Second review of the protocol](protocol-review-2.md)
 - [A model's review of the send budget, the lottery and the budget of lateness](protocol-review-4.md)
+- [A model's review of overlapping polls, the receive buffer and the clocks](protocol-review-5.md)
 - [A model's review of the bulk plane](bulk-plane-review.md)
 - [A model's review of the byte budget](byte-budget-review.md)
 - [A model's second review of the byte budget](byte-budget-review-2.md)
