@@ -498,3 +498,12 @@ fn byzantine_validators_that_are_near_everyone_and_attest_nothing_stop_no_lane()
         ..build_scenario(seed, 5, 2)
     });
 }
+
+/// A leader whose clock was behind confirmed its own ledger time, and a restarted validator held the
+/// only certificate of a term's second leader.
+#[test]
+fn seeds_with_a_corrected_leader_and_a_late_second_leader_pass() {
+    for seed in [520_037_033, 520_056_797] {
+        run_passing_scenario(&Scenario::generate(seed));
+    }
+}

@@ -258,7 +258,10 @@ impl Consensus {
 
         if tip.view == self.view.number {
             // A block whose round this validator has followed is recent, unlike one from a peer's state.
-            if self.view.rounds.contains_key(&tip.round) {
+            // A clock that is behind the block may have cast the only honest vote, and then proves nothing.
+            if self.view.rounds.contains_key(&tip.round)
+                && tip.timestamp_ms <= self.clock.wall_ms + self.settings.max_clock_skew_ms
+            {
                 (self.ledger_clock).confirm_time(self.settings.get_max_ledger_time_lag_ms());
             }
             // The block may have been committed before its proposal arrived.

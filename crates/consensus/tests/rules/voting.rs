@@ -301,6 +301,23 @@ fn committed_timestamps_do_not_draw_the_ledger_clock_after_a_stepped_wall_clock(
     }
 }
 
+/// With f Byzantine votes, the own one suffices for a block of any age.
+#[test]
+fn block_that_is_ahead_of_the_own_clock_does_not_confirm_the_ledger_time() {
+    for (lead_ms, is_confirmed) in [(0, true), (20_000, false)] {
+        let mut subject = Subject::start_in_view_one();
+        let timestamp_ms = subject.get_time().wall_ms + lead_ms;
+        let block = edit_block(&subject.build_block(None, 1, 0), |fields| {
+            fields.timestamp_ms = timestamp_ms;
+        });
+        subject.receive_proposal(&block);
+        subject.receive_commit_certificate(&block);
+        let status = subject.machine.get_status();
+        assert_eq!(status.finalized_height, block.height);
+        assert_eq!(status.is_ledger_time_confirmed, is_confirmed);
+    }
+}
+
 #[test]
 fn a_complaint_that_the_parent_of_round_zero_resolves_gets_the_commit_timeout() {
     let mut subject = Subject::start_in_view_one();

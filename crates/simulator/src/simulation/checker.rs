@@ -4,7 +4,10 @@
 //! suffice for a certificate, whether or not anyone assembles it: they could hand it to a client at
 //! any time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatrena_consensus::{Equivocation, Event, Message};
 use vatrena_types::{
@@ -30,6 +33,7 @@ pub(super) struct Checker {
     /// The committed blocks by height, from the genesis block.
     pub chain: Vec<BlockHeader>,
     /// The highest view that an honest validator has entered.
+    pub entered_views: BTreeSet<u64>,
     pub highest_view: u64,
     pub highest_view_entered_at: Duration,
     /// By view, round, statement and signer.
@@ -49,6 +53,7 @@ impl Checker {
         Self {
             status_views: vec![0; genesis.lanes.len()],
             chain: vec![genesis],
+            entered_views: BTreeSet::new(),
             highest_view: 0,
             highest_view_entered_at: Duration::ZERO,
             statements: BTreeMap::new(),
@@ -366,6 +371,9 @@ impl World {
     }
 
     pub fn check_report(&mut self, host: HostIndex, event: Event) {
+        if let Event::ViewEntered { view, .. } = event {
+            self.checker.entered_views.insert(view);
+        }
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {
                 let previous_view = std::mem::replace(&mut self.checker.highest_view, view);

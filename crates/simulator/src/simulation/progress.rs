@@ -270,6 +270,21 @@ impl World {
         {
             return;
         }
+        // The certificate of a split election can appear late, when its only holder restarts.
+        let is_earlier_led_view = |&earlier_view: &u64| {
+            self.committee.get_term(earlier_view) == term
+                && !self.committee.is_election_view(earlier_view)
+        };
+        if reason == BlameReason::NoElection
+            && self
+                .checker
+                .entered_views
+                .range(..view)
+                .next_back()
+                .is_some_and(is_earlier_led_view)
+        {
+            return;
+        }
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
         let is_timely =
             |host: HostIndex| self.hosts[host].health.timely_since.is_some_and(is_settled);
