@@ -60,6 +60,7 @@ P9 demands a stated bound, and Theorem 5 omitted this wait. It is now stated the
 
 The check was wrong. The back-off is documented, and Theorem 4 needs it; 31 Byzantine leaders in a row have a probability below 2^-31. The progress check now excludes only the time by which
 a Byzantine leader outlasts an ordinary term, within the documented bound. Each term still uses up its share of the timeout, so endless view changes still fail. The limit on events grows by that time's heartbeats.
+The seed now passes, with an outage of 369 s.
 
 ## Checked and found sound
 
@@ -74,4 +75,11 @@ a Byzantine leader outlasts an ordinary term, within the documented bound. Each 
 
 ## Seeds
 
-The 100,000 seeds from 510,000,000 pass at 6eb30c0, before these fixes.
+The 100,000 seeds from 510,000,000 pass at 6eb30c0, before these fixes. Of those from 520,000,000, after the first fixes, these fail; they do at 6eb30c0 too:
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 520037033 | A timely leader was blamed | Its clock had been 25 s behind. With the Byzantine votes it finalized stale blocks, took them as confirmation of its time, and then refused the correction. A block that is ahead of the own clock now confirms nothing |
+| 520056797 | A timely leader was blamed | In the check. After a total power loss, one validator restarted late with the only certificate for a term's second leader, which the rules blame at once |
+
+A clock that is behind, but not behind the last block, can still be confirmed by its own vote and f Byzantine ones. That takes f + 1 faults, and its correction then counts after `startup_timeout_ms` without finality.
