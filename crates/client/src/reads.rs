@@ -209,6 +209,11 @@ impl Client {
                 return Err(ProofError::StatementMismatch.into());
             }
             let height = block.height;
+            if block.is_padding() {
+                return Err(NodeError::create_invalid_answer(format!(
+                    "block {height} is padding, and no part of the log"
+                )));
+            }
             freshness.check_block(height, block.timestamp_ms)?;
             context
                 .commit_certificates

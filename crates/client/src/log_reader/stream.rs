@@ -105,7 +105,9 @@ impl LogStream {
                 header,
                 certificate,
             } = decode(&encoded)?;
+            // Padding has commit certificates, but the next epoch has other blocks at its heights.
             if header.height != height
+                || header.is_padding()
                 || parent
                     .as_ref()
                     .is_some_and(|parent| !header.extends_header(parent))

@@ -222,6 +222,15 @@ async fn log_has_no_gap_or_repeat_whichever_validator_answers() {
 }
 
 #[tokio::test]
+async fn certified_padding_is_neither_a_block_of_the_log_nor_its_head() {
+    let mock = MockNetwork::start(3, &[Behavior::ServePadding]).await;
+    mock.append_payments(BLOCK_COUNT);
+    assert_log_from(&mock, 2, LogContent::Transactions).await;
+    let head_height = mock.create_client().get_head_height().await.unwrap();
+    assert_eq!(head_height, BLOCK_COUNT);
+}
+
+#[tokio::test]
 async fn log_reader_accepts_no_altered_header_batch_or_outcome() {
     let mock = MockNetwork::start(3, &[]).await;
     mock.append_payments(BLOCK_COUNT);

@@ -10,7 +10,7 @@ use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
     Account, AccountId, AccountProof, Assertion, Batch, BlockFields, BlockHeader, CommitProof,
     CommitVote, Digest, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
-    SettlementProof, Signature, StateHeader, Transaction, ValidatorIndex, encode,
+    SettlementProof, Signature, StateHeader, Transaction, ValidatorIndex, VoteSetting, encode,
     hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
@@ -50,6 +50,24 @@ impl MockLedger {
             clock_lag_ms: 0,
             consumed_sequences: HashSet::new(),
             settlements: HashMap::new(),
+        }
+    }
+
+    /// Returns a block that a correct quorum certifies in order to commit a boundary block at height 1.
+    pub fn create_padding(&self, height: u64) -> FinalizedBlock {
+        let header = BlockHeader::new(BlockFields {
+            height: Height(height),
+            timestamp_ms: get_unix_time_ms(),
+            child_setting: VoteSetting::EndOfEpoch {
+                height: Height(1),
+                change: Digest::ZERO,
+            },
+            ..BlockFields::clone(&BlockHeader::create_genesis(&self.network.committee))
+        });
+        let certificate = self.network.certify_statement(CommitVote(header.get_ref()));
+        FinalizedBlock {
+            header,
+            certificate: Some(Arc::new(certificate)),
         }
     }
 

@@ -69,6 +69,8 @@ pub enum Behavior {
     },
     /// Replaces each batch of the log with a well-formed one that no block orders.
     ForkBatches,
+    /// Serves the certified padding of an epoch that ended at height 1, as the log and as the head.
+    ServePadding,
     /// Sends the log only up to this height.
     StallLog {
         last_height: usize,

@@ -314,9 +314,10 @@ impl Ledger for MockValidator {
             return Err(Status::resource_exhausted("mock refusal"));
         }
         let height = self.get_served_height().await;
-        let block = self.ledger.lock().blocks[height as usize - 1]
-            .finalized
-            .clone();
+        let block = match self.get_behavior() {
+            Behavior::ServePadding => self.ledger.lock().create_padding(height + 1),
+            _ => (self.ledger.lock().blocks[height as usize - 1].finalized).clone(),
+        };
         let mut certificate = encode(&block.certificate.unwrap()).into();
         self.corrupt_bytes(&mut certificate);
         Ok(Response::new(GetHeadResponse {
@@ -354,6 +355,10 @@ impl Ledger for MockValidator {
         }
         (self.pipeline.log_requests.lock()).push((self.index, request));
         let mut items = Vec::new();
+        if behavior == Behavior::ServePadding {
+            let padding = self.ledger.lock().create_padding(request.from_height);
+            items.push(Item::Block(encode(&padding).into()));
+        }
         for run in blocks.chunks(2) {
             for (index, block) in run.iter().enumerate() {
                 let mut finalized = block.finalized.clone();
