@@ -180,9 +180,8 @@ impl Genesis {
         changes
     }
 
-    /// Returns the network that `change` would make of this one. The result has no history and no
-    /// committee. Every node decides alike, whichever addresses its genesis file has.
-    pub fn preview_change(&self, change: &Change) -> Result<Self, ChangeError> {
+    /// Checks what takes no work per action.
+    fn check_envelope(&self, change: &Change) -> Result<(), ChangeError> {
         let (chain_id, number) = (self.compute_chain_id(), self.epoch.number + 1);
         let size_bytes = borsh::object_length(change).unwrap_or(usize::MAX);
         if change.chain_id != chain_id {
@@ -200,8 +199,15 @@ impl Genesis {
         } else if size_bytes > MAX_CHANGE_BYTES {
             return Err(ChangeError::TooLarge(size_bytes));
         }
+        Ok(())
+    }
+
+    /// Returns the network that `change` would make of this one. The result has no history and no
+    /// committee. Every node decides alike, whichever addresses its genesis file has.
+    pub fn preview_change(&self, change: &Change) -> Result<Self, ChangeError> {
+        self.check_envelope(change)?;
         let mut next = self.clone();
-        (next.epoch.number, next.epoch.chain_id) = (number, Some(chain_id));
+        (next.epoch.number, next.epoch.chain_id) = (change.epoch, Some(change.chain_id));
         next.epoch.history = None;
         for action in &change.actions {
             next.apply_action(action)?;
@@ -360,9 +366,11 @@ impl Genesis {
         {
             return Err(ChangeError::WrongBoundary(epoch));
         }
-        let mut next = self.preview_change(change)?;
+        self.check_envelope(change)?;
         (certificate.verify_quorum(&committee))
             .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
+        // This checks every key, so a single peer must not be able to cause it.
+        let mut next = self.preview_change(change)?;
         let keys = ValidatorIndex::enumerate(&next.validators)
             .map(|(member, validator)| next.is_active_member(member).then_some(validator.key));
         let committee = committee.create_successor(certified.clone(), keys.collect());

@@ -127,6 +127,15 @@ fn an_altered_change_is_refused() {
 }
 
 #[test]
+fn the_actions_of_an_uncertified_change_are_not_examined() {
+    let genesis = TestNetwork::new(3).genesis;
+    let mut forged = certify_change(&genesis, remove_member("nobody"), FOUNDERS);
+    Arc::make_mut(&mut forged.certificate).signatures.pop();
+    let result = apply_change(&genesis, forged);
+    assert!(matches!(result, Err(ChangeError::Certificate { .. })));
+}
+
+#[test]
 fn retired_keys_certify_only_the_blocks_of_their_epoch() {
     for action in [replace_first_key(), remove_member("member-0")] {
         let (_, genesis) = create_epochs(action);

@@ -11,7 +11,7 @@ use vatrena_network::{
     BulkShares, Event, Frame, Mesh, MeshConfig, MeshHooks, PeerConfig, Priority,
 };
 use vatrena_replica::{
-    bulk_plane::{Action, BulkPlane, Input},
+    bulk_plane::{Action, BulkPlane, Input, is_answer_frame},
     change_sync::{self, ChangeSync},
     routing::{ChainInput, ControlInput, ExecutionInput, HeapSize, PeerEvent},
 };
@@ -197,6 +197,12 @@ impl Driver {
             {
                 return;
             }
+            // A removed member may still be a source, which hands its data over but gets none.
+            Event::Message(peer, frame)
+                if self.is_removed(PeerIndex(peer)) && !is_answer_frame(&frame) =>
+            {
+                return;
+            }
             Event::Connected(peer) => PeerEvent::Connected(PeerIndex(peer)),
             Event::Disconnected(peer) => PeerEvent::Disconnected(PeerIndex(peer)),
             Event::Message(peer, frame) => {
@@ -211,10 +217,13 @@ impl Driver {
 
     /// A removed member learns of its removal, but gets no data.
     fn is_expelled(&self, peer: PeerIndex) -> bool {
+        self.is_removed(peer) && !self.context.peers[peer].is_source
+    }
+
+    fn is_removed(&self, peer: PeerIndex) -> bool {
         let genesis = &self.context.genesis;
         let member = peer.to_validator(genesis.validators.len());
         member.is_some_and(|member| genesis.get_member_status(member) == MemberStatus::Removed)
-            && !self.context.peers[peer].is_source
     }
 
     fn perform_change_action(&mut self, action: change_sync::Action) {

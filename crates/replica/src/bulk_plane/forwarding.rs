@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter, ServingBudget};
+use vatrena_lanes::Message as LanesMessage;
 use vatrena_types::PeerIndex;
 
 use crate::{assertions, certification, header_sync, routing::Channel, state_transfer};
@@ -84,6 +85,20 @@ impl Forwarder {
 
     pub fn has_waiting_requests(&self) -> bool {
         !self.waiting_peers.is_empty()
+    }
+}
+
+/// Returns whether a whole `frame` only answers this node, and so makes it send nothing of the log.
+pub fn is_answer_frame(frame: &Bytes) -> bool {
+    match frame.first().copied().and_then(Channel::from_tag) {
+        Some(Channel::Lanes) => matches!(
+            LanesMessage::decode(frame.slice(1..)),
+            Ok(LanesMessage::Fetched { .. }
+                | LanesMessage::Declined { .. }
+                | LanesMessage::Status(_))
+        ),
+        Some(Channel::Assertions) | None => false,
+        Some(channel) => !is_request(channel, &frame[1..]),
     }
 }
 

@@ -22,13 +22,14 @@ use vatrena_types::{
     ValidatorSet,
 };
 
+pub use self::{
+    forwarding::is_answer_frame,
+    interface::{Action, BatchToken, Input, TransactionCheck, Verdict, VerificationJob},
+    verification::{authenticate_batches, check_transactions},
+};
 use self::{
     forwarding::{Forwarder, is_request},
     in_flight::InFlightBatches,
-};
-pub use self::{
-    interface::{Action, BatchToken, Input, TransactionCheck, Verdict, VerificationJob},
-    verification::{authenticate_batches, check_transactions},
 };
 use crate::{
     header_sync::HeaderStore,

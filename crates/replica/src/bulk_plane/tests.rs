@@ -408,3 +408,27 @@ fn unchecked_rival_of_an_ordered_batch_is_neither_held_nor_assembled() {
         assert_eq!(fixture.plane.in_flight.get_charged_bytes(), 0);
     }
 }
+
+#[test]
+fn only_answers_are_accepted_from_a_removed_member() {
+    use crate::header_sync::message::{Message as ChainMessage, Query, Request};
+    let is_answer = |channel: Channel, payload: &[u8]| {
+        is_answer_frame(&[&[channel as u8], payload].concat().into())
+    };
+    let query = Query::Tail {
+        after_height: Height(0),
+    };
+    let request = ChainMessage::Request(Request { id: 1, query });
+    let response = ChainMessage::Response {
+        request_id: 1,
+        blocks: Bytes::new(),
+    };
+    assert!(!is_answer(Channel::Chain, &request.encode()));
+    assert!(is_answer(Channel::Chain, &response.encode()));
+    let fetch = Message::Fetch {
+        ranges: Vec::new(),
+        is_urgent: true,
+    };
+    assert!(!is_answer(Channel::Lanes, &vatrena_types::encode(&fetch)));
+    assert!(!is_answer(Channel::Assertions, &[]));
+}
