@@ -16,6 +16,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [Short stalls and corrected clocks](interruptions-and-clocks.md)
 - [The price of each safety rule](safety-costs.md)
 - [Changing the committee](epochs.md)
+- [Review of committee changes](epochs-review.md)
 - [Block and batch intervals](intervals.md)
 - [Input barriers, receive costs and the handshake thread](input-barriers.md)
 - [The control transport and its cost](control-plane.md)

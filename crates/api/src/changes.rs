@@ -20,7 +20,7 @@ use vatrena_client::{
     proto::{GetChangesRequest, GetChangesResponse, SmallBufferCodec},
 };
 use vatrena_replica::change_sync::MAX_CHANGES_PER_MESSAGE;
-use vatrena_types::{Genesis, encode};
+use vatrena_types::{Genesis, MemberStatus, encode};
 
 use crate::connection::MAX_READ_REQUEST_BYTES;
 
@@ -32,19 +32,25 @@ pub(crate) fn list_changes(genesis: &Genesis, request: &GetChangesRequest) -> Ge
     }
 }
 
-/// Returns whether a transport key that the credential's member has, or has had, signed `certificate`.
-pub(crate) fn is_node_credential(genesis: &Genesis, certificate: &CertificateDer<'_>) -> bool {
-    let verify_signer = || {
-        let certificate = CredentialCertificate::parse_der(certificate).ok()?;
-        let member = genesis.find_member(&certificate.get_grant().member)?;
-        let entries =
-            (genesis.iter_epochs()).filter_map(|epoch| epoch.validators.get(usize::from(member)));
-        let mut keys: Vec<_> = entries.map(|entry| entry.get_transport_key()).collect();
-        keys.dedup();
-        keys.into_iter()
-            .find(|&key| certificate.verify_signer(key).is_ok())
-    };
-    verify_signer().is_some()
+/// If a transport key that the credential's member has, or has had, signed `certificate`, returns the last
+/// epoch that it may learn of: the one that replaced the key or removed the member, or else the present one.
+pub(crate) fn find_readable_epoch<'a>(
+    genesis: &'a Genesis,
+    certificate: &CertificateDer<'_>,
+) -> Option<&'a Genesis> {
+    let certificate = CredentialCertificate::parse_der(certificate).ok()?;
+    let member = genesis.find_member(&certificate.get_grant().member)?;
+    let successors = std::iter::once(genesis).chain(genesis.iter_epochs());
+    let mut keys: Vec<_> = (genesis.iter_epochs().zip(successors))
+        .filter(|(epoch, _)| epoch.get_member_status(member) != MemberStatus::Removed)
+        .filter_map(|(epoch, successor)| {
+            let validator = epoch.validators.get(usize::from(member))?;
+            Some((validator.get_transport_key(), successor))
+        })
+        .collect();
+    keys.dedup_by_key(|(key, _)| *key);
+    (keys.into_iter())
+        .find_map(|(key, epoch)| certificate.verify_signer(key).is_ok().then_some(epoch))
 }
 
 struct ChangesService(Arc<Genesis>);

@@ -31,7 +31,7 @@ use crate::{
     ApiState,
     access::{AuthenticationError, Principal},
     buffers::ChargedBody,
-    changes::{answer_node, is_node_credential},
+    changes::{answer_node, find_readable_epoch},
     fair_pool::{Holder, Lease},
     service::LedgerService,
     standard_services::{is_health_call, is_standard_call},
@@ -155,14 +155,17 @@ async fn authenticate_client(
     let metrics = api.context.metrics.clone();
     let reason = status.message().to_owned();
     let routes = api.standard_services.routes.clone();
-    let genesis = api.context.genesis.clone();
-    let is_node =
-        genesis.get_epoch() > 0 && certificate.is_some_and(|der| is_node_credential(&genesis, der));
+    let genesis = &api.context.genesis;
+    let readable_epoch = (certificate.filter(|_| genesis.get_epoch() > 0))
+        .and_then(|der| find_readable_epoch(genesis, der))
+        .map(|epoch| Arc::new(epoch.clone()));
     let refuse_call = move |request: Request<Incoming>| {
         if is_health_call(&request) {
             return Either::Left(routes.clone().call(request).boxed());
         }
-        if is_node && find_method(&request) == "GetChanges" {
+        if let Some(genesis) = &readable_epoch
+            && find_method(&request) == "GetChanges"
+        {
             return Either::Left(answer_node(genesis.clone(), request).map(Ok).boxed());
         }
         metrics.count_call(find_method(&request), status.code());

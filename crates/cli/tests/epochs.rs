@@ -14,7 +14,9 @@ use harness::changes::{prepare_change, submit_change};
 use harness::cluster::Cluster;
 use harness::{Output, PORTS_PER_NODE, Process, Signal, reserve_ports, run_command, wait_until};
 use tempfile::TempDir;
-use vatrena_client::{ClientGroup, ClientOptions, Credential, Grant};
+use vatrena_client::{
+    ClientGroup, ClientOptions, Credential, Grant, proto::GetChangesRequest, transport::Endpoint,
+};
 use vatrena_keys::file::read_secret_key;
 use vatrena_node::config::read_genesis;
 use vatrena_types::testing::{get_euro, parse_account};
@@ -377,6 +379,11 @@ fn lost_keys_are_replaced_and_bad_changes_are_refused() {
     for (options, expected) in [
         (String::new(), "changes nothing"),
         ("--set delta_ms=0".to_owned(), "delta_ms is 0"),
+        ("--set delta_ms=1".to_owned(), "lowers delta_ms"),
+        (
+            "--set max_clock_skew_ms=1".to_owned(),
+            "lowers max_clock_skew_ms",
+        ),
         ("--set delta_ms=5000".to_owned(), "startup_timeout_ms"),
         ("--remove nobody".to_owned(), "nobody is not a member"),
         (
@@ -572,4 +579,44 @@ fn added_member_that_loses_its_disk_does_not_count_as_new() {
         !wal_directory.exists(),
         "the lost disk is marked as complete"
     );
+}
+
+#[test]
+fn change_is_learned_from_a_validator_whose_transport_key_it_replaces() {
+    let mut cluster = Cluster::create_stopped(5);
+    let (members, validators) = (list_devnet_members(&cluster), cluster.list_validators());
+    for name in &validators {
+        cluster.edit_config(name, |config| config.anonymous_access = false);
+    }
+    (validators[..4].iter()).for_each(|name| cluster.start_node(name));
+    let retired_key = read_secret_key(&cluster.get_path("validator-0/transport.key")).unwrap();
+    let output = cluster.run_command("key generate validator-0/transport-2.key");
+    let options = format!("--transport-key {}={}", members[0], output.stdout.trim());
+    let submit = prepare_devnet_change(&cluster, &options, &members[..3]);
+    submit_change(&cluster.get_path(""), &submit);
+    let wait_for_epoch = |cluster: &Cluster, name: &str, epoch: u64| {
+        cluster.wait_for_report(name, "the epoch", |report| report.epoch == epoch);
+    };
+    wait_for_epoch(&cluster, &validators[0], 1);
+    for name in &validators[1..4] {
+        cluster.stop_node(name, Signal::KILL);
+    }
+    cluster.start_node(&validators[4]);
+    wait_for_epoch(&cluster, &validators[4], 1);
+
+    // The retired key reads the change that retires it, and no later one.
+    (validators[1..4].iter()).for_each(|name| cluster.start_node(name));
+    let submit = prepare_devnet_change(&cluster, "--set window_rounds=40", &members[..3]);
+    submit_change(&cluster.get_path(""), &submit);
+    wait_for_epoch(&cluster, &validators[1], 2);
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let grant = Grant::create_unrestricted(genesis.compute_chain_id(), parse_account(&members[0]));
+    let peer = &genesis.validators[1];
+    let mut endpoint = Endpoint::new(peer.get_transport_key(), &peer.api_address);
+    endpoint.set_credential(Credential::issue_in_memory(grant, &[retired_key]));
+    let response = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut rpc_client = endpoint.connect().await.unwrap();
+        (rpc_client.get_changes(GetChangesRequest { after_epoch: 0 })).await
+    });
+    assert_eq!(response.unwrap().get_ref().changes.len(), 1);
 }

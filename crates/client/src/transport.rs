@@ -62,6 +62,7 @@ pub fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
 /// How to reach and authenticate one node.
 pub struct Endpoint {
     pub(crate) key: PublicKey,
+    is_pinned: bool,
     address: String,
     /// Differs per node, so that no node can claim the certificates that another one sends.
     pub(crate) certificate_group: CertificateGroupId,
@@ -73,6 +74,7 @@ impl Endpoint {
     pub fn new(key: PublicKey, address: &str) -> Self {
         Self {
             key,
+            is_pinned: true,
             address: address.to_owned(),
             certificate_group: rand::random(),
             credential: None,
@@ -83,6 +85,12 @@ impl Endpoint {
     /// Makes later connections present `credential`.
     pub fn set_credential(&mut self, credential: Credential) {
         self.credential = Some(credential);
+        self.connector = OnceLock::new();
+    }
+
+    /// Makes later connections accept a node with any key, for a caller that asks whether it has a new one.
+    pub fn unpin_key(&mut self) {
+        self.is_pinned = false;
         self.connector = OnceLock::new();
     }
 
@@ -107,7 +115,10 @@ impl Endpoint {
         let stream = TcpStream::connect(&self.address).await?;
         configure_socket(&stream)?;
         let connector = self.connector.get_or_init(|| {
-            let mut config = tls::build_client_config(&self.key);
+            let mut config = match self.is_pinned {
+                true => tls::build_client_config(&self.key),
+                false => tls::build_unpinned_client_config(),
+            };
             config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
             if let Some(credential) = &self.credential {
                 config.client_auth_cert_resolver = credential.get_resolver();

@@ -79,14 +79,20 @@ pub fn build_mutual_server_config(identity: &Identity, client_key: &PublicKey) -
 /// Configures an anonymous client that accepts only the holder of `server_key`. The caller sets
 /// ALPN.
 pub fn build_client_config(server_key: &PublicKey) -> ClientConfig {
-    finish_client_config(start_client_config(server_key).with_no_client_auth())
+    finish_client_config(start_client_config(PinnedKey::new(server_key)).with_no_client_auth())
+}
+
+/// Configures an anonymous client that accepts every server, for answers that prove themselves.
+pub fn build_unpinned_client_config() -> ClientConfig {
+    finish_client_config(start_client_config(Arc::new(AnyKey)).with_no_client_auth())
 }
 
 /// Configures a client that proves `identity` and accepts only the holder of `server_key`.
 pub fn build_mutual_client_config(identity: &Identity, server_key: &PublicKey) -> ClientConfig {
     let resolver = AlwaysResolvesClientRawPublicKeys::new(identity.certified_key.clone());
     finish_client_config(
-        start_client_config(server_key).with_client_cert_resolver(Arc::new(resolver)),
+        start_client_config(PinnedKey::new(server_key))
+            .with_client_cert_resolver(Arc::new(resolver)),
     )
 }
 
@@ -110,12 +116,14 @@ fn build_server_config_with(
     config
 }
 
-fn start_client_config(server_key: &PublicKey) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+fn start_client_config(
+    verifier: Arc<dyn ServerCertVerifier>,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&version::TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
         .dangerous()
-        .with_custom_certificate_verifier(PinnedKey::new(server_key))
+        .with_custom_certificate_verifier(verifier)
 }
 
 fn finish_client_config(mut config: ClientConfig) -> ClientConfig {
@@ -156,10 +164,32 @@ impl PinnedKey {
     fn check_signature(
         &self,
         message: &[u8],
+        _presented_key: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
         let algorithms = &PROVIDER.signature_verification_algorithms;
         verify_tls13_signature_with_raw_key(message, &self.encoded_key, signature, algorithms)
+    }
+}
+
+/// Accepts whichever raw public key a server presents and proves.
+#[derive(Debug)]
+struct AnyKey;
+
+impl AnyKey {
+    fn check_signature(
+        &self,
+        message: &[u8],
+        presented_key: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        verify_tls13_signature_with_raw_key(
+            message,
+            &presented_key.as_ref().into(),
+            signature,
+            algorithms,
+        )
     }
 }
 
@@ -178,10 +208,10 @@ macro_rules! implement_signature_methods {
         fn verify_tls13_signature(
             &self,
             message: &[u8],
-            _key: &CertificateDer<'_>,
+            key: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            self.check_signature(message, signature)
+            self.check_signature(message, key, signature)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -205,6 +235,21 @@ impl ServerCertVerifier for PinnedKey {
     ) -> Result<ServerCertVerified, Error> {
         self.check_key(presented_key)
             .map(|()| ServerCertVerified::assertion())
+    }
+
+    implement_signature_methods!();
+}
+
+impl ServerCertVerifier for AnyKey {
+    fn verify_server_cert(
+        &self,
+        _presented_key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
     }
 
     implement_signature_methods!();

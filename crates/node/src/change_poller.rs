@@ -1,13 +1,20 @@
-//! The thread by which a validator learns of a change that it has missed, and that replaces its key.
+//! The thread by which a validator learns of a change that it has missed, and that replaces a transport key.
 //!
-//! Its peers then refuse the old key, so it asks their client API. It does so only while it lacks a quorum
-//! of peers, and its directory has a key that is not yet in force.
+//! The holder of that key cannot connect to a peer of another epoch, so the one that is behind asks the client
+//! API of the others, whichever key they have. It does so while finality has stalled with a peer disconnected,
+//! and at once if it lacks a quorum of peers and its directory has a key that is not yet in force.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
-use vatrena_runtime::{Supervisor, WatchReader, watch::ConnectedValidatorCount};
+use vatrena_runtime::{
+    Supervisor, WatchReader,
+    watch::{ConnectedValidatorCount, FinalizedHeight},
+};
 use vatrena_types::{Genesis, Validator, decode};
 
 use crate::{
@@ -17,21 +24,21 @@ use crate::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// An idle network finalizes a block each second.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) fn start_thread(
     supervisor: &Supervisor,
     identity: &Identity,
     connected_count: WatchReader<ConnectedValidatorCount>,
+    finalized_height: WatchReader<FinalizedHeight>,
     restart: Restart,
 ) -> Result<()> {
     let Some(own_member) = identity.member else {
         return Ok(());
     };
     let (genesis, directory) = (Arc::clone(&identity.genesis), identity.directory.clone());
-    let (quorum, transport_key) = (
-        identity.committee.get_quorum(),
-        identity.transport_key.clone(),
-    );
+    let (committee, transport_key) = (identity.committee.clone(), identity.transport_key.clone());
     let grant = Grant {
         scopes: Vec::new(),
         ..Grant::create_unrestricted(
@@ -43,10 +50,19 @@ pub(crate) fn start_thread(
         let peers: Vec<_> = (genesis.iter_active_members())
             .filter(|&(member, _)| member != own_member)
             .collect();
+        let (mut height, mut finalized_at) = (finalized_height.get_value(), Instant::now());
         for (_, validator) in peers.iter().cycle() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            if connected_count.get_value().0 >= quorum || !has_unused_key(&directory, &genesis) {
-                continue;
+            loop {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if std::mem::replace(&mut height, finalized_height.get_value()) != height {
+                    finalized_at = Instant::now();
+                }
+                let count = connected_count.get_value().0;
+                if (count < committee.get_voter_count() && finalized_at.elapsed() >= STALL_TIMEOUT)
+                    || (count < committee.get_quorum() && has_unused_key(&directory, &genesis))
+                {
+                    break;
+                }
             }
             let credential =
                 Credential::issue_in_memory(grant.clone(), std::slice::from_ref(&transport_key));
@@ -80,6 +96,7 @@ async fn fetch_changes(
     credential: Credential,
 ) -> Result<Genesis> {
     let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
+    endpoint.unpin_key();
     endpoint.set_credential(credential);
     let after_epoch = genesis.get_epoch();
     let response = (endpoint.connect().await?)

@@ -206,6 +206,7 @@ pub(crate) fn start_subsystems(
         supervisor,
         identity,
         connected_count.clone(),
+        finalized_height.clone(),
         restart.clone(),
     )?;
     let api_context = ApiContext {

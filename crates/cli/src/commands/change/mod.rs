@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    AccountId, Change, Genesis, Operation, Transaction, TransactionBody, decode, encode,
+    AccountId, Change, Genesis, Operation, ParameterName, Transaction, TransactionBody, decode,
+    encode,
 };
 
 use self::describe::{describe_actions, describe_change, describe_committee};
@@ -84,8 +85,21 @@ struct Proposal {
 
 impl Proposal {
     fn new(change: Change, current: Genesis) -> Result<Self> {
+        let next = current.preview_change(&change)?;
+        // A network that cannot meet one of these finalizes nothing, and so cannot raise it again.
+        for name in [ParameterName::DeltaMs, ParameterName::MaxClockSkewMs] {
+            let [value, next_value] = [&current, &next]
+                .map(|genesis| *name.select_field(&mut genesis.parameters.clone()));
+            ensure!(
+                2 * next_value >= value,
+                "the change lowers {name} from {value} to {next_value}, expected at least {}: a value \
+                 that the validators cannot meet stops the network permanently, so halve it at \
+                 most, and check `vatrena status` before the next step",
+                value.div_ceil(2)
+            );
+        }
         Ok(Self {
-            next: current.preview_change(&change)?,
+            next,
             change,
             current,
         })
