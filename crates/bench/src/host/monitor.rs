@@ -110,6 +110,16 @@ impl Monitor {
         self.previous_stages = StageHistograms::default();
     }
 
+    fn has_decreased_counter(
+        &self,
+        bytes_sent: [u64; 2],
+        batch_bytes: &BTreeMap<String, u64>,
+    ) -> bool {
+        (bytes_sent.iter().zip(&self.previous_bytes_sent)).any(|(count, previous)| count < previous)
+            || (self.previous_batch_bytes.iter())
+                .any(|(cause, previous)| batch_bytes.get(cause).unwrap_or(&0) < previous)
+    }
+
     /// Handles a report from before the start of the first phase.
     pub fn handle_early_status(&mut self, status: &StatusReport) {
         self.observations.initial_view = Some(status.view);
@@ -120,8 +130,10 @@ impl Monitor {
 
     /// Counts the traffic, control delays and views of a report from the measured interval.
     pub fn measure_status(&mut self, status: &StatusReport, clock: &RunClock) {
-        // A node's counters start from zero in every epoch.
-        if std::mem::replace(&mut self.epoch, status.epoch) != status.epoch {
+        let has_new_epoch = std::mem::replace(&mut self.epoch, status.epoch) != status.epoch;
+        // A node's counters start from zero in every epoch, and again when it ceases to be a follower.
+        if has_new_epoch || self.has_decreased_counter(list_bytes_sent(status), &status.batch_bytes)
+        {
             self.handle_restart();
         }
         let observations = &mut self.observations;
@@ -292,6 +304,20 @@ impl RecoveryTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_decrease_of_any_counter_is_a_restart() {
+        let create_batch_bytes = |count| BTreeMap::from([("push".to_owned(), count)]);
+        let monitor = Monitor {
+            previous_bytes_sent: [5, 5],
+            previous_batch_bytes: create_batch_bytes(5),
+            ..Monitor::default()
+        };
+        assert!(!monitor.has_decreased_counter([5, 6], &create_batch_bytes(5)));
+        for (bytes_sent, batch_count) in [([4, 6], 6), ([6, 4], 6), ([6, 6], 4)] {
+            assert!(monitor.has_decreased_counter(bytes_sent, &create_batch_bytes(batch_count)));
+        }
+    }
 
     #[test]
     fn recovery_is_timed_from_the_end_of_each_fault() {
