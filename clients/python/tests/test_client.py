@@ -83,7 +83,7 @@ def test_payment_id_takes_effect_once(client: Client, devnet: Path) -> None:
         conflict = pay_with_details(payer, amount, reused)
         assert conflict.outcome is Outcome.ID_USED
         assert conflict.receipt.transaction == first.receipt.transaction
-    with pytest.raises(OutcomeUnknownError, match="may be this one"):
+    with pytest.raises(OutcomeUnknownError, match=f"with UETR {uetr} .* may be this one"):
         pay_with_details("alice", "12.50", dataclasses.replace(details, debtor_name="Other"))
     misrouted = PaymentDetails(0, reference="TX-2", creditor_agent="BANKCCCC")
     assert pay_with_details("alice", "1", misrouted).outcome is Outcome.WRONG_CREDITOR_AGENT

@@ -56,7 +56,7 @@ def test_a_repetition_may_omit_the_remittance_and_change_the_agent(devnet: Path)
         for remittance, agent in [("Invoice 17", "BANKBBBB"), ("", "BANKBBBB123")]:
             details = PaymentDetails(0, reference="A", creditor_agent=agent)
             assert send_payment(client, devnet, details=details, remittance=remittance).is_settled
-        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+        with pytest.raises(OutcomeUnknownError, match=r"with reference 'A' .* may be this one"):
             send_payment(client, devnet, details=details, remittance="Invoice 18")
         assert client.get_balance("bob") == Decimal("1000001")
 
@@ -78,7 +78,9 @@ def test_an_added_id_names_the_settled_payment(devnet: Path, binary: str) -> Non
         receipt = client.find_payment("member-0", first_uetr)
         assert receipt
         assert receipt.transaction == first.receipt.transaction
-        with pytest.raises(OutcomeUnknownError, match="may be this one"):
+        with pytest.raises(
+            OutcomeUnknownError, match=f"with UETR {second_uetr} .* may be this one"
+        ):
             send_payment(client, devnet, details=PaymentDetails(0, second_uetr), remittance="X")
         assert client.get_balance("bob") == Decimal("1000002")
 

@@ -38,7 +38,17 @@ fn a_payment_id_settles_once_under_races_edits_and_restarts() {
     // An equal transfer with other details may be the same payment, so it is not called rejected.
     let arguments = "pay --from alice --to bob --amount 10 --reference TX-1 --debtor-name Other";
     let output = devnet.run_command(&format!("{arguments} --json --receipt first"));
-    assert_eq!(output.assert_exit(4).parse_json()["status"], "unknown");
+    let conflict = output.assert_exit(4).parse_json();
+    assert_eq!(conflict["status"], "unknown");
+    // A timeout is unknown too, but names no payment.
+    let error = conflict["error"].as_str().unwrap();
+    for expected in [
+        "which may be this one",
+        UETR,
+        &format!("height {},", outputs[0]["height"]),
+    ] {
+        assert!(error.contains(expected), "{error}");
+    }
     devnet
         .run_command("verify --genesis genesis.toml first")
         .assert_exit(0)
