@@ -3,6 +3,7 @@
 import itertools
 import subprocess
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -15,9 +16,14 @@ from vatrena import (
     Client,
     ExpiredError,
     FormatError,
+    IdUsedError,
+    Outcome,
+    OutcomeUnknownError,
     Pay,
+    PaymentDetails,
     RevokeCredential,
     SecretKey,
+    Settlement,
 )
 
 _REVOCATION_TIMEOUT_S = 120
@@ -68,6 +74,41 @@ def test_a_submitter_that_repeats_a_payment_after_its_deadline_gets_the_first_ou
         repetition = client.submit_until_final(copy)
     assert repetition.is_settled
     assert repetition.receipt.transaction == first.receipt.transaction
+
+
+def test_a_submitter_is_not_told_that_a_settled_payment_is_rejected(
+    network: Path, run_command: Callable[[str], None]
+) -> None:
+    run_command("credential issue resender --member member-0 --scope submit")
+    with Client(network / "genesis.toml", credential=network / "resender.pem") as client:
+
+        def send_payment(
+            payer: str, amount: str, details: PaymentDetails, deadline: datetime | None = None
+        ) -> Settlement:
+            return client.send_payment(
+                SecretKey.load_file(network / f"keys/{payer}.key"),
+                payer=payer,
+                payee="member-2.EUR",
+                amount=amount,
+                currency="EUR",
+                details=details,
+                deadline=deadline,
+            )
+
+        own_uetr, other_uetr, unused_uetr = (uuid.uuid4() for _ in range(3))
+        assert send_payment("alice", "1", PaymentDetails(0, reference="A")).is_settled
+        assert send_payment("alice", "2", PaymentDetails(0, own_uetr)).is_settled
+        assert send_payment("member-0.EUR", "1", PaymentDetails(0, other_uetr)).is_settled
+        past = datetime.now(UTC) - timedelta(minutes=1)
+        for uetr, deadline in [(own_uetr, None), (other_uetr, None), (unused_uetr, past)]:
+            with pytest.raises(OutcomeUnknownError, match="may be this one"):
+                send_payment("alice", "1", PaymentDetails(0, uetr, "A"), deadline)
+        conflict = send_payment("alice", "3", PaymentDetails(0, own_uetr, "A"))
+        assert conflict.outcome is Outcome.ID_USED
+        with pytest.raises(IdUsedError):
+            send_payment("alice", "1", PaymentDetails(0, other_uetr, "B"))
+        with pytest.raises(ExpiredError):
+            send_payment("alice", "1", PaymentDetails(0, unused_uetr, "B"), past)
 
 
 def test_a_submitter_learns_that_its_payment_has_expired(

@@ -2,9 +2,12 @@
 //!
 //! The ledger answers a used id with one receipt, but each id of a payment may belong to another transaction.
 
+use anyhow::Result;
 use vatrena_client::ReadError;
+use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Claim, Outcome, PaymentDetails, PaymentId, Reference, SettlementReceipt, Transaction, encode,
+    Claim, Operation, Outcome, PaymentDetails, PaymentId, Reference, SettlementReceipt,
+    Transaction, TransactionBody, ValidatorIndex, encode,
 };
 
 use crate::added_ids::parse_original_id;
@@ -51,20 +54,34 @@ impl Instruction<'_> {
 impl Session {
     /// Returns a receipt under an id of `instruction` that may be that of a version of it, and for which
     /// `is_other_payment` is false. With `includes_reuses`, the reservation of a reused `TxId` is one too.
+    /// The payer's `key` lets a credential with only the scope `submit` read that payer's receipts.
     pub async fn find_version(
         &self,
         instruction: Instruction<'_>,
+        key: Option<&SigningKey>,
         includes_reuses: bool,
         is_other_payment: impl Fn(&Transaction) -> bool,
-    ) -> Result<Option<SettlementReceipt>, ReadError> {
+    ) -> Result<Option<SettlementReceipt>> {
         let Some(details) = instruction.details else {
             return Ok(None);
         };
         let find_receipt = async |id| {
-            let member = details.member;
-            match (self.find_settlement(Claim::Payment { member, id }, details)).await {
+            let claim = Claim::Payment {
+                member: details.member,
+                id: PaymentId::clone(&id),
+            };
+            let mut result = self.find_settlement(claim.clone(), details).await;
+            if let Some(key) = key
+                && result.as_ref().is_err_and(ReadError::is_access_denied)
+            {
+                let proof = self.sign_id_proof(instruction, details.member, id, key)?;
+                let date = self.get_business_date(details);
+                let lookup = (self.get_reader()).get_settlement_as_payer(claim, date, &proof);
+                result = (lookup.await).map(|settled| settled.map(|settled| settled.receipt));
+            }
+            match result {
                 Err(error) if error.is_access_denied() => Ok(None),
-                result => result,
+                result => anyhow::Ok(result?),
             }
         };
         for id in details.iter_ids() {
@@ -81,5 +98,36 @@ impl Session {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Returns a transaction of the instruction's payer with `id`. It has expired, so it cannot take effect.
+    fn sign_id_proof(
+        &self,
+        instruction: Instruction<'_>,
+        member: ValidatorIndex,
+        id: PaymentId,
+        key: &SigningKey,
+    ) -> Result<Transaction> {
+        let mut details = PaymentDetails {
+            member,
+            ..PaymentDetails::default()
+        };
+        match id {
+            PaymentId::Uetr(uetr) => details.uetr = Some(uetr),
+            PaymentId::Reference(reference) => details.reference = Some(reference),
+        }
+        let body = TransactionBody {
+            expires_at_ms: 0,
+            operation: Operation::ReserveId,
+            ..instruction.create_body(self.chain_id, key, 0)
+        };
+        let nonce = rand::random();
+        Ok(Transaction::sign_with_nonce(
+            body,
+            Some(&details),
+            nonce,
+            &[],
+            key,
+        )?)
     }
 }

@@ -190,13 +190,18 @@ async fn reconcile_ids(
     resolution: &Resolution,
     key: &SigningKey,
 ) -> Result<Option<SettlementReceipt>> {
+    let find_version =
+        |includes_reuses| session.find_version(instruction, Some(key), includes_reuses, |_| false);
     let (first, is_repeated) = match resolution {
         Resolution::Repeated(receipt) => (receipt, true),
         Resolution::SequenceUsed(receipt) => (receipt, false),
+        // Each of these is concluded from one id.
+        Resolution::IdUsed => return find_version(true).await,
+        Resolution::Expired(_) => return find_version(false).await,
         _ => return Ok(None),
     };
     if !instruction.may_be_version(first) {
-        return Ok((session.find_version(instruction, !is_repeated, |_| false)).await?);
+        return find_version(!is_repeated).await;
     }
     if let Some((own, other)) = instruction.details.zip(first.transaction.get_details())
         && instruction.has_same_transfer(&first.transaction)

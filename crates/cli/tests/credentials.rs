@@ -36,6 +36,48 @@ fn a_submitter_learns_only_that_another_payer_has_used_its_reference() {
 }
 
 #[test]
+fn a_submitter_is_not_told_that_a_settled_payment_is_rejected() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.edit_config("validator-0", |config| config.anonymous_access = false);
+    cluster.start_validators();
+    cluster
+        .run_command("credential issue submitter --scope submit")
+        .assert_exit(0);
+    let config = "credential = \"submitter.pem\"";
+    std::fs::write(cluster.get_path("submitter.toml"), config).unwrap();
+    let send_payment = |arguments: &str| {
+        cluster.run_command(&format!(
+            "pay --to bob --config submitter.toml --from {arguments}"
+        ))
+    };
+    let balance = cluster.run_command("balance bob --json").parse_json()["balance"].clone();
+    assert_eq!(balance, "1000000.00");
+    send_payment("alice --amount 1 --reference A").assert_exit(0);
+
+    // The UETR belongs to another amount, to another payer, or to a rejected payment.
+    for (index, other_transfer, exit_code) in [
+        (1, "alice --amount 2", 0),
+        (2, "member-0.EUR --amount 1", 0),
+        (3, "alice --amount 99999999", 3),
+    ] {
+        let uetr = format!("--uetr 00000000-0000-4000-8000-00000000000{index}");
+        send_payment(&format!("{other_transfer} {uetr}")).assert_exit(exit_code);
+        (send_payment(&format!("alice --amount 1 --reference A {uetr}")).assert_exit(4))
+            .assert_contains("which may be this one");
+        for arguments in ["--amount 3 --reference A", "--amount 1 --reference B"] {
+            (send_payment(&format!("alice {arguments} {uetr}")).assert_exit(3))
+                .assert_contains("id_used");
+        }
+    }
+
+    let late = "--uetr 00000000-0000-4000-8000-000000000004 --deadline 2020-01-01T00:00:00Z";
+    (send_payment(&format!("alice --amount 1 --reference C {late}")).assert_exit(3))
+        .assert_contains("expired");
+    let balance = cluster.run_command("balance bob --json").parse_json()["balance"].clone();
+    assert_eq!(balance, "1000004.00");
+}
+
+#[test]
 fn a_new_administrative_key_is_reported_once_no_node_accepts_the_old_credentials() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.edit_config("validator-0", |config| config.anonymous_access = false);

@@ -172,6 +172,23 @@ impl Client {
             .into_option())
     }
 
+    /// Like [`Self::get_dated_settlement`], with `transaction`, which has `claim`, as proof of the payer's key.
+    /// A credential with only the scope `submit` is then denied only if another payer has used `claim`.
+    pub async fn get_settlement_as_payer(
+        &self,
+        claim: Claim,
+        business_date: Option<Day>,
+        transaction: &Transaction,
+    ) -> Result<Option<Settled>, ReadError> {
+        let purpose = Purpose::Submission {
+            transaction,
+            late_validator: None,
+        };
+        let freshness = self.get_freshness(self.get_high_water_mark());
+        let answer = self.find_settlement(&claim, business_date, freshness, purpose);
+        Ok(answer.await?.into_option())
+    }
+
     /// Returns the verified state of an account, or `None` if it does not exist.
     pub async fn get_account(&self, name: AccountId) -> Result<Option<AccountProof>, ReadError> {
         self.find_account(name, false).await

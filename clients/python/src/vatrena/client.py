@@ -293,12 +293,16 @@ class Client:
             business_date=business_date,
         )
         settle = self._settle_transaction if deadline is None else self.submit_until_final
-        settlement = settle(transaction)
+        try:
+            settlement = settle(transaction)
+        except (IdUsedError, ExpiredError):
+            self._check_no_version_settled(transaction, [])
+            raise
         if settlement.outcome is Outcome.ID_USED:
             settlement = self._settle_added_ids(key, transaction, settlement.receipt)
         is_earlier_outcome = settlement.is_repeated or settlement.outcome is Outcome.ID_USED
         if sequence is None and is_earlier_outcome and not settlement.is_settled:
-            self._check_no_version_settled(transaction, settlement.receipt)
+            self._check_no_version_settled(transaction, [settlement.receipt])
         return settlement
 
     def _settle_transaction(self, transaction: Transaction) -> Settlement:
@@ -336,14 +340,21 @@ class Client:
                 self._settle_transaction(transaction)
         return settlement
 
-    def _check_no_version_settled(self, submitted: Transaction, first: SettlementReceipt) -> None:
+    def _check_no_version_settled(
+        self, submitted: Transaction, known: list[SettlementReceipt]
+    ) -> None:
         """Raise `OutcomeUnknownError` if an id of `submitted` has settled the same transfer."""
-        receipts = [first]
-        claims = submitted.list_claims()
+        receipts, claims = list(known), submitted.list_claims()
         for claim in claims if len(claims) > 1 else []:
-            with contextlib.suppress(AccessDeniedError):
-                if receipt := self._find_claim(claim, self._get_minimum_timestamp_ms()):
-                    receipts.append(self._resolve_added_id(receipt))
+            try:
+                receipt = self._find_claim(claim, self._get_minimum_timestamp_ms(), submitted)
+            except AccessDeniedError:
+                # With the payer's signature, only another payer's receipt is denied.
+                continue
+            except UnavailableError as error:
+                raise OutcomeUnknownError(str(error)) from error
+            if receipt:
+                receipts.append(self._resolve_added_id(receipt))
         for receipt in receipts:
             if may_be_version(submitted, receipt):
                 raise OutcomeUnknownError(

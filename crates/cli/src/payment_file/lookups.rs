@@ -70,9 +70,10 @@ pub async fn withhold_rejections(
             return;
         };
         if stop_cause.get().is_none() {
-            let lookup = session.find_version(payment.get_instruction(), is_duplicate, |other| {
-                payment.has_reused_reference(other, is_unpaid_before_upgrade)
-            });
+            let lookup =
+                session.find_version(payment.get_instruction(), None, is_duplicate, |other| {
+                    payment.has_reused_reference(other, is_unpaid_before_upgrade)
+                });
             match lookup.await {
                 Ok(None) => return,
                 Ok(Some(receipt)) => {
