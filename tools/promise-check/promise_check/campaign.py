@@ -59,7 +59,11 @@ class _StatusMonitor(threading.Thread):
                 ):
                     self._handle_report(validator, json.load(response)["control"])
 
-    def _handle_report(self, validator: int, report: dict[str, Any]) -> None:
+    def _handle_report(self, validator: int, report: dict[str, Any] | None) -> None:
+        # A validator that enters an epoch is a follower until it has the whole log.
+        if report is None:
+            self.phases[validator] = "following"
+            return
         self.phases[validator] = report["phase"]
         count = sum(link["delay"]["breach_count"] for link in report["links"])
         self.breach_counts[validator] = max(self.breach_counts[validator], count)
@@ -124,6 +128,13 @@ def run_scenario(
         for entry in result["validators"]:
             writer.write_event(_inspect_validator(program, directory, entry, monitor))
     findings = check_record(read_record(record_path))
+    epoch_count, expected_count = (
+        findings.counts["epochs"],
+        1 if scenario.change_at_s is None else 2,
+    )
+    message = f"the log has {epoch_count} epochs, expected {expected_count}"
+    findings.check_condition(epoch_count == expected_count, "progress", message)
+    findings.check_condition(findings.counts["denied calls"] > 0, "coverage", "no call was denied")
     findings.counts["faults"] = len(scenario.faults)
     findings.counts["lies"] = sum(sum(e["lie_counts"].values()) for e in result["validators"])
     return findings

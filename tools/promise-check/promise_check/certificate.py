@@ -1,10 +1,11 @@
 """Quorum certificates over blocks, results and states."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from .encoding import (
     SIGNATURE_BYTES,
+    InvalidDataError,
     Reader,
     decode_value,
     encode_integer,
@@ -16,8 +17,10 @@ from .genesis import Genesis
 COMMIT_DOMAIN = "vatrena/1/commit-vote"
 RESULT_DOMAIN = "vatrena/1/results"
 STATE_DOMAIN = "vatrena/1/state"
+ASSERTION_DOMAIN = "vatrena/4/assertion"
 
-_COMMITTEE_EPOCH = 0
+_EPOCHS = (0, 1)
+"""A scenario has at most one change, which keeps the validators and their keys."""
 
 
 @dataclass(frozen=True)
@@ -26,6 +29,8 @@ class BlockRef:
     round: int
     height: int
     hash: bytes
+    epoch: int | None = field(default=None, compare=False)
+    """The epoch in which its certificate was signed, if it was read from one."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +41,8 @@ class ExecutionHeader:
     block_hash: bytes
     timestamp_ms: int
     root: bytes
+    epoch: int | None = field(default=None, compare=False)
+    """The epoch in which its certificate was signed, if it was read from one."""
 
 
 def read_execution_header(reader: Reader) -> ExecutionHeader:
@@ -48,16 +55,16 @@ def read_commit_certificate(reader: Reader, genesis: Genesis) -> BlockRef:
     start = reader.offset
     view, round_number, height = (reader.read_integer() for _ in range(3))
     statement = BlockRef(view, round_number, height, reader.read_digest())
-    _read_signatures(reader, genesis, COMMIT_DOMAIN, reader.get_bytes_since(start))
-    return statement
+    epoch = read_signatures(reader, genesis, COMMIT_DOMAIN, reader.get_bytes_since(start))
+    return replace(statement, epoch=epoch)
 
 
 def read_execution_certificate(reader: Reader, genesis: Genesis, domain: str) -> ExecutionHeader:
     """Return the statement of the certificate at `reader`, after verifying it."""
     start = reader.offset
     statement = read_execution_header(reader)
-    _read_signatures(reader, genesis, domain, reader.get_bytes_since(start))
-    return statement
+    epoch = read_signatures(reader, genesis, domain, reader.get_bytes_since(start))
+    return replace(statement, epoch=epoch)
 
 
 def verify_commit_certificate(data: bytes, genesis: Genesis) -> BlockRef:
@@ -70,26 +77,30 @@ def verify_result_certificate(data: bytes, genesis: Genesis) -> ExecutionHeader:
     )
 
 
-def build_signed_message(genesis: Genesis, statement: bytes) -> bytes:
-    return genesis.chain_id + encode_integer(_COMMITTEE_EPOCH) + statement
+def build_signed_message(genesis: Genesis, statement: bytes, epoch: int = 0) -> bytes:
+    return genesis.chain_id + encode_integer(epoch) + statement
 
 
 _is_valid_cached_signature = functools.cache(is_valid_signature)
 
 
-def _read_signatures(reader: Reader, genesis: Genesis, domain: str, statement: bytes) -> None:
+def read_signatures(reader: Reader, genesis: Genesis, domain: str, statement: bytes) -> int:
+    """Verify the signatures of a certificate on `statement`, and return their epoch."""
     entries = reader.read_list(lambda r: (r.read_integer(2), r.read_bytes(SIGNATURE_BYTES)))
     signers = [signer for signer, _ in entries]
     validator_count = len(genesis.validators)
+    quorum = (validator_count + 1) // 2 if domain == ASSERTION_DOMAIN else validator_count // 2 + 1
     require_condition(
-        len(signers) == validator_count // 2 + 1
+        len(signers) == quorum
         and signers == sorted(set(signers))
         and signers[-1] < validator_count,
         f"signers {signers} of a {domain} certificate are not an ascending quorum",
     )
-    message = build_signed_message(genesis, statement)
-    for signer, signature in entries:
-        require_condition(
-            _is_valid_cached_signature(genesis.validators[signer].key, domain, message, signature),
-            f"invalid {domain} signature of validator {signer}",
-        )
+    for epoch in _EPOCHS:
+        message = build_signed_message(genesis, statement, epoch)
+        if all(
+            _is_valid_cached_signature(genesis.validators[signer].key, domain, message, signature)
+            for signer, signature in entries
+        ):
+            return epoch
+    raise InvalidDataError(f"invalid {domain} signature of one of the validators {signers}")

@@ -6,25 +6,29 @@ from typing import TypeVar
 
 from .check_raw import RawChecker
 from .check_shipped import ShippedChecker
-from .history import Findings, History
+from .history import Findings, History, describe_source
 from .record import (
     COLLECTOR,
     FORMAT_VERSION,
     Event,
     Expectations,
     FinalCollection,
+    ForbiddenCall,
     LogRead,
     Network,
     ValidatorReport,
 )
 
 _MAX_PRINTED_VIOLATIONS = 5
+_DENIAL_STATUSES = ("UNAUTHENTICATED", "PERMISSION_DENIED")
 # A record without any of these would pass vacuously.
 _REQUIRED_COUNTS = [
     "commit receipts",
     "settlement receipts",
     "account proofs",
     "lookups",
+    "feed entries",
+    "signed absences",
     "library calls",
     "cli calls",
     "outcome settled",
@@ -61,6 +65,10 @@ def check_record(events: Sequence[Event]) -> Findings:
             _check_validator_report(history, report)
     _check_timing(history, expectations, collection, reports)
     findings = history.findings
+    for call in select_events(events, ForbiddenCall):
+        findings.counts["denied calls"] += call.status in _DENIAL_STATUSES
+        is_compliant = call.status != "OK" or call.validator in history.byzantine
+        findings.check_condition(is_compliant, "P10", f"{describe_source(call)}: answered {call}")
     for name in _REQUIRED_COUNTS:
         findings.check_condition(findings.counts[name] > 0, "coverage", f"the record has no {name}")
     return findings
@@ -116,6 +124,7 @@ def _check_timing(
 ) -> None:
     findings, headers = history.findings, [block.header for block in history.blocks]
     breach_count = sum(report.breach_count for report in reports)
+    findings.counts["epochs"] = len(history.boundary_heights) + 1
     findings.counts["views"] = len({header.ref.view for header in headers})
     findings.counts["reported breaches of delta"] = breach_count
     if expectations.exceeds_delta:

@@ -8,6 +8,7 @@ import collections
 
 from vatrena.v1 import ledger_pb2
 
+from .assertions import AssertionChecker, encode_absence
 from .certificate import verify_commit_certificate
 from .encoding import InvalidDataError, require_condition
 from .history import History, describe_source, verify_log_read
@@ -21,6 +22,7 @@ _RETRYABLE_CAUSES = (ledger_pb2.REFUSAL_CAUSE_OVERLOADED, ledger_pb2.REFUSAL_CAU
 class RawChecker:
     def __init__(self, history: History) -> None:
         self._history, self._findings = history, history.findings
+        self._assertions = AssertionChecker(history)
         self._submissions: dict[tuple[str, int, int], bytes] = {}
         self._verifiers: dict[tuple[str, int], ReceiptVerifier] = collections.defaultdict(
             lambda: ReceiptVerifier(history.genesis)
@@ -73,6 +75,8 @@ class RawChecker:
             self._check_account(event)
         elif event.method == "GetSettlement":
             self._check_lookup(event)
+        elif event.method == "GetFeed":
+            self._assertions.check_page(event)
         else:
             self._check_head(event)
 
@@ -143,6 +147,8 @@ class RawChecker:
         for block in blocks:
             ref = block.header.ref
             self._findings.counts["blocks read"] += 1
+            for epoch in block.epochs:
+                self._history.check_epoch(ref.height, epoch, event)
             if not self._history.check_block_ref(ref, event):
                 break
             self._findings.check_condition(
@@ -165,7 +171,7 @@ class RawChecker:
         response = ledger_pb2.GetAccountResponse.FromString(event.response)
         ledger = self._history.ledger
         if response.HasField("absence"):
-            height = self._check_absence(response.absence, request.minimum_height)
+            height = self._check_absence(response.absence, request)
             is_absent = ledger.get_account(request.name, height) is None
             require_condition(is_absent, f"account {request.name} is denied at height {height}")
             return
@@ -199,7 +205,7 @@ class RawChecker:
         key = (request.payer, request.sequence)
         self._findings.counts["lookups"] += 1
         if response.HasField("absence"):
-            height = self._check_absence(response.absence, request.minimum_height)
+            height = self._check_absence(response.absence, request)
             consumer = self._history.ledger.find_consumer(*key)
             is_absent = consumer is None or consumer.height > height
             require_condition(is_absent, f"the settlement of {key} is denied at height {height}")
@@ -209,9 +215,16 @@ class RawChecker:
         is_related = settlement.transaction.get_idempotency_key() == key
         require_condition(is_related, f"the receipt is not for {key}")
 
-    def _check_absence(self, absence: ledger_pb2.Absence, minimum_height: int) -> int:
+    def _check_absence(
+        self,
+        absence: ledger_pb2.Absence,
+        request: ledger_pb2.GetAccountRequest | ledger_pb2.GetSettlementRequest,
+    ) -> int:
         self._findings.counts["absences"] += 1
-        _require_recent(absence.height, minimum_height)
+        if request.nonce:
+            self._assertions.verify_assertion(absence, encode_absence(request))
+            self._findings.counts["signed absences"] += 1
+        _require_recent(absence.height, request.minimum_height)
         block = self._history.get_block(absence.height)
         require_condition(
             absence.timestamp_ms == (block.header.timestamp_ms if block else 0),

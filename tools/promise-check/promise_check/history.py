@@ -1,5 +1,6 @@
 """The final log and its replay, against which every recorded answer is compared."""
 
+import bisect
 import collections
 from dataclasses import dataclass, field
 
@@ -12,6 +13,7 @@ from .ledger import Ledger
 from .log import Block, compute_result_header, verify_stream
 from .proofs import Settlement
 from .record import Event, Expectations, LogRead, Network
+from .transaction import FIRST_NON_CONSUMING_OUTCOME, Transaction
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,14 @@ class Findings:
         if not condition:
             self.violations.append(Violation(promise, message))
         return condition
+
+
+@dataclass(frozen=True)
+class Entry:
+    position: tuple[int, int, int]
+    """The height, the index of the batch and the index of the transaction."""
+    transaction: Transaction
+    outcome: int
 
 
 def describe_source(event: Event) -> str:
@@ -67,6 +77,9 @@ class History:
                 end_ms = max(self.log_end_ms[read.validator], blocks[-1].header.timestamp_ms)
                 self.log_end_ms[read.validator] = end_ms
                 self.blocks = max(self.blocks, blocks, key=len)
+        self.boundary_heights = [b.header.ref.height for b in self.blocks if b.header.change_digest]
+        self.entries: list[Entry] = []
+        """Each transaction of the log with a final outcome, in log order."""
         for block in self.blocks:
             self._replay_block(block)
 
@@ -86,7 +99,18 @@ class History:
             f"but {block.header.ref.hash.hex()} in the final log",
         )
 
+    def check_epoch(self, height: int, epoch: int | None, event: Event) -> None:
+        """Check that a certificate for `height` was signed in the epoch that contains it."""
+        expected = bisect.bisect_left(self.boundary_heights, height)
+        self.findings.check_condition(
+            epoch in (None, expected),
+            "P2",
+            f"{describe_source(event)}: height {height} is certified in epoch {epoch}, "
+            f"expected {expected}",
+        )
+
     def check_block_ref(self, ref: BlockRef, event: Event) -> bool:
+        self.check_epoch(ref.height, ref.epoch, event)
         return self.check_block_hash(ref.height, ref.hash, event)
 
     def check_state_header(self, header: ExecutionHeader, event: Event) -> bool:
@@ -95,6 +119,7 @@ class History:
             "P6",
             f"{describe_source(event)}: a second certified state root at height {header.height}",
         )
+        self.check_epoch(header.height, header.epoch, event)
         return header.height == 0 or self.check_block_hash(header.height, header.block_hash, event)
 
     def check_settlement(self, settlement: Settlement, event: Event) -> None:
@@ -116,8 +141,8 @@ class History:
     def _replay_block(self, block: Block) -> None:
         height, timestamp_ms = block.header.ref.height, block.header.timestamp_ms
         outcomes = bytearray()
-        for batch in block.batches:
-            for item in batch.transactions:
+        for batch_index, batch in enumerate(block.batches):
+            for index, item in enumerate(batch.transactions):
                 self.findings.check_condition(
                     item.chain_id == self.genesis.chain_id and item.has_valid_signature(),
                     "P6",
@@ -127,6 +152,8 @@ class History:
                 outcome = self.ledger.execute_transaction(item, height, timestamp_ms, lane)
                 self.findings.counts[f"outcome {outcome.name.lower()}"] += 1
                 outcomes.append(outcome)
+                if outcome < FIRST_NON_CONSUMING_OUTCOME:
+                    self.entries.append(Entry((height, batch_index, index), item, outcome))
         self.findings.check_condition(
             outcomes == block.outcomes,
             "P6",

@@ -1,7 +1,7 @@
 """A reference ledger that remembers every past state.
 
 It omits the rules that no recorded client reaches: retired sequences, keys of small order, the
-members' limits and account prefixes, and changes of the directory.
+members' limits and account prefixes, changes of the directory, and the validity of a change.
 """
 
 import bisect
@@ -142,7 +142,7 @@ class Ledger:
             return self._open_account(signer, operation)
         if operation.kind is Kind.RESERVE_ID:
             return Outcome.SETTLED
-        if operation.kind is Kind.REVOKE_CREDENTIAL:
+        if operation.kind in (Kind.REVOKE_CREDENTIAL, Kind.APPROVE_CHANGE):
             return Outcome.SETTLED if signer.role is Role.MEMBER else Outcome.NOT_PERMITTED
         if target is None:
             return Outcome.UNKNOWN_ACCOUNT

@@ -3,7 +3,7 @@
 import functools
 import itertools
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 from vatrena.v1 import ledger_pb2
@@ -25,6 +25,8 @@ from .encoding import (
 )
 from .genesis import Genesis
 from .transaction import Transaction
+
+_END_OF_EPOCH = 2
 
 
 @dataclass(frozen=True)
@@ -92,12 +94,22 @@ class BlockHeader:
     lanes_root: bytes
     lanes: list[LaneEntry]
     """Empty in a `BlockSummary`."""
+    change_digest: bytes
+    """Empty unless the block ends its epoch."""
 
     @classmethod
     def read_from(cls, reader: Reader, *, is_summary: bool = False) -> Self:
         start = reader.offset
         view, round_number, height = (reader.read_integer() for _ in range(3))
-        parent, timestamp_ms, _ = reader.read_digest(), reader.read_integer(), reader.read_bool()
+        parent, timestamp_ms = reader.read_digest(), reader.read_integer()
+        setting = reader.read_integer(1)
+        require_condition(setting <= _END_OF_EPOCH, f"unknown child setting {setting}")
+        change_digest = b""
+        if setting == _END_OF_EPOCH:
+            boundary_height, change_digest = reader.read_integer(), reader.read_digest()
+            require_condition(
+                boundary_height == height, f"block {height} is padding of {boundary_height}"
+            )
         common_fields = reader.get_bytes_since(start)
         if is_summary:
             lanes, lanes_root = [], reader.read_digest()
@@ -106,7 +118,7 @@ class BlockHeader:
             lanes_root = compute_root([entry.encode_bytes() for entry in lanes])
         block_hash = hash_message("vatrena/1/block", common_fields + lanes_root)
         ref = BlockRef(view, round_number, height, block_hash)
-        return cls(ref, parent, timestamp_ms, lanes_root, lanes)
+        return cls(ref, parent, timestamp_ms, lanes_root, lanes, change_digest)
 
 
 @dataclass(frozen=True)
@@ -116,6 +128,8 @@ class Block:
     """In execution order. Empty in a stream of headers."""
     outcomes: bytes
     """The certified outcomes. Empty unless the stream has them."""
+    epochs: frozenset[int | None]
+    """The epochs in which the block's own certificates were signed."""
 
 
 class _EndOfStreamError(Exception):
@@ -138,7 +152,7 @@ def verify_stream(
 
     def read_body(header: BlockHeader) -> Block:
         batches: list[Batch] = []
-        outcomes = b""
+        outcomes, epochs = b"", {header.ref.epoch}
         lane_count = len(genesis.validators)
         for offset in range(lane_count if content != ledger_pb2.LOG_CONTENT_HEADERS else 0):
             lane = (header.ref.height + offset) % lane_count
@@ -152,12 +166,13 @@ def verify_stream(
         if content == ledger_pb2.LOG_CONTENT_OUTCOMES:
             message = read_response("outcomes").outcomes
             outcomes = message.outcomes
+            results = verify_result_certificate(message.certificate, genesis)
+            epochs.add(results.epoch)
             require_condition(
-                verify_result_certificate(message.certificate, genesis)
-                == compute_result_header(header, batches, outcomes),
+                results == compute_result_header(header, batches, outcomes),
                 f"the result certificate does not cover the outcomes at {header.ref.height}",
             )
-        return Block(header, batches, outcomes)
+        return Block(header, batches, outcomes, frozenset(epochs))
 
     uncertified: list[BlockHeader] = []
     parent: BlockHeader | None = None
@@ -212,11 +227,11 @@ def _decode_block(data: bytes, genesis: Genesis) -> tuple[BlockHeader, bool]:
         header = BlockHeader.read_from(reader)
         require_condition(len(header.lanes) == len(genesis.validators), "wrong number of lanes")
         is_certified = reader.read_bool()
+        ref = read_commit_certificate(reader, genesis) if is_certified else header.ref
         require_condition(
-            not is_certified or read_commit_certificate(reader, genesis) == header.ref,
-            f"the certificate is not for block {header.ref.height}",
+            ref == header.ref, f"the certificate is not for block {header.ref.height}"
         )
-        return header, is_certified
+        return replace(header, ref=ref), is_certified
 
     return decode_value(data, read_block)
 

@@ -22,6 +22,8 @@ from .log import BatchHeader, BlockHeader, LaneEntry
 from .transaction import FIRST_NON_CONSUMING_OUTCOME, Transaction
 
 _SETTLEMENT_FILE_PREFIX = b"VATRENA-RECEIPT\x01\x01"
+_LATER_EPOCH_FILE_PREFIX = b"VATRENA-RECEIPT\x02\x01"
+_SET_PARAMETER_ACTION = 6
 
 
 @dataclass(frozen=True)
@@ -72,10 +74,23 @@ class ReceiptVerifier:
     def verify_settlement_file(self, data: bytes) -> Settlement:
         def read_receipt(reader: Reader) -> Settlement:
             prefix = reader.read_bytes(len(_SETTLEMENT_FILE_PREFIX))
-            require_condition(prefix == _SETTLEMENT_FILE_PREFIX, f"invalid prefix {prefix!r}")
+            has_changes = prefix == _LATER_EPOCH_FILE_PREFIX
+            require_condition(
+                has_changes or prefix == _SETTLEMENT_FILE_PREFIX, f"invalid prefix {prefix!r}"
+            )
             transaction = Transaction.decode_bytes(reader.read_prefixed_bytes())
             settlement = _read_settlement_proof(reader, transaction)
-            self._certified.add(read_execution_certificate(reader, self.genesis, RESULT_DOMAIN))
+            header = read_execution_certificate(reader, self.genesis, RESULT_DOMAIN)
+            self._certified.add(header)
+            boundaries = (
+                reader.read_list(lambda r: _read_certified_change(r, self.genesis))
+                if has_changes
+                else []
+            )
+            epoch = sum(height < header.height for height in boundaries)
+            require_condition(
+                header.epoch == epoch, f"a receipt of epoch {header.epoch} follows {epoch} changes"
+            )
             return settlement
 
         settlement = decode_value(data, read_receipt)
@@ -92,6 +107,25 @@ class ReceiptVerifier:
             transaction.chain_id == self.genesis.chain_id and transaction.has_valid_signature(),
             "the transaction has a wrong chain id or an invalid signature",
         )
+
+
+def _read_certified_change(reader: Reader, genesis: Genesis) -> int:
+    """Verify a change that only sets parameters, and return the height of its boundary block."""
+    start = reader.offset
+    chain_id, epoch, _ = reader.read_digest(), reader.read_integer(), reader.read_integer()
+    for _ in range(reader.read_integer(4)):
+        tag = reader.read_integer(1)
+        require_condition(tag == _SET_PARAMETER_ACTION, f"unsupported action tag {tag}")
+        reader.read_integer(1), reader.read_integer()
+    digest = hash_message("vatrena/4/change", reader.get_bytes_since(start))
+    boundary = BlockHeader.read_from(reader)
+    results = read_execution_certificate(reader, genesis, RESULT_DOMAIN)
+    require_condition(
+        (chain_id, digest) == (genesis.chain_id, boundary.change_digest)
+        and (results.epoch, results.block_hash) == (epoch - 1, boundary.ref.hash),
+        f"the change to epoch {epoch} is not certified",
+    )
+    return boundary.ref.height
 
 
 def _read_commit_proof(reader: Reader, transaction: Transaction) -> list[BlockHeader]:

@@ -29,6 +29,7 @@ _RESEND_INTERVAL_S = 1.5
 _POLL_INTERVAL_S = 0.05
 _RESPONSE_TYPES: dict[str, type[Message]] = {
     "GetAccount": ledger_pb2.GetAccountResponse,
+    "GetFeed": ledger_pb2.GetFeedResponse,
     "GetHead": ledger_pb2.GetHeadResponse,
     "GetSettlement": ledger_pb2.GetSettlementResponse,
 }
@@ -132,23 +133,25 @@ class RawClient:
             time.sleep(_POLL_INTERVAL_S)
         return not self._pending
 
-    def call_method(self, validator: int, method: str, request: Message, timeout_s: float) -> bool:
-        """Record a unary read, and return whether it succeeded."""
+    def call_method(
+        self, validator: int, method: str, request: Message, timeout_s: float
+    ) -> Message | None:
+        """Record a unary read, and return its response if it succeeded."""
         stream = self._streams.get(validator)
         if stream is None:
-            return False
+            return None
         try:
             response_type = _RESPONSE_TYPES[method]
             response = stream.connection.call_method(method, request, response_type, timeout_s)
         except _TRANSPORT_ERRORS:
-            return False
+            return None
         messages = request.SerializeToString(), response.SerializeToString()
         self._writer.write_event(UnaryRead(validator, method, *messages))
         if isinstance(response, ledger_pb2.GetHeadResponse):
             with contextlib.suppress(InvalidDataError):
                 head = verify_commit_certificate(response.certificate, self.genesis)
                 self._raise_high_water_mark(head.height)
-        return True
+        return response
 
     def read_log(
         self, validator: int, request: ledger_pb2.ReadLogRequest, timeout_s: float

@@ -15,6 +15,8 @@ from .transaction import Kind, Operation
 from .wallet import OPENING_BALANCE, Wallet
 
 _WHOLE_LOG_CONTENTS = ["LOG_CONTENT_HEADERS", "LOG_CONTENT_TRANSACTIONS", "LOG_CONTENT_OUTCOMES"]
+_NONCE_BYTES = 16
+_FEED_INTERVAL_S = 0.1
 _READ_TIMEOUT_S = 1.0
 _READ_INTERVAL_S = 0.02
 _READER_THREADS = 2
@@ -47,7 +49,7 @@ class RawTraffic:
         }
 
     def run_until(self, end_time_s: float, rate: float) -> None:
-        readers = [self._read_state] * _READER_THREADS + [self._read_log]
+        readers = [self._read_state] * _READER_THREADS + [self._read_log, self._read_feeds]
         with ThreadPoolExecutor(len(readers)) as executor:
             futures = [executor.submit(reader, end_time_s) for reader in readers]
             while time.time() < end_time_s:
@@ -162,12 +164,30 @@ class RawTraffic:
             account = ledger_pb2.GetAccountRequest(
                 name=random.choice(names), minimum_height=height, with_sequences=height % 2 == 0
             )
+            # Only a request with a nonce gets a signed absence.
+            lookup.nonce = account.nonce = random.choice([b"", random.randbytes(_NONCE_BYTES)])
             head = ledger_pb2.GetHeadRequest(minimum_height=height)
             calls = [("GetSettlement", lookup), ("GetAccount", account), ("GetHead", head)]
             [(method, request)] = random.choices(calls, [3, 2, 1])
             for validator in self._client.choose_validators(1):
                 self._client.call_method(validator, method, request, _READ_TIMEOUT_S)
             time.sleep(_READ_INTERVAL_S)
+
+    def _read_feeds(self, end_time_s: float) -> None:
+        """Follow the feeds of member 0 and of some accounts, at another validator for each page."""
+        requests = [ledger_pb2.GetFeedRequest(member=0, waits=True)]
+        requests += (ledger_pb2.GetFeedRequest(account=name) for name in self._accounts[:3])
+        while time.time() < end_time_s:
+            request = random.choice(requests)
+            request.minimum_height = random.choice([0, self._client.high_water_mark])
+            # A reader that starts again needs the heights which a state transfer has skipped.
+            if request.account and random.randrange(4) == 0:
+                request.ClearField("start")
+            for validator in self._client.choose_validators(1):
+                page = self._client.call_method(validator, "GetFeed", request, _READ_TIMEOUT_S)
+                if isinstance(page, ledger_pb2.GetFeedResponse) and page.ranges:
+                    request.start.CopyFrom(page.ranges[-1].end)
+            time.sleep(_FEED_INTERVAL_S)
 
     def _read_log(self, end_time_s: float) -> None:
         next_height = 1

@@ -77,6 +77,16 @@ class LogRead(Event):
 
 
 @dataclass(frozen=True)
+class ForbiddenCall(Event):
+    """A call without a credential, or outside its scope, with the name of its gRPC status."""
+
+    validator: int
+    method: str
+    has_credential: bool
+    status: str
+
+
+@dataclass(frozen=True)
 class FinalCollection(Event):
     """After the load, every validator is asked for a payment, `accounts` and its whole log."""
 

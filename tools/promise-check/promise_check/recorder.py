@@ -8,12 +8,14 @@ import shutil
 import subprocess
 import tempfile
 import time
+import tomllib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from vatrena.v1 import ledger_pb2
 
+from .access import generate_forbidden_calls
 from .encoding import Reader, derive_public_key
 from .genesis import Genesis
 from .keys import KEY_FILE_PREFIX, load_administrative_keys
@@ -53,6 +55,9 @@ def record_clients(options: RecorderOptions) -> None:
     genesis = Genesis.parse_toml(genesis_toml)
     accounts_file = (directory / "accounts.csv").read_bytes() if genesis.accounts_sha256 else b""
     keys = load_administrative_keys(directory, genesis)
+    configs = (tomllib.loads(path.read_text()) for path in directory.glob("validator-*/node.toml"))
+    is_public = any(config.get("anonymous_access") for config in configs)
+    client_kinds = _CLIENT_KINDS if is_public else [*_CLIENT_KINDS, "unauthorized"]
     options.output_path.unlink(missing_ok=True)
     with tempfile.TemporaryDirectory() as temporary_directory:
         member = genesis.validators[0].name
@@ -67,7 +72,7 @@ def record_clients(options: RecorderOptions) -> None:
         ):
             writer.write_event(Network(genesis_toml, accounts_file))
             _open_accounts(client, wallet)
-            with _create_process_pool(len(_CLIENT_KINDS)) as executor:
+            with _create_process_pool(len(client_kinds)) as executor:
                 futures = [
                     executor.submit(
                         _run_client,
@@ -76,7 +81,7 @@ def record_clients(options: RecorderOptions) -> None:
                         options,
                         Path(temporary_directory),
                     )
-                    for index, kind in enumerate(_CLIENT_KINDS, 1)
+                    for index, kind in enumerate(client_kinds, 1)
                 ]
             part_paths = [future.result() for future in futures]
             _collect_final_state(client, wallet, writer, options.recovery_timeout_s)
@@ -85,16 +90,17 @@ def record_clients(options: RecorderOptions) -> None:
 
 
 def _issue_credential(options: RecorderOptions, member: str, key: bytes, directory: Path) -> Path:
-    """Have `member` issue a credential of every scope in `directory`, and return its path."""
+    """Have `member` issue two credentials in `directory`, and return the one of every scope."""
     key_path = directory / "keys" / f"{member}.key"
     key_path.parent.mkdir()
     key_path.touch(0o600)
     key_path.write_text(KEY_FILE_PREFIX + key.hex() + "\n")
     shutil.copy(options.network_directory / "genesis.toml", directory)
     (directory / "client.toml").touch()
-    arguments = ["credential", "issue", "check", "--scope=submit,read-all", "--config=client.toml"]
-    command = [str(options.program.resolve()), *arguments]
-    subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
+    for name, scopes in [("check", "submit,read-all"), ("submitter", "submit")]:
+        arguments = ["credential", "issue", name, f"--scope={scopes}", "--config=client.toml"]
+        command = [str(options.program.resolve()), *arguments]
+        subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
     return directory / "check.pem"
 
 
@@ -123,6 +129,10 @@ def _run_client(kind: str, wallet: Wallet, options: RecorderOptions, directory: 
             with contextlib.closing(raw_client):
                 RawTraffic(raw_client, wallet).run_until(options.end_time_s, options.rate)
                 raw_client.wait_for_settlements(options.recovery_timeout_s)
+        elif kind == "unauthorized":
+            submitter_path = directory / "submitter.pem"
+            for call in generate_forbidden_calls(wallet, submitter_path, options.end_time_s):
+                writer.write_event(call)
         else:
             client = (
                 LibraryClient(wallet, genesis_path)

@@ -52,6 +52,9 @@ class Scenario:
     """The times at which a stopped validator's files are damaged, its index, and how."""
     has_stable_view: bool = False
     exceeds_delta: bool = False
+    change_at_s: float | None = None
+    """When the members approve a change of a parameter, which begins epoch 1."""
+    snapshot_intervals: tuple[int, ...] = (32, 128, 4096)
 
     def __post_init__(self) -> None:
         self.name = f"{self.family}-n{self.validator_count}-seed{self.seed}"
@@ -90,7 +93,7 @@ class Scenario:
             ("[parameters]", {"availability_ttl_ms": self.get_availability_ttl_s() * 1000}),
             # Small segments, caches and snapshot intervals make a short run reach the disk paths.
             ("[node]", {"segment_mib": 1, "batch_cache_mib": choose([1, 256]), "api_threads": 1}),
-            ("", {"snapshot_interval_blocks": choose([32, 128, 4096])}),
+            ("", {"snapshot_interval_blocks": choose(self.snapshot_intervals)}),
             ("[traffic]", {"payer_zipf": 1.0, "payee_zipf": 1.0, "ingress_zipf": 0.5}),
             ("[[traffic.payment_bytes]]", {"size": 300, "weight": 1}),
             ("[[phase]]", {"duration_s": self.duration_s, "rate": rate}),
@@ -99,6 +102,9 @@ class Scenario:
         if self.family != "smoke" and self.random.randrange(3):
             delays: Table = {"control_delay_ms": [0, 4], "bulk_delay_ms": [0, choose([10, 80])]}
             sections.append(("[network]", delays | {"bulk_jitter_ms": choose([0, 30])}))
+        if self.change_at_s is not None:
+            change: Table = {"parameter": "max_clock_skew_ms", "value": 1001}
+            sections.append(("[change]", change | {"at_s": round(self.change_at_s, 3)}))
         lines = []
         for heading, table in sections:
             lines += [heading, *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
@@ -262,6 +268,38 @@ def _schedule_slow_bulk(scenario: Scenario) -> None:
         time_s = scenario.add_fault("slow_bulk", targets, time_s, 6, delay_ms=delay_ms) + 1
 
 
+def _schedule_state_transfers(scenario: Scenario) -> None:
+    """Wipe f disks at a time; pause or cut off one of those validators, and then kill it."""
+    scenario.delta_ms, scenario.snapshot_intervals = 200, (32,)
+    uniform, choose = scenario.random.uniform, scenario.random.choice
+    time_s = uniform(5, 7)
+    while time_s + _RECOVERY_S < scenario.last_fault_s:
+        validators = scenario.random.sample(scenario.validators, scenario.validator_count)
+        time_s = scenario.add_fault("wipe_disk", validators[: scenario.fault_limit], time_s, 0.5)
+        scenario.add_fault(
+            choose(["pause", "partition"]), validators[:1], time_s + uniform(0.2, 1), 1
+        )
+        time_s = scenario.add_fault("kill", validators[:1], time_s + uniform(2.1, 3), 0.1)
+        time_s += scenario.get_availability_ttl_s() + _RECOVERY_S
+
+
+def _schedule_epoch_change(scenario: Scenario) -> None:
+    """Let validators fail around the boundary of an epoch, and wipe a disk after it."""
+    scenario.delta_ms, scenario.snapshot_intervals = 200, (32,)
+    uniform, choose = scenario.random.uniform, scenario.random.choice
+    time_s = scenario.change_at_s = uniform(5, 7)
+    if scenario.random.randrange(3) == 0:
+        time_s = scenario.crash_all(time_s + uniform(0.1, 1.5))
+    else:
+        kinds = ["kill", "pause", "partition", *_DISK_FAULTS]
+        time_s = max(
+            scenario.add_fault(choose(kinds), [validator], time_s + uniform(-1, 1), uniform(0.5, 4))
+            for validator in scenario.validators[: scenario.fault_limit]
+        )
+    time_s += scenario.get_availability_ttl_s() + _RECOVERY_S
+    scenario.add_fault(choose(_DISK_FAULTS), scenario.validators[-1:], time_s, 0.5)
+
+
 _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "smoke": _schedule_smoke,
     "crashes": _schedule_crashes,
@@ -276,6 +314,8 @@ _FAMILIES: dict[str, Callable[[Scenario], None]] = {
     "byzantine-and-recovery": _schedule_byzantine_and_recovery,
     "timing-attacks": _schedule_timing_attacks,
     "slow-bulk": _schedule_slow_bulk,
+    "state-transfers": _schedule_state_transfers,
+    "epoch-change": _schedule_epoch_change,
 }
 
 CAMPAIGN = [
@@ -292,6 +332,8 @@ CAMPAIGN = [
     "byzantine-and-recovery:5",
     "timing-attacks:7",
     "slow-bulk:5",
+    "state-transfers:5",
+    "epoch-change:5",
 ]
 
 

@@ -59,7 +59,7 @@ class LibraryClient:
             return PaymentCall(instruction, "unknown", str(error))
         except vatrena.VatrenaError as error:
             return PaymentCall(instruction, "error", str(error))
-        receipt_file = vatrena.encode_receipt_file(settlement.receipt)
+        receipt_file = vatrena.encode_receipt_file(settlement.receipt, self._client.genesis)
         outcome = settlement.outcome.name.lower()
         return PaymentCall(instruction, "final", outcome, settlement.height, receipt_file)
 
@@ -77,7 +77,8 @@ class LibraryClient:
             receipt = self._client.find_receipt(payer, sequence)
         except vatrena.UnavailableError:
             return
-        yield LookupCall(payer, sequence, vatrena.encode_receipt_file(receipt) if receipt else b"")
+        content = vatrena.encode_receipt_file(receipt, self._client.genesis) if receipt else b""
+        yield LookupCall(payer, sequence, content)
 
     def read_log(self, from_height: int) -> LogCall:
         blocks: list[list[Any]] = []

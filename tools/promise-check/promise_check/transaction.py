@@ -55,6 +55,7 @@ class Kind(enum.IntEnum):
     REDEEM = 6
     RESERVE_ID = 8
     REVOKE_CREDENTIAL = 9
+    APPROVE_CHANGE = 11
 
 
 _KINDS_WITH_CURRENCY = (Kind.PAY, Kind.OPEN_ACCOUNT)
@@ -75,8 +76,8 @@ class Operation:
         tag = reader.read_integer(1)
         require_condition(tag in list(Kind), f"unknown operation tag {tag}")
         kind = Kind(tag)
-        if kind in (Kind.RESERVE_ID, Kind.REVOKE_CREDENTIAL):
-            return cls(kind, "", 0 if kind is Kind.RESERVE_ID else reader.read_integer())
+        if kind in (Kind.RESERVE_ID, Kind.REVOKE_CREDENTIAL, Kind.APPROVE_CHANGE):
+            return cls(kind, "", reader.read_integer() if kind is Kind.REVOKE_CREDENTIAL else 0)
         account = reader.read_name()
         currency = reader.read_code() if kind in _KINDS_WITH_CURRENCY else ""
         if kind in _KINDS_WITH_KEY:

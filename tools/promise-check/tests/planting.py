@@ -82,8 +82,8 @@ class EditedRecord:
         messages = request.SerializeToString(), response.SerializeToString()
         self.events.append(UnaryRead(0, method, *messages))
 
-    def certify_statement(self, domain: str, statement: bytes) -> bytes:
-        message = build_signed_message(self.genesis, statement)
+    def certify_statement(self, domain: str, statement: bytes, epoch: int = 0) -> bytes:
+        message = build_signed_message(self.genesis, statement, epoch)
         signatures = [
             encode_integer(signer, 2) + sign_message(key, domain, message)
             for signer, key in enumerate(self._keys)

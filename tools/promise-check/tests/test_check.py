@@ -16,6 +16,7 @@ from promise_check.record import (
     BalanceCall,
     Expectations,
     FinalCollection,
+    ForbiddenCall,
     LogCall,
     LogRead,
     LookupCall,
@@ -138,6 +139,44 @@ def test_false_absences_are_reported(record: EditedRecord) -> None:
     request = ledger_pb2.GetAccountRequest(name=payer)
     record.add_read("GetAccount", request, ledger_pb2.GetAccountResponse(absence=absence))
     record.assert_violation("P3", "the settlement of", f"account {payer} is denied")
+
+
+def test_absence_without_signatures_is_reported(record: EditedRecord) -> None:
+    head = record.blocks[-1].header
+    absence = ledger_pb2.Absence(
+        height=head.ref.height, timestamp_ms=head.timestamp_ms, signatures=bytes(4)
+    )
+    request = ledger_pb2.GetAccountRequest(name="no-such-account", nonce=bytes(16))
+    record.add_read("GetAccount", request, ledger_pb2.GetAccountResponse(absence=absence))
+    record.assert_violation("P3", "vatrena/4/assertion certificate")
+
+
+def test_incomplete_feed_pages_are_reported(record: EditedRecord) -> None:
+    parse = ledger_pb2.GetFeedResponse.FromString
+    read = record.find_last(
+        UnaryRead, lambda e: e.method == "GetFeed" and parse(e.response).entries
+    )
+    page = parse(read.response)
+    del page.entries[-1]
+    record.events.append(replace(read, response=page.SerializeToString()))
+    request = ledger_pb2.GetFeedRequest.FromString(read.request)
+    request.account = "no-such-account"
+    record.add_read("GetFeed", request, ledger_pb2.GetFeedResponse(ranges=page.ranges))
+    record.assert_violation("P3", "are not the replay's", "invalid vatrena/4/assertion signature")
+
+
+def test_certificate_of_another_epoch_is_reported(record: EditedRecord) -> None:
+    ref = record.blocks[0].header.ref
+    statement = b"".join(map(encode_integer, (ref.view, ref.round, ref.height))) + ref.hash
+    certificate = record.certify_statement(COMMIT_DOMAIN, statement, epoch=1)
+    response = ledger_pb2.GetHeadResponse(certificate=certificate)
+    record.add_read("GetHead", ledger_pb2.GetHeadRequest(), response)
+    record.assert_violation("P2", "certified in epoch 1, expected 0")
+
+
+def test_answer_to_a_forbidden_call_is_reported(record: EditedRecord) -> None:
+    record.change_event(record.find_last(ForbiddenCall), status="OK")
+    record.assert_violation("P10", "answered")
 
 
 def test_shipped_reads_that_go_backwards_are_reported(record: EditedRecord) -> None:

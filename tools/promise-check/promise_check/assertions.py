@@ -1,0 +1,108 @@
+"""Checks the answers that rest on an assertion: pages of feeds, and signed absences."""
+
+import bisect
+import collections
+
+from vatrena.v1 import ledger_pb2
+
+from .certificate import ASSERTION_DOMAIN, read_signatures
+from .encoding import decode_value, encode_integer, encode_name, hash_message, require_condition
+from .history import Entry, History
+from .proofs import ReceiptVerifier
+from .record import UnaryRead
+from .transaction import Outcome
+
+Position = tuple[int, int, int]
+
+_ACCOUNT_ABSENT, _CLAIM_UNUSED, _FEED_RANGE = b"\0", b"\1", b"\2"
+
+
+def encode_absence(
+    request: ledger_pb2.GetAccountRequest | ledger_pb2.GetSettlementRequest,
+) -> bytes:
+    """Return the predicate that answers `request`, which names an account or a sequence."""
+    if isinstance(request, ledger_pb2.GetAccountRequest):
+        return _ACCOUNT_ABSENT + request.nonce + encode_name(request.name)
+    claim = b"\0" + encode_name(request.payer) + encode_integer(request.sequence)
+    return _CLAIM_UNUSED + request.nonce + claim + encode_integer(request.business_date, 2)
+
+
+def convert_cursor(cursor: ledger_pb2.Cursor) -> Position:
+    return cursor.height, cursor.batch_index, cursor.transaction_index
+
+
+def _encode_position(position: Position) -> bytes:
+    return b"".join(map(encode_integer, position, (8, 4, 4)))
+
+
+class AssertionChecker:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._feeds: dict[str | int, list[Entry]] = collections.defaultdict(list)
+        """By account name or member index, the feed that docs/feeds.md defines."""
+        for entry in history.entries:
+            for subject in self._list_subjects(entry):
+                self._feeds[subject].append(entry)
+
+    def verify_assertion(
+        self, answer: ledger_pb2.Absence | ledger_pb2.FeedRange, predicate: bytes
+    ) -> None:
+        genesis = self._history.genesis
+        statement = encode_integer(answer.height) + encode_integer(answer.timestamp_ms) + predicate
+        decode_value(
+            answer.signatures, lambda r: read_signatures(r, genesis, ASSERTION_DOMAIN, statement)
+        )
+
+    def check_page(self, event: UnaryRead) -> None:
+        """Require that the page has exactly the replay's entries, and that those are asserted."""
+        request = ledger_pb2.GetFeedRequest.FromString(event.request)
+        response = ledger_pb2.GetFeedResponse.FromString(event.response)
+        subject = request.account or request.member
+        encoded_subject = (
+            b"\1" + encode_name(request.account)
+            if request.account
+            else b"\0" + encode_integer(request.member, 2)
+        )
+        require_condition(bool(response.ranges), "a page has no range")
+        start, feed, expected = convert_cursor(request.start), self._feeds[subject], list[Entry]()
+        for item in response.ranges:
+            end = convert_cursor(item.end)
+            require_condition(
+                start <= end <= (item.height + 1, 0, 0),
+                f"a range from {start} ends at {end}, and asserts block {item.height}",
+            )
+            first, last = (
+                bisect.bisect_left(feed, p, key=lambda e: e.position) for p in (start, end)
+            )
+            positions = [_encode_position(entry.position) for entry in feed[first:last]]
+            encoding = encode_integer(len(positions), 4) + b"".join(positions)
+            bounds = _encode_position(start) + _encode_position(end)
+            digest = hash_message("vatrena/4/feed-positions", encoding)
+            self.verify_assertion(item, _FEED_RANGE + encoded_subject + bounds + digest)
+            expected += feed[first:last]
+            start = end
+        height = response.ranges[-1].height
+        require_condition(
+            height >= request.minimum_height,
+            f"stale page at height {height}, expected at least {request.minimum_height}",
+        )
+        verifier, actual = ReceiptVerifier(self._history.genesis), []
+        for message in response.entries:
+            settlement = verifier.verify_settlement(message)
+            self._history.check_settlement(settlement, event)
+            actual.append(settlement.transaction.id)
+        require_condition(
+            actual == [entry.transaction.id for entry in expected],
+            f"the page of {subject} up to {start} has {len(actual)} entries, "
+            f"which are not the replay's {len(expected)}",
+        )
+        self._history.findings.counts["feed pages"] += 1
+        self._history.findings.counts["feed entries"] += len(actual)
+
+    def _list_subjects(self, entry: Entry) -> set[str | int]:
+        transaction = entry.transaction
+        names = {transaction.payer}
+        if entry.outcome == Outcome.SETTLED and transaction.operation.account:
+            names.add(transaction.operation.account)
+        accounts = (self._history.ledger.get_account(name, entry.position[0]) for name in names)
+        return {*names, *(a.member for a in accounts if a and a.member is not None)}
