@@ -17,12 +17,12 @@ It found no fork and no lost block, one wrong answer, and two ways to stop the n
 
 The author had meanwhile fixed a resumed member whose lost disk was marked as complete.
 
-## A fix that was dropped
+## A snapshot with an approved change
 
 The states between an approval and its boundary have certificates, although no account records the approved change. A Byzantine source can offer one as a snapshot, and the node that
-takes it stops at the boundary. Making no block of that interval a checkpoint removes the certificates. But the record fetcher decides from the headers alone which records need a state certificate,
-so its backfill would never finish. The download ignores a minority's offers from earlier epochs, which leaves a node that installs a snapshot before it learns of the change, and a follower with a
-Byzantine majority of upstreams. Such a node needs an empty data directory again. Recording the last approval in the accounts would let the download recognize those states.
+takes it stops at the boundary. The first fix, to make no block of that interval a checkpoint, removes the certificates. But the record fetcher decides from the headers alone which records need a state certificate,
+so its backfill would never finish. Instead, the accounts now record the last approval too, and no directory can replace one until the boundary. A state shows a majority for one digest exactly while a change is approved,
+and the download discards it.
 
 ## As a user
 

@@ -114,6 +114,8 @@ pub(crate) fn approve_change(
     check_condition(has_free_names, Outcome::AccountExists)?;
     // This checks every key, so a single member must not be able to cause it.
     let next = (genesis.preview_change(&change)).map_err(|_| Outcome::InvalidChange)?;
+    // Only now do the accounts show a majority, by which a download recognizes this state.
+    members::store_approval(ledger, member, change.compute_digest());
     ledger.network.approved = Some(Arc::new((change, next)));
     Ok(())
 }

@@ -143,6 +143,11 @@ pub(crate) fn approve_directory(
     encoding: &[u8],
 ) -> OperationResult {
     let directory: Directory = decode(encoding).map_err(|_| Outcome::InvalidDirectory)?;
+    // The approvals of that change stay in the accounts until its epoch begins.
+    check_condition(
+        ledger.get_approved_change().is_none(),
+        Outcome::InvalidDirectory,
+    )?;
     if !record_approval(ledger, member, directory.compute_digest()) {
         return Ok(());
     }
@@ -163,9 +168,13 @@ pub(crate) fn record_approval(ledger: &mut Ledger, member: ValidatorIndex, diges
         .filter(|&other| other == member || get_approval(ledger, other) == Some(digest));
     let has_majority = approvers.count() > members.count() / 2;
     if !has_majority {
-        edit_record(ledger, member).approval = Some(digest);
+        store_approval(ledger, member, digest);
     }
     has_majority
+}
+
+pub(crate) fn store_approval(ledger: &mut Ledger, member: ValidatorIndex, digest: Digest) {
+    edit_record(ledger, member).approval = Some(digest);
 }
 
 pub(crate) fn clear_approvals(ledger: &mut Ledger) {

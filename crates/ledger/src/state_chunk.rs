@@ -1,6 +1,6 @@
 //! The parts in which the state travels between nodes. Each one verifies on its own against the state root.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -21,6 +21,25 @@ pub struct StateChunk {
 }
 
 impl StateChunk {
+    /// Returns whether `quorum` members approve one digest in the verified `chunks` of a whole state. That is
+    /// an approved change, whose content no account has, so execution cannot resume from such a state.
+    pub fn has_approved_change<'a>(chunks: impl Iterator<Item = &'a Self>, quorum: usize) -> bool {
+        let mut approval_counts = BTreeMap::<Digest, usize>::new();
+        for chunk in chunks {
+            let mut encoding = &chunk.accounts[..];
+            while let Ok(account) = AccountState::deserialize(&mut encoding) {
+                if let Some(digest) = account
+                    .status
+                    .get_member_record()
+                    .and_then(|record| record.approval)
+                {
+                    *approval_counts.entry(digest).or_default() += 1;
+                }
+            }
+        }
+        approval_counts.values().any(|&count| count >= quorum)
+    }
+
     /// Returns the indexes of the accounts if the state with `root` has exactly these accounts there.
     pub fn verify_accounts(&self, root: &Digest) -> Option<Range<AccountIndex>> {
         let (mut encoding, mut accounts) = (&self.accounts[..], Vec::new());

@@ -3,7 +3,8 @@
 use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
-    Change, ChangeAction, MemberStatus, Operation, Outcome, Transaction, TransactionBody, encode,
+    Change, ChangeAction, Directory, MemberStatus, Operation, Outcome, Transaction,
+    TransactionBody, encode,
 };
 
 use crate::{SIGNING_KEY, create_body};
@@ -103,4 +104,37 @@ fn a_suspended_member_approves_nothing() {
     assert_eq!(network.ledger.get_approved_change(), None);
     network.add_approvals(&[2], &second);
     assert_eq!(network.ledger.get_approved_change(), Some(&second));
+}
+
+#[test]
+fn the_accounts_show_a_majority_exactly_while_a_change_is_approved() {
+    let count_approvals = |network: &Network| {
+        let accounts = network.ledger.get_accounts().iter();
+        (accounts.filter_map(|account| account.status.get_member_record()?.approval)).count()
+    };
+    let mut network = Network::new();
+    let invalid = network.create_suspension(1, "nobody");
+    network.add_approvals(&[0, 1], &invalid);
+    assert_eq!(
+        network.approve_change("member-2", &invalid, 1_000),
+        Outcome::InvalidChange
+    );
+    assert_eq!(count_approvals(&network), 2);
+
+    let change = network.create_suspension(1, "member-4");
+    network.add_approvals(&[0, 1, 2], &change);
+    let directory = Directory {
+        members: Vec::new(),
+    };
+    let body = TransactionBody {
+        key: derive_key("member-0").get_public_key(),
+        ..create_body("member-0", 100, Operation::ApproveDirectory)
+    };
+    let transaction = Transaction::sign_body(body, &encode(&directory), &SIGNING_KEY).unwrap();
+    let execution = (network.ledger).execute_transaction(&transaction, 1, &mut UsedIds::default());
+    assert_eq!(execution.outcome, Outcome::InvalidDirectory);
+    assert_eq!(count_approvals(&network), 3);
+
+    network.ledger.begin_epoch();
+    assert_eq!(count_approvals(&network), 0);
 }

@@ -10,7 +10,7 @@ use std::{
 
 use vatrena_flow::Outcome;
 use vatrena_ledger::{AccountIndex, MAX_CHUNK_ACCOUNTS, StateChunk, create_state_header};
-use vatrena_types::{BlockHeader, Committee, Height, PeerIndex, decode};
+use vatrena_types::{BlockHeader, Committee, Height, PeerIndex, StatementScope, decode};
 
 use super::{
     message::{MAX_OFFER_COUNT, Message, Offer, Request},
@@ -76,6 +76,8 @@ pub struct Download {
     expired_attempt: Option<Attempt>,
     /// How often each source has offered a snapshot that was then not delivered in time.
     failure_counts: Vec<u32>,
+    /// The heights whose states have an approved change.
+    unusable_heights: BTreeSet<Height>,
     is_finished: bool,
     actions: VecDeque<DownloadAction>,
 }
@@ -90,6 +92,7 @@ impl Download {
             attempt: None,
             expired_attempt: None,
             failure_counts: vec![0; peers.len()],
+            unusable_heights: BTreeSet::new(),
             is_finished: false,
             actions: VecDeque::new(),
         }
@@ -125,8 +128,19 @@ impl Download {
             return;
         }
         if let Some(attempt) = self.attempt.take_if(|attempt| attempt.missing.is_empty()) {
-            let chunks = attempt.chunks.into_values().map(|(_, chunk)| chunk);
-            return self.finish_with(DownloadAction::Completed(attempt.offer, chunks.collect()));
+            let chunks = Vec::from_iter(attempt.chunks.into_values().map(|(_, chunk)| chunk));
+            let height = attempt.offer.header.height;
+            let committee = self.committee.select_epoch(StatementScope::Block(height));
+            if !StateChunk::has_approved_change(chunks.iter(), committee.get_quorum()) {
+                return self.finish_with(DownloadAction::Completed(attempt.offer, chunks));
+            }
+            tracing::warn!(
+                height = height.0,
+                "discarding a snapshot from between a change's approval and its boundary"
+            );
+            self.unusable_heights.insert(height);
+            let survey = std::mem::take(&mut self.survey);
+            (survey.iter_holders(height)).for_each(|peer| self.failure_counts[peer] += 1);
         }
         if let Some(attempt) = self
             .attempt
@@ -192,7 +206,10 @@ impl Download {
         for offer in offers.into_iter().take(MAX_OFFER_COUNT) {
             let height = offer.header.height;
             // Only one state has a certificate at a height.
-            if !survey.offers.contains_key(&height) && is_valid_offer(&offer, &self.committee) {
+            if !survey.offers.contains_key(&height)
+                && !self.unusable_heights.contains(&height)
+                && is_valid_offer(&offer, &self.committee)
+            {
                 survey.offers.insert(height, offer);
             }
             heights.extend(survey.offers.contains_key(&height).then_some(height));
@@ -232,8 +249,7 @@ impl Download {
             if !is_overdue && survey.heights.len() < self.source_count {
                 return;
             }
-            // Retired keys can forge a state of an earlier epoch, and a true one can lack the approved
-            // change, which is in no account. No honest source offers either.
+            // Retired keys can forge a state of an earlier epoch.
             choice = (heights.filter(|&height| height >= self.committee.get_first_height()))
                 .filter(|&height| empty_count == 0 || count_failures(height) < MAX_FAILURE_COUNT)
                 .max_by_key(|&height| {

@@ -9,8 +9,8 @@ use vatrena_ledger::{
     create_state_header,
 };
 use vatrena_types::{
-    BlockHeader, CertifiedChange, Change, Committee, Digest, PeerIndex, PublicKey, Role,
-    StateHeader, ValidatorIndex, encode,
+    AccountStatus, BlockHeader, CertifiedChange, Change, Committee, Digest, MemberRecord,
+    PeerIndex, PublicKey, Role, StateHeader, ValidatorIndex, encode,
     testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
@@ -60,6 +60,11 @@ struct State {
 
 impl State {
     fn new() -> Self {
+        Self::create_with_approvals(0)
+    }
+
+    /// The last `approval_count` accounts approve one digest. The quorum is 2.
+    fn create_with_approvals(approval_count: usize) -> Self {
         let network = TestNetwork::new(3);
         let role = Role::Member {
             member: ValidatorIndex(0),
@@ -71,7 +76,13 @@ impl State {
                 PublicKey([1; 32]),
             )
         };
-        let accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+        let mut accounts: Vec<_> = (0..ACCOUNT_COUNT).map(create_account).collect();
+        for account in accounts.iter_mut().rev().take(approval_count) {
+            account.status = AccountStatus::Member(Arc::new(MemberRecord {
+                approval: Some(Digest::ZERO),
+                ..MemberRecord::default()
+            }));
+        }
         let tree = StateTree::new(&accounts);
         let first = extend_block(&BlockHeader::create_genesis(&network.committee), &[]);
         let offers = [first.clone(), extend_block(&first, &[])].map(|header| Offer {
@@ -316,5 +327,13 @@ fn a_state_of_an_earlier_epoch_needs_a_majority_of_sources() {
     state.retire_keys(state.offers[1].header.clone());
     state.assert_completes(&[Silent, Honest, Honest], 0, STALL_TIMEOUT / 2);
     let (action, _) = state.run_download(&[Silent, Honest], 0);
+    assert!(matches!(action, DownloadAction::Declined));
+}
+
+#[test]
+fn state_with_an_approved_change_is_discarded_whoever_offers_it() {
+    let behaviors = [Behavior::Honest; 3];
+    State::create_with_approvals(1).assert_completes(&behaviors, 0, STALL_TIMEOUT);
+    let (action, _) = State::create_with_approvals(2).run_download(&behaviors, 0);
     assert!(matches!(action, DownloadAction::Declined));
 }
