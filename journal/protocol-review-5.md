@@ -75,11 +75,13 @@ The seed now passes, with an outage of 369 s.
 
 ## Seeds
 
-The 100,000 seeds from 510,000,000 pass at 6eb30c0, before these fixes. Of those from 520,000,000, after the first fixes, these fail; they do at 6eb30c0 too:
+The 100,000 seeds from 510,000,000 pass at 6eb30c0, before these fixes. Of those from 520,000,000, at d0d6c77, two fail, and so do two in a shorter run from 530,000,000 at 45d70a2; they do at 6eb30c0 too:
 
 | Seed | Failure | Cause and fix |
 |---|---|---|
 | 520037033 | A timely leader was blamed | Its clock had been 25 s behind. With the Byzantine votes it finalized stale blocks, took them as confirmation of its time, and then refused the correction. A block that is ahead of the own clock now confirms nothing |
 | 520056797 | A timely leader was blamed | In the check. After a total power loss, one validator restarted late with the only certificate for a term's second leader, which the rules blame at once |
+| 530008027 | A timely leader was blamed | In the check. Round 0 was proposed within the documented wait after a clock's correction by 50 minutes, and the back-off delayed the blame beyond it |
+| 530015832 | An election failed | In the check. Forced view changes left the validators with different last leaders, which Theorem 6 excludes |
 
 A clock that is behind, but not behind the last block, can still be confirmed by its own vote and f Byzantine ones. That takes f + 1 faults, and its correction then counts after `startup_timeout_ms` without finality.

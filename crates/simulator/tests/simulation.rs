@@ -499,11 +499,10 @@ fn byzantine_validators_that_are_near_everyone_and_attest_nothing_stop_no_lane()
     });
 }
 
-/// A leader whose clock was behind confirmed its own ledger time, and a restarted validator held the
-/// only certificate of a term's second leader.
+/// Two have a leader whose clock was behind, and two an election that honest validators split.
 #[test]
-fn seeds_with_a_corrected_leader_and_a_late_second_leader_pass() {
-    for seed in [520_037_033, 520_056_797] {
+fn seeds_with_corrected_clocks_and_split_elections_pass() {
+    for seed in [520_037_033, 530_008_027, 520_056_797, 530_015_832] {
         run_passing_scenario(&Scenario::generate(seed));
     }
 }

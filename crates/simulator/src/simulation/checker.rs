@@ -33,7 +33,9 @@ pub(super) struct Checker {
     /// The committed blocks by height, from the genesis block.
     pub chain: Vec<BlockHeader>,
     /// The highest view that an honest validator has entered.
-    pub entered_views: BTreeSet<u64>,
+    /// For each view, the leaders of the views from which validators entered it; `None` for an election.
+    pub entered_views: BTreeMap<u64, BTreeSet<Option<ValidatorIndex>>>,
+    current_views: BTreeMap<HostIndex, u64>,
     pub highest_view: u64,
     pub highest_view_entered_at: Duration,
     /// By view, round, statement and signer.
@@ -53,7 +55,8 @@ impl Checker {
         Self {
             status_views: vec![0; genesis.lanes.len()],
             chain: vec![genesis],
-            entered_views: BTreeSet::new(),
+            entered_views: BTreeMap::new(),
+            current_views: BTreeMap::new(),
             highest_view: 0,
             highest_view_entered_at: Duration::ZERO,
             statements: BTreeMap::new(),
@@ -372,7 +375,14 @@ impl World {
 
     pub fn check_report(&mut self, host: HostIndex, event: Event) {
         if let Event::ViewEntered { view, .. } = event {
-            self.checker.entered_views.insert(view);
+            let last_leader = (self.checker.current_views.insert(host, view))
+                .filter(|last_view| !self.committee.is_election_view(*last_view))
+                .map(|last_view| self.committee.get_leader(last_view));
+            self.checker
+                .entered_views
+                .entry(view)
+                .or_default()
+                .insert(last_leader);
         }
         match event {
             Event::ViewEntered { view, .. } if view > self.checker.highest_view => {

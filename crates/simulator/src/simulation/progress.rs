@@ -244,16 +244,30 @@ impl World {
     }
 
     /// A validator that was faulty during the view change may have a lock that the leader never
-    /// learned, and then rejects round 0 even after it has recovered.
+    /// learned, and then rejects round 0 even after it has recovered. So does everyone if the leader's
+    /// ledger time was still behind.
     fn can_certify_round_zero(&self, view: u64) -> bool {
         let entered_at = self.checker.highest_view_entered_at;
         let voters = self.honest.iter().filter(|&validator| {
             let timely_since = self.hosts[usize::from(validator)].health.timely_since;
             timely_since.is_some_and(|time| time <= entered_at)
         });
-        voters.count() >= self.committee.get_quorum()
+        (voters.count() >= self.committee.get_quorum() && self.progress.excused_until <= entered_at)
             || (self.transcript.list_certified_blocks(view + 1, 1).iter())
                 .any(|block| block.view == view)
+    }
+
+    /// Returns whether `view` is its term's second led view, or an election whose voters rank different
+    /// last leaders last, which Theorem 6 excludes.
+    fn may_split_election(&self, view: u64) -> bool {
+        let (committee, entered_views) = (&self.committee, &self.checker.entered_views);
+        if committee.is_election_view(view) {
+            return (entered_views.get(&view)).is_some_and(|last_leaders| last_leaders.len() > 1);
+        }
+        (entered_views.range(..view).next_back()).is_some_and(|(&earlier_view, _)| {
+            committee.get_term(earlier_view) == committee.get_term(view)
+                && !committee.is_election_view(earlier_view)
+        })
     }
 
     /// P4 and C6: neither Byzantine validators nor slow bulk data make a timely validator blame a
@@ -270,19 +284,7 @@ impl World {
         {
             return;
         }
-        // The certificate of a split election can appear late, when its only holder restarts.
-        let is_earlier_led_view = |&earlier_view: &u64| {
-            self.committee.get_term(earlier_view) == term
-                && !self.committee.is_election_view(earlier_view)
-        };
-        if reason == BlameReason::NoElection
-            && self
-                .checker
-                .entered_views
-                .range(..view)
-                .next_back()
-                .is_some_and(is_earlier_led_view)
-        {
+        if reason == BlameReason::NoElection && self.may_split_election(view) {
             return;
         }
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
