@@ -47,7 +47,7 @@ sequences showed it by chance.
 - **A chain that ends without any id of the paid version.** A withheld row reserves nothing if it has another UETR, or if it meets only a reservation, since
   it may be a new payment that must keep its UETR. Sent with only that new id, it is paid. The sender was first told of the possible duplicate.
 
-A credential with only the scope `submit` cannot look up a second id, so it can still be told `rejected` in the third case above.
+A credential with only the scope `submit` could still be told `rejected` in the third case above, until [the final check](promise-check.md#final-check-of-040).
 
 ## Access, tried with one-off scripts
 

@@ -83,3 +83,40 @@ A model that wrote none of the code ran the campaign on release binaries. 46 of 
 
 The failure is **open**: `tools/promise-check/run damaged-files:7 --seeds 4 --background-rate 4000`, seen once, violates P5's recovery time, with no wrong answer. A validator that lost its
 results segment repairs one record per round trip, so 1,108 records took 35 s. Requesting runs of records should fix it, and needs a new version of the execution messages.
+
+## Final check of 0.4.0
+
+A model that wrote none of the product extended the checker, and ran it on release binaries of `586ebc9`. Other jobs oversubscribed the 32 cores two to five times, so no latency was judged.
+The checker now compares each page of a feed with its replay, verifies assertions and certified changes with its own code, and makes calls that P10 forbids. `state-transfers` and `epoch-change` are new, with Δ = 200 ms.
+
+**No wrong answer and no lost block** in 22 scenarios: the campaign of 15, `epoch-change` with 5 and 7 validators and seeds 2 to 4, and `damaged-files:7 --seeds 4 --background-rate 4000`.
+The last is the open failure above. It passed, but one pass does not show that it is fixed.
+
+| Applied or compared | Count |
+|---|---|
+| Faults; lies | 259; 85,200 |
+| Blocks; transactions; boundaries of an epoch | 25,265; 532,193; 7 |
+| Commit receipts; account proofs | 70,836; 13,632 |
+| Feed entries; signed absences, without those of `slow-bulk` | 785,507; 2,704 |
+| Denied calls; audited disks | 4,555; 114 |
+
+The checker follows only a change of a parameter. A one-off script, which relied on the Python library's verification, suspended and resumed one of five members under load. Meanwhile one validator was killed, one wiped and one paused,
+and then all were killed. Each of 1,820 payments was sent twice and settled once. 1,819 pairs of a lookup and an absence, the balance, and the payee's feed, live and afterwards, agreed with the receipts, and all disks passed the audit.
+
+| Run that failed | Cause |
+|---|---|
+| `epoch-change:5` at `3deb599` | The benchmark's host aborted on an underflow. A wiped validator restarts its threads twice in a later epoch, and its counters with them. Fixed |
+| `byzantine-leader:5` at `3deb599`: P5 | One validator delivered 840 of 1,025 blocks in the 10 s. The stream ended between two items of one chunk, and the validator had served that block before, so the starved reader probably timed out. The limit is unchanged |
+| Six of `epoch-change` | The checker did not read receipt files with changes, and did not pass the genesis to `encode_receipt_file` |
+| `slow-bulk:5` at `586ebc9` | The suspended host got SIGHUP when the shell that had started the campaign exited, which killed the validators during the collection. The run was repeated, and is counted once |
+
+Not covered: P8, the bound of P9, a loss of power, followers, adding or removing a member, new keys, a change with Byzantine validators, and the scope `read-own` and revocations.
+
+### A rejection of a settled payment
+
+[The enumeration](payment-enumeration.md) changed five expectations from `id_used` to unknown. They are right, since each repeats a settled transfer under its id, and the payee's balance is still checked.
+But one also passed on a timeout, and three did not check which payment the message names. Those four now do.
+
+The remaining false rejection was real. With only the scope `submit`, `pay` and `send_payment` rejected a settled payment whose added UETR belonged to another amount or payer; `pay-file` needs `read-own`.
+The lookup of each id now carries the payer's signature, which the API already accepted. Reporting every such conflict as unknown was the alternative, but a true rejection would then never be final.
+An expiry is also concluded from the first id only, so it gets the same check.
