@@ -2,6 +2,7 @@
 
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
@@ -25,7 +26,15 @@ from vatrena.change import CertifiedChange, apply_changes
 def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path) -> None:
     def run_command(arguments: str) -> str:
         command = [binary, *arguments.split()]
-        result = subprocess.run(command, cwd=devnet, capture_output=True, text=True, check=False)
+        deadline_s = time.monotonic() + 100
+        while True:
+            result = subprocess.run(
+                command, cwd=devnet, capture_output=True, text=True, check=False
+            )
+            # `change submit` sends nothing while a validator still starts the previous epoch.
+            if "leaves no live quorum" not in result.stderr or time.monotonic() > deadline_s:
+                break
+            time.sleep(0.1)
         assert result.returncode == 0, result.stderr
         return result.stdout.strip()
 
