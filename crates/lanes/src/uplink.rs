@@ -67,11 +67,13 @@ impl Class {
         matches!(self, Self::SpareFirstCopy | Self::Spare)
     }
 
+    /// The scheduler keeps the send queues short, so only the spare classes need a lower priority. A
+    /// validator on a slow link is idle and needs the whole ledger, which that priority would not carry.
     pub fn get_priority(self) -> Priority {
-        match self {
-            Self::SpareFirstCopy | Self::Spare => Priority::CatchUp,
-            Self::IdlePush => Priority::Repair,
-            _ => Priority::Live,
+        if self.is_spare() {
+            Priority::CatchUp
+        } else {
+            Priority::Live
         }
     }
 }
