@@ -91,6 +91,7 @@ the time of its decision; [docs/](../docs) describes it today.
 - [A model's review of payment identity in 0.3.0](payments-review-3.md)
 - [A model's second review of access, and the upgrade from both releases](access-second-review.md)
 - [A model's review of edited payment files and the read path](payments-review-4.md)
+- [A model's review of state transfer](state-transfer-review.md)
 - [Enumerating submissions against the identity rule](payment-enumeration.md)
 
 ## Measurement

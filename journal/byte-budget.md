@@ -128,6 +128,21 @@ Then the deterministic cluster, with hot lanes and with honest validators withou
 | Relayed copies for holders at the repair priority | A healthy hot lane's p99 varied from 123 to 349 ms with unrelated changes; 107 at the live priority |
 | The rule that an owner may exceed its budget to reach a quorum directly | Deleted; the hosts had shown no gain |
 
+### A slow validator that never caught up
+
+The 30-minute run of `endurance` at `bc036d9` ended with a violation of P5: its validator on a link of 1 to 3 s had assembled 57 of 71,187 blocks. The workload deletes archived
+segments after about a minute, so a validator that is further behind cannot recover. Shorter runs on the same 16 hosts:
+
+| Code | Archiving | Assembled, of finalized blocks | Pushed to it, MB/s |
+|---|---|---|---|
+| `80533c0`: copies for idle validators at the repair priority | No | 9 of 1,271 | 40 to 70 |
+| `30c8bbe`: at the live priority | No | 231 of 1,302; 729 of 2,399 | 62 to 78 |
+| The same | Yes | 210 of 7,590 | 72 |
+| 0.3.0 | No | 467 of 2,604 | 68 |
+
+The repair priority was a regression of this pass: its ingress limit starts below the ledger's rate, and no test models that limit. The rest is older. The first seconds leave gaps, and the validator
+fetches 3 to 10 MB/s, with about as many bytes declined, and 6 s for each attempt. The probable cause is the limit on catch-up, which falls when control messages queue, as they always do on these hosts. It was not isolated.
+
 ### The three attacks of the review
 
 | Attack | Remedy | Result |
@@ -150,5 +165,6 @@ No signal can replace that capacity. Every one that was considered (reports, req
 ## Open
 
 - The constants did not fall to half of their number at `a7b8237`.
-- Two holders, as above.
+- Two holders, as above, and copies for Byzantine targets ([the second review](byte-budget-review-2.md)).
+- A slow validator on saturated hosts, as above.
 - A returning validator uses about 55% of its spare link rate; see [state-transfer.md](state-transfer.md).

@@ -10,9 +10,8 @@ pub(crate) const MAX_PUSH_SHARE: f64 = 2.0 / 3.0;
 /// The budget of an uplink is this share of the paced rate, or this multiple of the ledger's rate.
 pub(crate) const MIN_BUDGET_SHARE: f64 = 0.45;
 const LEDGER_RATE_FACTOR: f64 = 1.25;
-/// The time constant of the ledger's rate. A shorter one would let a
-/// stall lower the budget, which prolongs the stall.
-pub(crate) const AVERAGING_TIME: Duration = Duration::from_secs(1);
+/// A shorter time would let a stall lower the budget, which prolongs the stall.
+pub(crate) const LEDGER_AVERAGING_TIME: Duration = Duration::from_secs(1);
 /// A source declines an urgent request that it has not answered within this time.
 pub(crate) const MAX_QUEUE_TIME: Duration = Duration::from_millis(40);
 /// The same for a request for an old block, plus the round trip that asking again would cost.

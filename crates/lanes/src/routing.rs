@@ -133,37 +133,7 @@ impl Router {
             [self.assign_targets(&relays, &relayed), direct_routes].concat()
         } else {
             let [relays, other_relays] = draw.take_relays(&mut targets, copy_count);
-            // A target that one of the others has failed does not try the rest of them.
-            let others: Vec<_> = (targets.iter().chain(&other_relays))
-                .filter(|other| !other.is_contributor())
-                .map(|other| other.peer)
-                .collect();
-            let list_usable_groups = |target: &Target| {
-                let has_failed = |relay| self.record.has_failed(relay, target.peer);
-                [
-                    relays.iter().any(|relay| !has_failed(relay.peer)),
-                    !target.is_contributor() && !others.iter().copied().any(has_failed),
-                ]
-            };
-            targets.sort_by_cached_key(|target| {
-                let has_relay = list_usable_groups(target).contains(&true);
-                (target.standing, !target.is_active, has_relay)
-            });
-            let relayed = targets.split_off(copy_count - relays.len() - other_relays.len());
-            let is_in_first_group = |target: &Target| match target.is_contributor() {
-                _ if other_relays.is_empty() => true,
-                true => !relays.is_empty(),
-                false => list_usable_groups(target) == [true, false],
-            };
-            let (relayed, other_relayed): (Vec<_>, Vec<_>) =
-                relayed.into_iter().partition(is_in_first_group);
-            // The quorum completes when its most distant member has the batch, so that copy leaves first.
-            let quorum_length = targets.len().min(self.quorum);
-            targets[..quorum_length].reverse();
-            let mut routes = self.assign_targets(&relays, &relayed);
-            routes.extend(targets.into_iter().map(|target| (target, Vec::new())));
-            routes.extend(self.assign_targets(&other_relays, &other_relayed));
-            routes
+            self.arrange_routes(targets, &relays, &other_relays, copy_count)
         };
         let copy_time = Duration::from_secs_f64(f64::from(header.size_bytes) / rates.egress);
         let live_count = routes
@@ -177,6 +147,48 @@ impl Router {
             *idle_at = now.max(*idle_at) + targets.len() as u32 * copy_time.div_f64(MAX_PUSH_SHARE);
         }
         self.record.add_routes(header.height, &routes);
+        routes
+    }
+
+    /// Gives the copies that the relays leave of `copy_count` to the first `targets` by standing. The
+    /// other targets get one of `relays`, which serve the contributors, or of `other_relays`.
+    fn arrange_routes(
+        &self,
+        mut targets: Vec<Target>,
+        relays: &[Target],
+        other_relays: &[Target],
+        copy_count: usize,
+    ) -> Vec<Route> {
+        // A target that one non-contributor has failed as a relay tries no further one.
+        let others: Vec<_> = (targets.iter().chain(other_relays))
+            .filter(|other| !other.is_contributor())
+            .map(|other| other.peer)
+            .collect();
+        let list_usable_groups = |target: &Target| {
+            let has_failed = |relay| self.record.has_failed(relay, target.peer);
+            [
+                relays.iter().any(|relay| !has_failed(relay.peer)),
+                !target.is_contributor() && !others.iter().copied().any(has_failed),
+            ]
+        };
+        targets.sort_by_cached_key(|target| {
+            let has_relay = list_usable_groups(target).contains(&true);
+            (target.standing, !target.is_active, has_relay)
+        });
+        let relayed = targets.split_off(copy_count - relays.len() - other_relays.len());
+        let is_in_first_group = |target: &Target| match target.is_contributor() {
+            _ if other_relays.is_empty() => true,
+            true => !relays.is_empty(),
+            false => list_usable_groups(target) == [true, false],
+        };
+        let (relayed, other_relayed): (Vec<_>, Vec<_>) =
+            relayed.into_iter().partition(is_in_first_group);
+        // The quorum completes when its most distant member has the batch, so that copy leaves first.
+        let quorum_length = targets.len().min(self.quorum);
+        targets[..quorum_length].reverse();
+        let mut routes = self.assign_targets(relays, &relayed);
+        routes.extend(targets.into_iter().map(|target| (target, Vec::new())));
+        routes.extend(self.assign_targets(other_relays, &other_relayed));
         routes
     }
 

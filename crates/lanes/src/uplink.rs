@@ -1,8 +1,8 @@
-//! The scheduler of everything that a node sends besides its own lane: relayed copies and answers.
+//! The scheduler of relayed copies, of answers, and of the own lane's copies for idle validators.
 //!
-//! Transfers get what the own lane leaves of the paced rate, by the strict rank of their [`Class`], and within
-//! a rank in equal shares among their receivers. Nothing waits long: a request that the uplink cannot
-//! answer in time is declined, so its sender can ask another source without causing a duplicate.
+//! They get what the own lane leaves of the paced rate, by the strict rank of their [`Class`], and
+//! within a rank in equal shares among their receivers. Nothing waits long: a request that the uplink
+//! cannot answer in time is declined, so its sender can ask another source without causing a duplicate.
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -15,7 +15,7 @@ use vatrena_types::{
 use self::assembly::PartialBody;
 use crate::{
     Action, Config, Input, LaneProgress, Message, Priority, Recovered, Status, Traffic,
-    budget::AVERAGING_TIME,
+    budget::LEDGER_AVERAGING_TIME,
     contributions::Contributions,
     fetcher::{Environment, Fetcher},
     intake::Intake,
@@ -98,7 +98,7 @@ impl<L: Copy> Lanes<L> {
                 .map(|(index, height)| Lane::new(index, height))
                 .collect(),
             undelivered_lanes: ValidatorSet::default(),
-            ledger_rate: RateMeter::new(AVERAGING_TIME),
+            ledger_rate: RateMeter::new(LEDGER_AVERAGING_TIME),
             next_gap_scan: Duration::ZERO,
             next_fetch: Duration::ZERO,
             next_window_update: Duration::ZERO,
