@@ -99,4 +99,4 @@ the time of its decision; [docs/](../docs) describes it today.
 - [The baseline](baseline.md)
 - [The benchmark and its history checker](benchmark.md)
 - [Running on 64 hosts](many-hosts.md)
-- [Figures before the byte budget and the lottery](earlier-figures.md)
+- [Earlier figures](earlier-figures.md)

@@ -1,4 +1,4 @@
-# Figures before the byte budget and the lottery
+# Earlier figures
 
 The manual's figures for earlier designs. Each names its commit; [docs/performance.md](../docs/performance.md) has the current ones.
 
@@ -166,3 +166,116 @@ run on a shared 32-core AMD EPYC virtual machine:
 | 200 | 14,501,617 |
 
 The 196 followers that joined last caught up with 4 MB of log in 0.9 s. Followers have not been measured at the full rate.
+
+## Version 0.3.0, at `f055e7c`
+
+### 64 hosts
+
+Each validator had a virtual machine with 8 AMD EPYC vCPUs, 32 GiB and ext4; 24 more with 4 vCPUs ran the clients. These hosts are noisy:
+
+- A user-space tunnel joins them. A control message takes 15 ms at p50 and 50 ms at p99, of which the workload adds 1-5.
+- The hypervisor withholds 3-5% of a host's CPU time on average, and 20-40% on the worst host of a run.
+
+The clients of one load process verify each certificate once between them. The workloads' 60 s were cut to the durations below.
+
+```sh
+vatrena-bench generate workloads/main.toml --duration-s 25 --hosts hosts.txt --dir run --name "$NAME"    # on every host
+vatrena-bench host --dir run --name "$NAME" --start-at "$START" --leave-down --catch-up-timeout-s 8 --result "$NAME.json.gz"
+vatrena-bench merge *.json.gz --report report.json
+```
+
+#### The main workload
+
+150,000 payments a second from 30,000 connections, with four members on bulk links of 1-3 s.
+
+| Workload | Duration | Commit p50 | Commit p99 | Settle p99 | Control messages over Δ |
+|---|---|---|---|---|---|
+| Target | | | 200 | 400 | 0.01% |
+| `main`, three runs | 25 s | 188, 202, 195 | **281, 290, 288** | 338, 350, 339 | 0.08-0.11% |
+| `main-ids`, on an empty ledger | 20 s | 193 | 273 | 339 | 0.05% |
+| `hot-member` | 20 s | 176 | 277 | 336 | 0.10% |
+
+The first second of a run is slower, with a p99 of up to 1,081. In one `main` run, an honest leader was replaced then.
+
+At p50, a payment waits 22 ms for its batch to be sealed, 90 for dissemination, and 73-86 for ordering. The hosts' delay per
+message is the largest cost. A validator sent 1.06 times the ledger's bytes on average, used 2.7-2.9 cores, and at most 1.6 GiB.
+
+| Threads | `verify` | `bulk` | `control` | `api` | `executor` | `batch-writer` | `state-hasher` |
+|---|---|---|---|---|---|---|---|
+| Cores per validator | 1.09 | 0.33 | 0.32 | 0.24 | 0.20 | 0.18 | 0.11 |
+
+Under this load a lookup takes 11 ms at p50 and 48-59 at p99, and a proven balance 151-172 and 546-605. A client that reads and verifies the
+whole log does not keep up: it was 12 s behind after 25 s.
+
+#### Load
+
+`main` with `--rate`, for 12 s:
+
+| Payments a second | Commit p50 | Commit p99 | Settle p99 | Control messages over Δ |
+|---|---|---|---|---|
+| 15,000 | 138 | 177 | 209 | 0 |
+| 225,000 | 262 | 455 | 632 | 1.0% |
+
+At 300,000 a second, and in `peak` at 500,000, some hosts had not finished about 30 s after the load ended, so those runs have no report.
+
+#### Faults
+
+At 150,000 payments a second. Every run carried the whole load and agreed on one log. **Every one also exceeded its workload's
+`max_wait_ms`**, which the checker reports under P9.
+
+| Workload | Duration | Commit p50 | Commit p99 | Settle p99 | Longest wait | Control messages over Δ |
+|---|---|---|---|---|---|---|
+| `main-byzantine`, three runs | 38 s | 243, 273, 254 | **835, 642, 751** | 1,110, 1,016, 1,065 | 2,137, 2,694, 2,097 | 0.45-0.68% |
+| Target | | | 500 | 800 | 1,500 | 0.4% |
+| `main-crash`, three runs | 42 s | 204, 219, 215 | **918, 857, 901** | 1,030, 971, 1,524 | 1,580, 1,621, 2,016 | 0.05-0.07% |
+| Target, while 31 are down | | | 400 | | 1,000 | |
+| `main-leaders` | 52 s | 271 | **1,250** | 1,630 | 2,639 | 0.58% |
+| Target | | | 1,000 in every second | | 1,500 | |
+
+- `main-byzantine`: the tail comes from the start of the attacks and from the leader's equivocation. In most other seconds, p99 is 330-520. An honest
+  validator sent 1.54 times the ledger's bytes.
+- `main-crash`: p99 is about 1,100 in the 3 s after 31 are down, and then 430-860. Every certificate needs all 33 others, so the most starved host sets the pace.
+- `main-leaders`: p99 exceeded 1 s in 14 of 52 seconds. [protocol.md](../docs/protocol.md) has the bounds on a Byzantine leader.
+- Every replaced leader was Byzantine or crashed. Counting each late message against a validator, however, up to 51 were faulty: these hosts do not
+  meet Δ = 100 ms under attack. Choose Δ with `vatrena probe` ([launch.md](../docs/launch.md)).
+
+### One machine
+
+16 validators on 32 vCPUs of an AMD EPYC (Zen 5, with AVX-512 IFMA), data on tmpfs, in a real-time scheduling class. One run of 16 s each.
+
+```sh
+cargo build --release
+chrt --rr 1 target/release/vatrena-bench run workloads/local.toml --duration-s 16 --dir /dev/shm/run --report report.json
+```
+
+`local` has a commit p50 of 99 and p99 of 123 at 30,000 payments a second. The `tight-links` workloads offer 20,000 a second on links of 2.2 times the ledger's
+rate, and 7 validators turn faulty after 3 s. The target for them is 1.5 times the p99 under crashes, a settle p99 of 800, and a longest wait of 1,500.
+
+| Faulty validators | Commit p50 | Commit p99 | Settle p99 | Longest wait | Meets the target |
+|---|---|---|---|---|---|
+| None | 103 | 146 | 166 | 216 | |
+| Crashed | 216 | 261 | 279 | 828 | |
+| The mix of `tight-links-byzantine` | 107 | 154 | 310 | 1,017 | Yes |
+| `censor` | 112 | 157 | 181 | 591 | Yes |
+| `equivocate` | 110 | 162 | 320 | 412 | Yes |
+| `flood` | 103 | 147 | 248 | 574 | Yes |
+| `false_ack` | 200 | 383 | 1,494 | 2,001 | No |
+| `withhold_body` | 117 | 536 | 808 | 1,696 | No; p99 is under 260 from 4 s after its start |
+| `silent` | 224 | 877 | 892 | 1,922 | No; p99 is under 290 from 5 s after its start |
+| `free_ride` | 802 | 1,862 | 1,878 | 2,565 | No; the backlog of its start takes over 10 s to drain |
+
+## At `80533c0`
+
+Before the last fixes of the reviews, on the hosts of the current figures. Commit p50 and p99 in ms: `main` 186, 269; `main-byzantine` 274, 644 and 291, 753; `main-crash` 197, 894 and 204, 1,031.
+Seven more runs have no report. Five had one defective host, which was then exchanged; in the one of those with 31 down, the load did not finish. In the other two, some hosts wrote no result
+within the script's timeout. Five runs at `30c8bbe` lost a load host with its results, and four of them were repeated. In each repetition some hosts missed the
+timeout: validators in `main-leaders`, `main-change` and `main-feeds`, and all load hosts in `main-reads`, whose start may have come too early. The causes were not isolated.
+
+## Two billion ids on a busy machine
+
+Three alternating runs on 32 cores at a load average of 150 to 200, with the index on tmpfs.
+
+| Stored ids | Payments a second | Executor's CPU per payment | Peak memory | Restart after SIGKILL | Its executor CPU |
+|---|---|---|---|---|---|
+| 0 | 277,000 to 323,000 | 1.4 to 1.5 µs | 0.9 GiB | 8.9 to 15.3 s | 3.1 to 3.4 s |
+| 2 billion | 245,000 to 288,000 | 1.4 to 1.6 µs | 5.6 GiB | 11.5 to 17.9 s | 3.2 to 3.8 s |
