@@ -257,3 +257,12 @@ A model that had written none of them checked each allowance that was relaxed wi
 Of the 100,000 seeds from 320,000,000, only the last two failed. They ran before the fixes of the second and third row.
 
 Under all attacks among 64 validators, `cpu` found no iteration above 4.9 ms of measured CPU time, against a limit of 10. `search --objective sustained` sustains 543 ms among 7; its leaders do not inflate the hop allowance.
+
+## 100,000 seeds of version 0.4.0
+
+At `4af6c0f`, 99,998 of the seeds from 610,000,000 pass. Neither failure is a fork, and neither has been analyzed:
+
+| Seed | Failure |
+|---|---|
+| 610026642 | A timely validator blamed a timely leader for a complaint that it did not order in time |
+| 610035222 | A batch was not committed within its bound of 1.36 s |
