@@ -114,15 +114,17 @@ impl<L: Copy> Lanes<L> {
         self.contributions.record_acknowledgement(now, peer.into());
         let heights = &mut self.acknowledged_heights;
         heights[peer] = heights[peer].max(height);
+        let Some(sealed) = self.last_sealed else {
+            return;
+        };
         let mut heights: Vec<_> = (heights.iter().copied())
             .filter(|&height| height > self.disseminated_height)
-            .chain(self.last_sealed.map(|id| id.height))
+            .chain([sealed.height])
             .collect();
         let Some(index) = heights.len().checked_sub(self.committee.get_quorum()) else {
             return;
         };
-        let sealed_height = self.last_sealed.map_or(0, |id| id.height);
-        let height = sealed_height.min(*heights.select_nth_unstable(index).1);
+        let height = sealed.height.min(*heights.select_nth_unstable(index).1);
         if height > self.disseminated_height {
             self.disseminated_height = height;
             self.actions.push_back(Action::Disseminated(height));

@@ -19,7 +19,7 @@ const REFUSAL: Answer = Answer::Refused {
 struct OwnBatch {
     height: u64,
     payments: Vec<PaymentId>,
-    disseminated_at: Option<Duration>,
+    is_disseminated: bool,
 }
 
 pub(super) struct Ingress {
@@ -80,7 +80,7 @@ impl World {
         let ingresses = (self.traffic.iter_mut()).map(|traffic| &mut traffic.ingresses[host]);
         let batches = ingresses.flat_map(|ingress| &mut ingress.uncommitted);
         for batch in batches.take_while(|batch| batch.height <= height) {
-            batch.disseminated_at.get_or_insert(self.now);
+            batch.is_disseminated = true;
         }
     }
 
@@ -122,7 +122,7 @@ impl World {
                 ingress.settled_count += send_receipts(&batch, Answer::Settled);
             }
             let ordering_count: usize = (ingress.uncommitted.iter())
-                .take_while(|batch| batch.disseminated_at.is_some())
+                .take_while(|batch| batch.is_disseminated)
                 .map(|batch| batch.payments.len())
                 .sum();
             let progress = LaneProgress {
@@ -173,7 +173,7 @@ impl World {
         ingress.uncommitted.push_back(OwnBatch {
             height: id.height,
             payments,
-            disseminated_at: None,
+            is_disseminated: false,
         });
     }
 }
