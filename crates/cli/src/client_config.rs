@@ -1,6 +1,7 @@
 //! `client.toml`, and the account keys that it points to.
 
 use std::fs::{self, DirBuilder};
+use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +11,8 @@ use vatrena_client::{ClientGroup, Credential, Grant};
 use vatrena_keys::file::{read_private_file, write_private_file};
 use vatrena_keys::{SigningKey, Token, read_public_key};
 use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
+
+use crate::output_file::replace_file;
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
 const TOKEN_FILE_NAME: &str = "token.toml";
@@ -131,8 +134,7 @@ impl ClientConfig {
 
 /// Replaces the content of `path` atomically and durably.
 pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
-    vatrena_storage::write_atomically(&std::path::absolute(path)?, content)
-        .with_context(|| format!("cannot write {}", path.display()))
+    replace_file(path, |file| Ok(file.write_all(content)?))
 }
 
 /// A directory of account keys. If it has a `token.toml`, new keys are generated in that token.

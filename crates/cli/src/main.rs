@@ -13,6 +13,7 @@ mod link_rate;
 mod local_network;
 mod node_user;
 mod output;
+mod output_file;
 mod payment_file;
 mod payment_versions;
 mod session;

@@ -1,0 +1,98 @@
+//! Files that commands write for their users, which are complete or absent.
+
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+/// The mode of a new file, before the umask.
+const DEFAULT_MODE: u32 = 0o666;
+
+/// Replaces the file at `path` with what `write_content` writes, atomically and durably. If it fails,
+/// the old file stays. Of concurrent writers, the last one wins.
+///
+/// A symbolic link is followed, and a replaced file keeps its mode. A device or a pipe, such as
+/// `/dev/stdout`, is written directly.
+pub fn replace_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> Result<()>,
+) -> Result<()> {
+    let write_file = || -> Result<()> {
+        let (target, metadata) = match fs::metadata(path) {
+            Ok(metadata) if metadata.is_file() => (fs::canonicalize(path)?, Some(metadata)),
+            Ok(_) => return write_content(&mut File::options().write(true).open(path)?),
+            Err(error) if error.kind() == ErrorKind::NotFound => (std::path::absolute(path)?, None),
+            Err(error) => return Err(error.into()),
+        };
+        let directory = target.with_file_name("");
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(DEFAULT_MODE))
+            .tempfile_in(&directory)?;
+        if let Some(metadata) = metadata {
+            // Only root can keep another user's ownership.
+            let _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+            file.as_file().set_permissions(metadata.permissions())?;
+        }
+        write_content(file.as_file_mut())?;
+        file.as_file().sync_all()?;
+        file.persist(&target)?;
+        Ok(vatrena_storage::sync_directory(&directory)?)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+    use crate::client_config::write_file;
+
+    #[test]
+    fn concurrent_writers_succeed_and_leave_one_complete_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("report.csv");
+        std::thread::scope(|scope| {
+            for byte in 0..8 {
+                let path = &path;
+                scope.spawn(move || {
+                    for _ in 0..20 {
+                        write_file(path, &[byte; 1 << 16]).unwrap();
+                        let content = fs::read(path).unwrap();
+                        assert_eq!(content, [content[0]; 1 << 16]);
+                    }
+                });
+            }
+        });
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn failed_write_keeps_the_old_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("report.csv");
+        fs::write(&path, "old").unwrap();
+        let result = replace_file(&path, |file| {
+            file.write_all(b"new")?;
+            anyhow::bail!("the source failed")
+        });
+        assert!(result.is_err());
+        assert_eq!(fs::read(&path).unwrap(), b"old");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn link_is_followed_and_mode_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link] = ["target", "link"].map(|name| directory.path().join(name));
+        fs::write(&target, "old").unwrap();
+        fs::set_permissions(&target, Permissions::from_mode(0o600)).unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        write_file(&link, b"new").unwrap();
+        assert!(link.is_symlink());
+        assert_eq!(fs::read(&target).unwrap(), b"new");
+        assert_eq!(target.metadata().unwrap().mode() & 0o777, 0o600);
+    }
+}
