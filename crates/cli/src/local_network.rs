@@ -103,10 +103,14 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         .map(|index| PortBlock::select_block(base_port, index))
         .collect::<Result<Vec<_>>>()?;
     let genesis_path = directory.join("genesis.toml");
-    ensure!(
-        !genesis_path.exists(),
-        "it has a genesis.toml, but no {CLIENT_CONFIG_NAME}"
-    );
+    let accounts_path = directory.join("accounts.csv");
+    for path in [&genesis_path, &accounts_path] {
+        ensure!(
+            !path.try_exists()?,
+            "it has {}, but no {CLIENT_CONFIG_NAME}",
+            path.display()
+        );
+    }
 
     let key_directory = KeyDirectory::locate_default(directory);
     let (euro, _) = create_currency("EUR".parse()?, 2, &key_directory)?;
@@ -137,7 +141,6 @@ fn create_network(directory: &Path, options: NetworkOptions) -> Result<Genesis> 
         });
         genesis.members.push(create_profile(name, index)?);
     }
-    let accounts_path = directory.join("accounts.csv");
     genesis.accounts_sha256 = Some(write_accounts(
         &accounts_path,
         &genesis,

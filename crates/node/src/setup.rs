@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use vatrena_consensus::WalRecord;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::Wal;
@@ -105,15 +105,12 @@ pub fn write_node_directory(
 ) -> Result<()> {
     let write_files = || -> Result<()> {
         std::fs::create_dir_all(&directory.0)?;
+        if let Some(source) = accounts_path {
+            install_accounts_file(source, &directory.get_accounts_path())?;
+        }
         write_secret_key(&directory.get_key_path(), key)?;
         if (genesis.validators.iter()).any(|validator| validator.key == key.get_public_key()) {
             confirm_first_start(directory)?;
-        }
-        if let Some(source) = accounts_path {
-            let destination = directory.get_accounts_path();
-            std::fs::hard_link(source, &destination)
-                .or_else(|_| std::fs::copy(source, &destination).map(drop))?;
-            std::fs::File::open(destination)?.sync_all()?;
         }
         vatrena_storage::write_atomically(
             &directory.get_genesis_path(),
@@ -125,4 +122,19 @@ pub fn write_node_directory(
         )?)
     };
     write_files().with_context(|| format!("cannot create node directory {}", directory.0.display()))
+}
+
+/// Never writes to an existing `destination`, which may be the source itself or a link to it.
+fn install_accounts_file(source: &Path, destination: &Path) -> Result<()> {
+    if destination.try_exists()? {
+        ensure!(
+            std::fs::read(source)? == std::fs::read(destination)?,
+            "{} exists, and differs from {}",
+            destination.display(),
+            source.display()
+        );
+    } else if std::fs::hard_link(std::fs::canonicalize(source)?, destination).is_err() {
+        vatrena_storage::write_atomically(destination, &std::fs::read(source)?)?;
+    }
+    Ok(std::fs::File::open(destination)?.sync_all()?)
 }

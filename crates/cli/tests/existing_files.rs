@@ -1,0 +1,49 @@
+//! Commands that create a directory keep the files that are already in it.
+
+mod harness;
+
+use std::fs;
+
+use harness::Devnet;
+
+const FOLLOWER_INIT: &str = "follower init --upstream member-0 --bulk-mbit-s 100";
+
+#[test]
+fn follower_init_keeps_an_accounts_file_that_is_already_in_its_directory() {
+    let devnet = Devnet::start(1);
+    let (root, accounts) = (devnet.get_directory(), devnet.read_file("accounts.csv"));
+    fs::create_dir(root.join("copied")).unwrap();
+    for name in ["genesis.toml", "accounts.csv"] {
+        fs::copy(root.join(name), root.join("copied").join(name)).unwrap();
+    }
+    let init_follower = |arguments| devnet.run_command(&format!("{FOLLOWER_INIT} {arguments}"));
+    init_follower("--dir copied --genesis copied/genesis.toml").assert_exit(0);
+    assert_eq!(devnet.read_file("copied/accounts.csv"), accounts);
+
+    // The first run links the file, so the second one finds the source's inode.
+    init_follower("--dir repeated --genesis genesis.toml").assert_exit(0);
+    fs::remove_file(root.join("repeated/node.key")).unwrap();
+    init_follower("--dir repeated --genesis genesis.toml").assert_exit(0);
+    assert_eq!(devnet.read_file("accounts.csv"), accounts);
+
+    fs::create_dir(root.join("other")).unwrap();
+    devnet.write_file("other/accounts.csv", "of another network");
+    (init_follower("--dir other --genesis genesis.toml").assert_exit(1)).assert_contains("differs");
+    assert_eq!(devnet.read_file("other/accounts.csv"), "of another network");
+    assert!(!root.join("other/node.key").exists());
+}
+
+#[test]
+fn devnet_refuses_a_directory_with_an_accounts_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("accounts.csv");
+    fs::write(&path, "of another network").unwrap();
+    let base_port = harness::reserve_ports(harness::PORTS_PER_NODE);
+    let arguments = format!("devnet --dir . --validators 1 --base-port {base_port}");
+    let mut process = harness::Process::spawn_command(directory.path(), &arguments);
+    harness::wait_until("the devnet has started or exited", || {
+        process.read_output().contains("ready") || !process.is_running()
+    });
+    assert_eq!(fs::read_to_string(&path).unwrap(), "of another network");
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+}
