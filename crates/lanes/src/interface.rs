@@ -140,7 +140,8 @@ pub enum Action<L> {
         checks_transactions: bool,
         is_catch_up: bool,
     },
-    /// The batch and its ancestors above the lane's finalized height are verified and synced.
+    /// The batch and its ancestors above the lane's finalized height are verified and synced. It is
+    /// repeated for the tip of a forked lane.
     Held(BatchId),
     /// The body of the next block is complete.
     Assembled(BlockHeader, Vec<(SignedBatchHeader, L)>),

@@ -106,6 +106,8 @@ pub(crate) struct Lane<L> {
     gaps: BTreeSet<Key>,
     /// The heights at which a batch may have become ready to be held.
     candidate_heights: BTreeSet<u64>,
+    /// The highest height at which two batches were stored.
+    fork_height: u64,
     pub progress: LaneProgress,
 }
 
@@ -123,6 +125,7 @@ impl<L: Copy> Lane<L> {
             abandoned_bytes: RateLimiter::new(ABANDONED_BYTES_LIMIT),
             gaps: BTreeSet::new(),
             candidate_heights: BTreeSet::new(),
+            fork_height: 0,
             progress,
         }
     }
@@ -195,6 +198,23 @@ impl<L: Copy> Lane<L> {
     /// Adds a batch that the lane does not have, in the state of verification.
     pub fn insert_entry(&mut self, id: &BatchId, entry: Entry<L>) {
         self.entries.insert((id.height, id.digest), entry);
+    }
+
+    /// Gives an entry the signature of the copy that is verified next. The id covers the other fields.
+    pub fn replace_signature(&mut self, id: &BatchId, delivery: &Delivery) {
+        if let Some(entry) = self.entries.get_mut(&(id.height, id.digest))
+            && let Ok(signed_header) = SignedBatchHeader::decode_prefix(&delivery.bytes)
+        {
+            entry.signed_header = signed_header;
+        }
+    }
+
+    pub fn record_fork(&mut self, height: u64) {
+        self.fork_height = self.fork_height.max(height);
+    }
+
+    pub fn has_unfinalized_fork(&self) -> bool {
+        self.fork_height > self.progress.finalized_height
     }
 
     /// Removes a batch that is still in the state of verification.

@@ -160,12 +160,27 @@ impl Windows {
     }
 
     /// Charges an unfinalized batch to its lane's window, and returns true, unless that is full.
-    pub fn admit_batch(&mut self, now: Duration, header: &BatchHeader) -> bool {
+    /// Only the ordered batches count against one that directly follows `finalized_height`, so that a
+    /// branch that its owner has lost cannot keep the window full.
+    pub fn admit_batch(
+        &mut self,
+        now: Duration,
+        header: &BatchHeader,
+        finalized_height: u64,
+    ) -> bool {
         let equal_part =
             WINDOW_TIME.as_secs_f64() * self.link_bytes_per_second / self.lanes.len() as f64;
         let share = self.get_log_share(header.lane) * self.shared_bytes;
         let lane = &mut self.lanes[header.lane];
-        let is_admitted = (lane.used_bytes as f64)
+        let rival_bytes: u64 = match header.height == finalized_height + 1 {
+            true => (lane
+                .sizes
+                .range(header.height..)
+                .filter_map(|(_, size)| *size))
+            .sum(),
+            false => 0,
+        };
+        let is_admitted = ((lane.used_bytes - rival_bytes) as f64)
             < equal_part.max(lane.largest_batch_bytes as f64) + share
             && lane.total_bytes < self.max_lane_bytes
             && (header.size_bytes >= SMALL_BATCH_BYTES

@@ -227,6 +227,7 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         if let Some(rival) = lane.find_rival(&id) {
+            lane.record_fork(id.height);
             self.actions
                 .push_back(Action::Fork(Box::new([rival, signed_header])));
         }
@@ -275,11 +276,12 @@ impl<L: Copy> Lanes<L> {
         let has_window =
             self.config.get_own_lane().is_some() && self.has_rule(RemovedRule::SpreadWindow);
         let is_own_lane = self.config.get_own_lane() == Some(lane);
+        let finalized_height = self.lanes[lane].progress.finalized_height;
         while let Some(id) = self.lanes[lane].hold_next_batch(|header| {
             if is_own_lane {
                 self.windows.record_batch(header);
             }
-            is_own_lane || !has_window || self.windows.admit_batch(now, header)
+            is_own_lane || !has_window || self.windows.admit_batch(now, header, finalized_height)
         }) {
             self.actions.push_back(Action::Held(id));
         }
@@ -292,6 +294,7 @@ impl<L: Copy> Lanes<L> {
             return;
         }
         self.next_gap_scan = now + GAP_SCAN_INTERVAL;
+        self.report_forked_lanes();
         let is_pending = |id: &BatchId| {
             let lane = &self.lanes[id.lane];
             id.height > lane.progress.finalized_height && lane.get_entry(id).is_some()
@@ -350,6 +353,7 @@ impl<L: Copy> Lanes<L> {
             self.fetcher.record_invalid_answer(invalid.sender.peer);
         }
         if let Some(next) = next {
+            lane.replace_signature(&id, &next);
             return self.start_verification(id, &next, need);
         }
         lane.remove_entry(&id);

@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex};
+use vatrena_types::{BatchId, PeerIndex, SignedBatchHeader, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
 use crate::{
     Action, Cause, Message, Priority, Routes, Ticket,
     budget::MAX_QUEUE_TIME,
     contributions::Standing,
-    lane::Entry,
+    lane::{BatchState, Entry},
     resumption::Step,
     routing::{Rates, Route, Target},
     uplink::{Class, Content, Transfer},
@@ -30,8 +30,17 @@ impl<L: Copy> Lanes<L> {
     ) {
         let id = signed_header.header.compute_id();
         let lane = &mut self.lanes[id.lane];
-        if id.height <= lane.progress.finalized_height || lane.get_entry(&id).is_some() {
+        if id.height <= lane.progress.finalized_height || lane.get_location(&id).is_some() {
             return;
+        }
+        // A peer can predict the header. The verdict on its copy must not decide the batch's fate.
+        if let Some(BatchState::Verifying { deliveries, .. }) = lane.get_state_mut(&id) {
+            for delivery in deliveries.drain(..) {
+                self.intake.release_delivery(&delivery);
+                if delivery.bytes != *bytes {
+                    self.intake.ban_sender(now, delivery.sender, id.lane);
+                }
+            }
         }
         if id.height == lane.progress.finalized_height + 1 {
             self.own_progress_at = now;
@@ -138,11 +147,35 @@ impl<L: Copy> Lanes<L> {
         if self.config.get_own_lane().is_some() && self.peers.is_source(peer) {
             // The peer may have restarted, and acknowledges again.
             self.acknowledged_heights[peer] = 0;
-            let tip = self.lanes[peer].get_held_tip().map(Box::new);
-            self.actions
-                .push_back(Action::Send(peer, Priority::Live, Message::Tip(tip)));
+            self.send_held_tip(peer);
             if let Some(own_tip) = self.get_own_tip() {
                 self.queue_own_tip(now, peer, own_tip);
+            }
+        }
+    }
+
+    fn send_held_tip(&mut self, owner: PeerIndex) {
+        let tip = self.lanes[owner].get_held_tip().map(Box::new);
+        self.actions
+            .push_back(Action::Send(owner, Priority::Live, Message::Tip(tip)));
+    }
+
+    /// Tells the owner of each forked lane which tip this validator holds, and acknowledges that tip
+    /// again. An owner that has lost a branch cannot have it ordered, and so released from the
+    /// windows, until it has fetched it.
+    pub(super) fn report_forked_lanes(&mut self) {
+        let Some(own_lane) = self.config.get_own_lane() else {
+            return;
+        };
+        self.late_tip_senders = ValidatorSet::default();
+        for owner in ValidatorIndex::iter_below(self.lanes.len()) {
+            let lane = &self.lanes[owner];
+            if owner != own_lane
+                && lane.has_unfinalized_fork()
+                && let Some(tip) = lane.get_held_tip()
+            {
+                (self.actions).push_back(Action::Held(tip.header.compute_id()));
+                self.send_held_tip(owner.into());
             }
         }
     }
@@ -201,8 +234,8 @@ impl<L: Copy> Lanes<L> {
         self.queue_transfer(Transfer::new(peer, content, Class::OwnLane, deadline));
     }
 
-    /// Handles a peer's report of the own lane's tip. A late one is still fetched, once per peer,
-    /// because that peer acknowledges nothing below it.
+    /// Handles a peer's report of the own lane's tip. A late one is still fetched, because
+    /// that peer acknowledges nothing below it. One per peer and gap scan is verified.
     pub(super) fn handle_own_tip(
         &mut self,
         now: Duration,
@@ -218,7 +251,8 @@ impl<L: Copy> Lanes<L> {
             }
         } else if let Some(tip) = tip
             && tip.header.lane == own_lane
-            && tip.header.height > self.lanes[own_lane].progress.held_height
+            && tip.header.height > self.lanes[own_lane].progress.finalized_height
+            && (self.lanes[own_lane].get_location(&tip.header.compute_id())).is_none()
             && self.late_tip_senders.insert(peer)
             && tip.verify_signature(&self.committee)
         {
