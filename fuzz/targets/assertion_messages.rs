@@ -88,7 +88,7 @@ fn check_collector(role: &Role, payloads: &[&[u8]]) {
             Action::Send(_, payload) => assert!(payload.len() <= MAX_MESSAGE_BYTES),
             Action::Reply((), certificate) => {
                 assert_eq!(certificate.statement, create_assertion());
-                certificate.verify_witnesses(&NETWORK.committee).unwrap();
+                certificate.verify_quorum(&NETWORK.committee).unwrap();
             }
         }
     }

@@ -1,13 +1,15 @@
-//! Has f + 1 validators sign that an account or a settlement does not exist.
+//! Has q validators sign that an account or a settlement does not exist.
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
 use vatrena_client::proto::{
-    Absence, GetAccountRequest, GetSettlementRequest, get_account_response, get_settlement_response,
+    Absence, GetAccountRequest, GetSettlementRequest, encode_signatures, get_account_response,
+    get_settlement_response,
 };
-use vatrena_types::{AbsenceNonce, Assertion, Day, Height, Predicate, encode};
+use vatrena_types::{AbsenceNonce, Assertion, Day, Height, Predicate};
 
 use crate::{
     ApiState,
@@ -62,13 +64,13 @@ async fn run_with_permit<T: Send + 'static>(
     receiver.await.ok()?
 }
 
-/// Returns the encoded signatures of f + 1 validators on `assertion`.
+/// Returns the signatures of q validators on `assertion`, as [`encode_signatures`] does.
 pub(crate) async fn collect_signatures(
     api: &ApiState,
     principal: &Principal,
     permit: OwnedSemaphorePermit,
     assertion: Assertion,
-) -> Result<bytes::Bytes, Status> {
+) -> Result<(Bytes, Bytes), Status> {
     let (settlements, requester) = (api.settlements.clone(), principal.member.index);
     let height = assertion.height;
     let certify_assertion =
@@ -77,10 +79,10 @@ pub(crate) async fn collect_signatures(
     let certificate = certificate.ok_or_else(|| {
         Status::unavailable(format!(
             "fewer than {} validators have confirmed the answer at height {height} in time",
-            Assertion::get_threshold(&api.context.committee)
+            api.context.committee.get_quorum()
         ))
     })?;
-    Ok(encode(&certificate.signatures).into())
+    Ok(encode_signatures(&certificate, &api.context.committee))
 }
 
 /// Like [`Read::read_settlement`], with the signatures on an absence if the request has a nonce.
@@ -179,7 +181,7 @@ async fn certify_result<T, Call: Future<Output = Result<T, Status>>>(
         }
     };
     tokio::select! {
-        signatures = certify_absence => absence.signatures = signatures?,
+        signatures = certify_absence => (absence.signatures, absence.remaining_signatures) = signatures?,
         result = wait_for_subject => return result,
     }
     Ok(result)

@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 use vatrena_client::{
     Scope,
-    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
+    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement, encode_signatures},
 };
 use vatrena_ledger::SettledBlock;
 use vatrena_types::{
@@ -185,11 +185,14 @@ async fn certify_blocks(
             .settlements
             .certify_block(principal.member.index, member, height)
             .await?;
+        let (signatures, remaining_signatures) =
+            encode_signatures(&certificate, &api.context.committee);
         Some(FeedRange {
             end: Some(FeedCursor::from_height(height + 1).into()),
             height: height.0,
             timestamp_ms: certificate.statement.timestamp_ms,
-            signatures: encode(&certificate.signatures).into(),
+            signatures,
+            remaining_signatures,
         })
     });
     join_all(ranges).await.into_iter().collect()
@@ -275,11 +278,14 @@ pub(crate) async fn read_page(
             timestamp_ms,
             predicate,
         };
+        let (signatures, remaining_signatures) =
+            collect_signatures(api, principal, permit, assertion).await?;
         vec![FeedRange {
             end: Some(end.into()),
             height: height.0,
             timestamp_ms,
-            signatures: collect_signatures(api, principal, permit, assertion).await?,
+            signatures,
+            remaining_signatures,
         }]
     };
     // The call may have outlasted its credential.

@@ -261,7 +261,7 @@ fn build_absence(api: &ApiState, height: Height) -> Result<proto::Absence, Statu
     Ok(proto::Absence {
         height: u64::from(height),
         timestamp_ms,
-        signatures: Default::default(),
+        ..Default::default()
     })
 }
 

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use vatrena_types::{
     BatchError, CertificateError, DecodeError, Outcome, ProofError, TransactionError,
-    ValidatorIndex, ValidatorSet,
 };
 
-use crate::NodeIndex;
 use crate::proto::{Refusal, RefusalCause};
+use crate::{ClientGroup, NodeIndex, witnesses::Witnesses};
 
 /// Why one validator did not deliver a verified answer. It says nothing about the others.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -39,7 +38,7 @@ pub enum NodeError {
         queued_count: usize,
         delay: Duration,
     },
-    /// More nodes than may be faulty have denied access. It holds the reason that the last one gave.
+    /// A quorum of validators, or of the listed followers, has denied access. It holds the reason that the last one gave.
     #[error("access denied: {0}")]
     AccessDenied(String),
     /// The answer decides nothing, through no fault of the node. For example, it concerns an id that
@@ -61,15 +60,15 @@ impl NodeError {
 
 /// The nodes that have denied access to one call. Any f of them may be Byzantine.
 #[derive(Default)]
-pub(crate) struct Denials(ValidatorSet);
+pub(crate) struct Denials(Witnesses);
 
 impl Denials {
-    /// Returns [`NodeError::AccessDenied`] if `error` is a denial and brings the count to `quorum`.
+    /// Returns [`NodeError::AccessDenied`] if `error` is a denial and completes a quorum of them.
     pub fn record_error(
         &mut self,
+        group: &ClientGroup,
         validator_index: NodeIndex,
         error: &NodeError,
-        quorum: usize,
     ) -> Option<NodeError> {
         use tonic::Code::{PermissionDenied, Unauthenticated};
         let reason = match error {
@@ -82,8 +81,8 @@ impl Denials {
             }
             _ => return None,
         };
-        self.0.insert(ValidatorIndex(validator_index));
-        (self.0.len() >= quorum).then(|| NodeError::AccessDenied(reason.clone()))
+        self.0.add_node(group, validator_index);
+        (self.0.has_quorum(group)).then(|| NodeError::AccessDenied(reason.clone()))
     }
 }
 
@@ -130,11 +129,11 @@ pub enum SubmitError {
     /// [`crate::Submission::wait_for_settlement`] returns the receipt of that one.
     #[error("the transaction was not ordered, because a different one has consumed its sequence")]
     NotOrdered,
-    /// The transaction has no effect and never will, as f + 1 validators confirm. There is no receipt,
+    /// The transaction has no effect and never will, as q validators confirm. There is no receipt,
     /// since the credential may not read the payment that has its id.
     #[error("rejected (id_used): another payer's payment has the UETR or the reference")]
     IdUsed,
-    /// The transaction has consumed no sequence, as f + 1 validators confirm. The same bytes can
+    /// The transaction has consumed no sequence, as q validators confirm. The same bytes can
     /// still take effect later unless `is_expired`.
     #[error(
         "the transaction had no effect ({}); {}",
@@ -145,11 +144,11 @@ pub enum SubmitError {
         reported_outcome: Option<Outcome>,
         is_expired: bool,
     },
-    /// More validators than may be faulty refuse the credential. One that has received the signed
+    /// A quorum of validators refuses the credential. One that has received the signed
     /// transaction can still order it until it expires.
     #[error(transparent)]
     AccessDenied(NodeError),
-    /// More validators than may be faulty expect the ledger to reject the transaction, and the quota
+    /// A quorum of validators expects the ledger to reject the transaction, and the quota
     /// of those is exhausted. One that has received it can still order it until it expires.
     #[error("refused as likely to be rejected, for example for insufficient funds: {0}")]
     QuotaExceeded(String),

@@ -1,6 +1,6 @@
 //! Feeds that are verified to be complete.
 //!
-//! Each entry has its settlement proof, which also fixes its position in the log. f + 1 validators sign
+//! Each entry has its settlement proof, which also fixes its position in the log. q validators sign
 //! the digest of a page's positions, so a node can neither omit nor add an entry.
 
 use std::{sync::Arc, time::Duration};
@@ -16,7 +16,7 @@ use crate::{
     Client, NodeError, NodeIndex, ReadError,
     clock::get_unix_time_ms,
     context::GroupContext,
-    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement},
+    proto::{FeedRange, GetFeedRequest, GetFeedResponse, Settlement, decode_signatures},
     reads::{Answer, Purpose},
     transport::RpcClient,
 };
@@ -242,9 +242,9 @@ fn verify_ranges(
                     positions_digest,
                 },
             },
-            signatures: decode(&range.signatures)?,
+            signatures: decode_signatures(&range.signatures, &range.remaining_signatures)?,
         };
-        (certificate.verify_witnesses(context.get_committee())).map_err(|error| {
+        (certificate.verify_quorum(context.get_committee())).map_err(|error| {
             NodeError::create_invalid_answer(format!(
                 "the {entry_count} entries of {subject} from {start} to {end} are not certified as complete: {error}"
             ))

@@ -64,7 +64,7 @@ impl ClientGroup {
     /// Creates a group that reads from `nodes`, given by key and API address, such as
     /// followers, which serve reads but accept no transactions. Its validator indexes are positions
     /// in `nodes`. Proofs are verified against `genesis` all the same. Only
-    /// [`Client::read_scoped_log`] with `read-own` has no proof, and asks f + 1 validators instead.
+    /// [`Client::read_scoped_log`] with `read-own` has no proof, and asks q validators instead.
     ///
     /// # Panics
     ///
@@ -170,10 +170,12 @@ impl ClientGroup {
         }
     }
 
-    /// Returns how many nodes must agree on a claim that has no proof: f + 1. A shorter list of
+    /// Returns how many nodes must agree on a claim that has no proof: q. A shorter list of
     /// followers can only deny access.
     pub(crate) fn get_witness_count(&self) -> usize {
-        (self.get_committee().get_fault_limit() + 1).min(self.iter_nodes().len())
+        self.get_committee()
+            .get_quorum()
+            .min(self.iter_nodes().len())
     }
 
     pub(crate) fn iter_nodes(&self) -> std::ops::Range<NodeIndex> {

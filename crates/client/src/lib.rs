@@ -55,3 +55,4 @@ pub use receipts::{Committed, Settled};
 pub use scoped_log::ScopedLogReader;
 pub use submission::{Submission, SubmissionHistory};
 pub use vatrena_load_control::{NodeIndex, ValidatorHealth};
+mod witnesses;

@@ -1,7 +1,7 @@
 //! Verified reads, hedged over the validators.
 //!
 //! A read asks for a state at or above the client's high-water mark, and of a bounded age. One
-//! proof settles it. That of an absence is the signatures of f + 1 validators on a nonce of the client.
+//! proof settles it. That of an absence is the signatures of q validators on a nonce of the client.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ use crate::{
     error::Denials,
     proto::{
         Absence, GetAccountRequest, GetHeadRequest, GetSettlementRequest, GetStatusRequest,
-        GetStatusResponse, get_account_response, get_settlement_response,
+        GetStatusResponse, decode_signatures, get_account_response, get_settlement_response,
     },
     receipts::check_settlement,
     transport::RpcClient,
@@ -103,9 +103,9 @@ impl<T> Answer<T> {
                 timestamp_ms,
                 predicate,
             },
-            signatures: decode(&absence.signatures)?,
+            signatures: decode_signatures(&absence.signatures, &absence.remaining_signatures)?,
         };
-        certificate.verify_witnesses(committee)?;
+        certificate.verify_quorum(committee)?;
         Ok(Self::Absent { timestamp_ms })
     }
 
@@ -498,7 +498,7 @@ impl Client {
                 Some((validator_index, result)) = calls.next() => match result {
                     Ok(answer) => return Ok(answer),
                     Err(error) => {
-                        if let Some(last_error) = denials.record_error(validator_index, &error, group.get_witness_count()) {
+                        if let Some(last_error) = denials.record_error(group, validator_index, &error) {
                             return Err(create_error((validator_index, last_error)));
                         }
                         group.context.record_error(validator_index, &error);

@@ -1,7 +1,7 @@
 //! The log as far as a credential may read it.
 //!
 //! With only `read-own`, a node sends the member's settlements instead of whole blocks. Each has a
-//! proof, but their completeness has none, so the reader merges the streams of f + 1 validators.
+//! proof, but their completeness has none, so the reader merges the streams of q validators.
 
 use vatrena_types::{Height, SettlementReceipt, ValidatorIndex, ValidatorSet};
 
@@ -9,6 +9,10 @@ use crate::{Client, LogContent, LogReader, ReadError, Scope, VerifiedBlock};
 
 /// Returns consecutive blocks. Use [`VerifiedBlock::iter_results`] for their content.
 pub struct ScopedLogReader {
+    client: Client,
+    content: LogContent,
+    /// The epoch from whose committee the number of `readers` follows.
+    epoch: u64,
     readers: Vec<LogReader>,
     /// What the first `witnesses.len()` readers have delivered of the next block.
     partial_block: Option<VerifiedBlock>,
@@ -17,41 +21,49 @@ pub struct ScopedLogReader {
 
 impl Client {
     /// Like [`Self::read_log`]. If the credential may not read `content`, the blocks hold the
-    /// settlements that it may read instead, complete unless more than f validators omit one. Those
-    /// never come from followers.
+    /// settlements that it may read instead, complete unless a quorum of the latest known committee
+    /// omits one. Those never come from followers.
     pub fn read_scoped_log(
         &self,
         from_height: impl Into<Height>,
         content: LogContent,
     ) -> ScopedLogReader {
-        let from_height = from_height.into();
         let group = self.get_group();
         let is_filtered = match content {
             LogContent::Headers => false,
             LogContent::Transactions | LogContent::Outcomes => !group.has_scope(Scope::ReadAll),
             LogContent::Settlements => true,
         };
-        let (client, reader_count, content) = if is_filtered {
-            let client = self.get_committee_client().unwrap_or(self);
-            (
-                client,
-                client.get_group().get_witness_count(),
+        let (client, content) = match is_filtered {
+            true => (
+                self.get_committee_client().unwrap_or(self),
                 LogContent::Settlements,
-            )
-        } else {
-            (self, 1, content)
+            ),
+            false => (self, content),
         };
-        ScopedLogReader {
-            readers: (0..reader_count)
-                .map(|_| client.read_log(from_height, content))
-                .collect(),
-            partial_block: None,
-            witnesses: ValidatorSet::default(),
-        }
+        ScopedLogReader::new(client.clone(), from_height.into(), content)
     }
 }
 
 impl ScopedLogReader {
+    fn new(client: Client, from_height: Height, content: LogContent) -> Self {
+        let epoch = client.get_group().get_genesis().get_epoch();
+        let reader_count = match content {
+            LogContent::Settlements => client.get_group().get_witness_count(),
+            _ => 1,
+        };
+        Self {
+            readers: (0..reader_count)
+                .map(|_| client.read_log(from_height, content))
+                .collect(),
+            client,
+            content,
+            epoch,
+            partial_block: None,
+            witnesses: ValidatorSet::default(),
+        }
+    }
+
     /// Returns the height of the block that [`Self::read_block`] returns next.
     pub fn get_next_height(&self) -> u64 {
         let last_reader = self.readers.last().expect("there is a reader");
@@ -60,6 +72,34 @@ impl ScopedLogReader {
 
     /// Waits for the next block. After an error or a cancellation, the reader resumes at that block.
     pub async fn read_block(&mut self) -> Result<VerifiedBlock, ReadError> {
+        if self.content != LogContent::Settlements {
+            return self.merge_block().await;
+        }
+        let mut epoch_number = self.client.get_group().context.epoch_number.subscribe();
+        loop {
+            let (epoch, height) = (self.epoch, Height(self.get_next_height()));
+            let wait_for_change = async {
+                epoch_number
+                    .wait_for(|&number| number > epoch)
+                    .await
+                    .is_ok()
+            };
+            let result = tokio::select! {
+                biased;
+                true = wait_for_change => None,
+                result = self.merge_block() => Some(result),
+            };
+            match result {
+                Some(result) if self.client.get_group().get_genesis().get_epoch() == epoch => {
+                    return result;
+                }
+                // A block of a later epoch implies that the group knows its committee.
+                _ => *self = Self::new(self.client.clone(), height, self.content),
+            }
+        }
+    }
+
+    async fn merge_block(&mut self) -> Result<VerifiedBlock, ReadError> {
         while self.witnesses.len() < self.readers.len() {
             let (reader, later_readers) = self.readers[self.witnesses.len()..]
                 .split_first_mut()

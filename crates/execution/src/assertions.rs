@@ -48,7 +48,7 @@ pub struct AssertionQueue {
 }
 
 impl Settlements {
-    /// Has f + 1 validators sign `assertion` for a client of `requester`. Returns `None` after a timeout:
+    /// Has q validators sign `assertion` for a client of `requester`. Returns `None` after a timeout:
     /// too few validators are reachable, have the blocks, or agree.
     pub async fn certify_assertion(
         &self,

@@ -1,11 +1,10 @@
 //! Statements about the log that have no Merkle proof. Validators sign them on demand, each after
-//! checking its own copy of the log, and f + 1 signatures include that of an honest one.
+//! checking its own copy of the log, and q signatures include that of an honest one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Certificate, CertificateError, Claim, Committee, Day, Digest, FeedCursor,
-    FeedSubject, Height, Statement,
+    AccountId, Certificate, Claim, Day, Digest, FeedCursor, FeedSubject, Height, Statement,
 };
 
 /// Chosen at random by the client that asks, so that no signature predates its call.
@@ -46,18 +45,6 @@ impl Statement for Assertion {
     const DOMAIN: &'static str = "vatrena/4/assertion";
 }
 
-impl Assertion {
-    /// Returns f + 1, the signature count of a certificate.
-    pub fn get_threshold(committee: &Committee) -> usize {
-        committee.get_fault_limit() + 1
-    }
-}
-
+/// It has q signatures of the latest known epoch. f + 1 would not do: for even n, that many validators
+/// may be faulty after one addition, and a client need not know of it.
 pub type AssertionCertificate = Certificate<Assertion>;
-
-impl AssertionCertificate {
-    /// Checks that exactly f + 1 distinct validators signed the assertion.
-    pub fn verify_witnesses(&self, committee: &Committee) -> Result<(), CertificateError> {
-        self.verify_signers(committee, Assertion::get_threshold(committee))
-    }
-}

@@ -5,7 +5,7 @@ import collections
 
 from vatrena.v1 import ledger_pb2
 
-from .certificate import ASSERTION_DOMAIN, read_signatures
+from .certificate import ASSERTION_DOMAIN, read_signature_list, verify_signatures
 from .encoding import decode_value, encode_integer, encode_name, hash_message, require_condition
 from .history import Entry, History
 from .proofs import ReceiptVerifier
@@ -49,8 +49,14 @@ class AssertionChecker:
     ) -> None:
         genesis = self._history.genesis
         statement = encode_integer(answer.height) + encode_integer(answer.timestamp_ms) + predicate
-        decode_value(
-            answer.signatures, lambda r: read_signatures(r, genesis, ASSERTION_DOMAIN, statement)
+        entries = decode_value(answer.signatures, read_signature_list)
+        first_count, expected_count = len(entries), (len(genesis.validators) + 1) // 2
+        if answer.remaining_signatures:
+            entries += decode_value(answer.remaining_signatures, read_signature_list)
+        verify_signatures(entries, genesis, ASSERTION_DOMAIN, statement)
+        require_condition(
+            first_count == expected_count,
+            f"the field signatures has {first_count} entries, expected {expected_count}",
         )
 
     def check_page(self, event: UnaryRead) -> None:

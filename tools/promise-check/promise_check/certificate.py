@@ -86,10 +86,20 @@ _is_valid_cached_signature = functools.cache(is_valid_signature)
 
 def read_signatures(reader: Reader, genesis: Genesis, domain: str, statement: bytes) -> int:
     """Verify the signatures of a certificate on `statement`, and return their epoch."""
-    entries = reader.read_list(lambda r: (r.read_integer(2), r.read_bytes(SIGNATURE_BYTES)))
+    return verify_signatures(read_signature_list(reader), genesis, domain, statement)
+
+
+def read_signature_list(reader: Reader) -> list[tuple[int, bytes]]:
+    return list(reader.read_list(lambda r: (r.read_integer(2), r.read_bytes(SIGNATURE_BYTES))))
+
+
+def verify_signatures(
+    entries: list[tuple[int, bytes]], genesis: Genesis, domain: str, statement: bytes
+) -> int:
+    """Like `read_signatures`, for decoded signers and signatures."""
     signers = [signer for signer, _ in entries]
     validator_count = len(genesis.validators)
-    quorum = (validator_count + 1) // 2 if domain == ASSERTION_DOMAIN else validator_count // 2 + 1
+    quorum = validator_count // 2 + 1
     require_condition(
         len(signers) == quorum
         and signers == sorted(set(signers))

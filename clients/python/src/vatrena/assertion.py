@@ -1,4 +1,4 @@
-"""Statements without a Merkle proof, which f + 1 validators sign on demand."""
+"""Statements without a Merkle proof, which a quorum of validators signs on demand."""
 
 import uuid
 from dataclasses import dataclass

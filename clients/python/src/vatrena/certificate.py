@@ -75,7 +75,7 @@ class StateCertificate:
 
 @dataclass(frozen=True)
 class AssertionCertificate:
-    """It has f + 1 signatures, of which one is an honest validator's."""
+    """Its signers are a quorum of the latest known epoch."""
 
     DOMAIN: ClassVar[str] = "vatrena/4/assertion"
     statement: Assertion
@@ -90,8 +90,12 @@ def verify_assertion(
 ) -> None:
     """Check that the signatures of `answer` are on `predicate`, at the block that it names."""
     statement = Assertion(answer.height, answer.timestamp_ms, predicate)
-    certificate = decode_value(AssertionCertificate, encode_value(statement) + answer.signatures)
-    verify_certificate(certificate, statement, genesis)
+    signatures: tuple[ValidatorSignature, ...] = ()
+    for encoded in filter(None, (answer.signatures, answer.remaining_signatures)):
+        signatures += decode_value(
+            AssertionCertificate, encode_value(statement) + encoded
+        ).signatures
+    verify_certificate(AssertionCertificate(statement, signatures), statement, genesis)
 
 
 def verify_certificate(certificate: Certificate, expected: object, genesis: Genesis) -> None:
@@ -107,8 +111,6 @@ def verify_certificate(certificate: Certificate, expected: object, genesis: Gene
 @functools.lru_cache(maxsize=_VERIFIED_CERTIFICATE_COUNT)
 def _verify_signatures(certificate: Certificate, genesis: Genesis) -> None:
     signatures, quorum = certificate.signatures, genesis.get_quorum()
-    if isinstance(certificate, AssertionCertificate):
-        quorum = genesis.get_fault_limit() + 1
     if len(signatures) != quorum:
         raise VerificationError(f"certificate has {len(signatures)} signatures, expected {quorum}")
     if any(left.signer >= right.signer for left, right in itertools.pairwise(signatures)):

@@ -8,7 +8,7 @@ import secrets
 import time
 import unicodedata
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import date, datetime
 from decimal import Decimal
@@ -127,7 +127,7 @@ class Settlement:
 
 
 class _NoEffectError(OutcomeUnknownError):
-    """More validators than may be faulty report an outcome that consumed no sequence."""
+    """A quorum of validators reports an outcome that consumed no sequence."""
 
 
 # The results that concern one transaction, and say nothing about the others.
@@ -223,7 +223,7 @@ class Client:
         if preferred_validator is not None:
             self._queue.append(self.genesis.get_validator_index(preferred_validator))
         self._credential = None if credential is None else load_credential(Path(credential))
-        # The validators that have denied access to the current call.
+        # The validators that have denied access to the current call, in the current epoch.
         self._denials: set[int] = set()
         self._connections: dict[int, Connection] = {}
         self._last_error = "no validator was asked"
@@ -238,6 +238,7 @@ class Client:
         others = [index for index in random.sample(members, len(members)) if index not in first]
         self._queue = collections.deque(first + others)
         self._fault_limit = genesis.get_fault_limit()
+        self._denials.clear()
         self._attempt_timeout_s = max(_MIN_ATTEMPT_TIMEOUT_S, genesis.parameters.delta_ms / 50)
         if self._has_default_answer_age:
             self.max_answer_age_s = genesis.parameters.compute_max_state_age_ms() / 1000
@@ -648,17 +649,29 @@ class Client:
     def follow_own_settlements(self, from_height: int = 1) -> Iterator[Block]:
         """Like `follow_log`, with only the results that a `read-own` credential may read.
 
-        No proof shows that a validator sends all of them, so this merges f + 1 validators' streams.
+        No proof shows that a validator sends all of them, so this merges the streams of a quorum.
         """
-        content, occupied = ledger_pb2.LOG_CONTENT_SETTLEMENTS, set[int]()
-        streams = [
-            self._follow_stream(from_height, content, verify_settlements, occupied)
-            for _ in range(self._fault_limit + 1)
-        ]
-        for items in zip(*streams, strict=True):
-            merged = {key: value for _, part in items for key, value in part.items()}
-            block, _ = items[0]
-            yield replace(block, results=tuple(merged[key] for key in sorted(merged)))
+        content = ledger_pb2.LOG_CONTENT_SETTLEMENTS
+        while True:
+            epoch, occupied = self.genesis.epoch, set[int]()
+            with contextlib.ExitStack() as stack:
+                streams = [
+                    stack.enter_context(
+                        contextlib.closing(
+                            self._follow_stream(from_height, content, verify_settlements, occupied)
+                        )
+                    )
+                    for _ in range(self.genesis.get_quorum())
+                ]
+                # A change makes the client read the block again, from a quorum of the new epoch.
+                while True:
+                    items = [next(stream) for stream in streams if self.genesis.epoch == epoch]
+                    if self.genesis.epoch != epoch:
+                        break
+                    merged = {key: value for _, part in items for key, value in part.items()}
+                    block, _ = items[0]
+                    from_height = block.height + 1
+                    yield replace(block, results=tuple(merged[key] for key in sorted(merged)))
 
     def _follow_stream(
         self,
@@ -666,15 +679,16 @@ class Client:
         content: ledger_pb2.LogContent,
         verify_items: Callable[[Iterator[ledger_pb2.ReadLogResponse], int, Genesis], Iterator[_T]],
         occupied: set[int],
-    ) -> Iterator[_T]:
+    ) -> Generator[_T, None, None]:
         """Yield one item per block, from validators that no other stream has in `occupied`."""
-        next_height = max(from_height, 1)
+        next_height, epoch = max(from_height, 1), self.genesis.epoch
         stream_timeout_s = _LOG_STREAM_TIMEOUT_FACTOR * self._attempt_timeout_s
         while True:
             first_height = next_height
             request = ledger_pb2.ReadLogRequest(from_height=first_height, content=content)
             for index, timeout_s in self._iterate_attempts(stream_timeout_s):
-                if index in occupied:
+                # After a change, the other streams may occupy every validator that remains.
+                if index in occupied and self.genesis.epoch == epoch:
                     continue
                 occupied.add(index)
                 with self._absorb_failure(index):
@@ -686,7 +700,7 @@ class Client:
                             self._raise_high_water_mark(next_height)
                             next_height += 1
                             yield item
-                occupied.remove(index)
+                occupied.discard(index)
                 if next_height > first_height:
                     self._queue.rotate(-1)
                     break
@@ -696,7 +710,8 @@ class Client:
     def _settle_group(self, transactions: Sequence[Transaction]) -> list[Settlement | VatrenaError]:
         pending = dict(enumerate(transactions))
         results: dict[int, Settlement | VatrenaError] = {}
-        reporters: dict[tuple[int, type], set[int]] = collections.defaultdict(set)
+        # By epoch, tag and kind of report. The fault limit holds for each epoch alone.
+        reporters: dict[tuple[int, int, type], set[int]] = collections.defaultdict(set)
         error_type: type[OutcomeUnknownError] = NotSentError
         try:
             for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
@@ -711,8 +726,9 @@ class Client:
                         report = _convert_report(pending[tag], result)
                         if isinstance(report, IdUsedError) and self._find_date_error(pending[tag]):
                             report = _NoEffectError(_FORGOTTEN_ID_MESSAGE)
-                        reporters[tag, type(report)].add(index)
-                        if len(reporters[tag, type(report)]) > self._fault_limit:
+                        witnesses = reporters[self.genesis.epoch, tag, type(report)]
+                        witnesses.add(index)
+                        if len(witnesses) >= self.genesis.get_quorum():
                             results[tag] = report
                             del pending[tag]
                 if not pending:
@@ -855,7 +871,7 @@ class Client:
 
     def _record_denial(self, index: int, reason: str) -> None:
         self._denials.add(index)
-        if len(self._denials) > self._fault_limit:
+        if len(self._denials) >= self.genesis.get_quorum():
             raise AccessDeniedError(reason)
 
     def _connect_validator(self, index: int) -> Connection:

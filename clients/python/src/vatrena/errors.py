@@ -24,7 +24,7 @@ class UnavailableError(VatrenaError):
 
 
 class AccessDeniedError(VatrenaError):
-    """More validators than may be faulty find the credential missing, invalid or insufficient.
+    """A quorum of validators finds the credential missing, invalid or insufficient.
 
     A validator that has received a signed transaction can still order it until it expires.
     """
@@ -57,4 +57,4 @@ class ExpiredError(VatrenaError):
 
 
 class UnknownAccountError(VatrenaError, LookupError):
-    """The account does not exist, as more validators confirm than may be faulty."""
+    """The account does not exist, as a quorum of validators confirms."""

@@ -1,6 +1,6 @@
 """Feeds that are verified to be complete.
 
-Each entry has a settlement proof, which also fixes its position in the log, and f + 1 validators
+Each entry has a settlement proof, which also fixes its position in the log, and q validators
 sign the digest of a page's positions. A member's feed has thousands of entries a second, so the
 proofs are checked in their encoded form, and a transaction is decoded when it is first used.
 """

@@ -9,7 +9,7 @@ mod source;
 mod stream;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     task::{Context, Poll},
     time::Duration,
@@ -151,11 +151,10 @@ impl LogReader {
                 };
                 let group = self.client.get_group();
                 group.context.record_error(validator_index, &error);
-                let witness_count = group.get_witness_count();
+                let denial = denials.record_error(group, validator_index, &error);
                 self.stripes[stripe_index].has_failed = true;
                 self.avoid_validator(validator_index);
                 self.pace.record_failure();
-                let denial = denials.record_error(validator_index, &error, witness_count);
                 let is_denied = denial.is_some();
                 last_error = (validator_index, denial.unwrap_or(error));
                 if is_denied {
@@ -314,6 +313,9 @@ impl LogReader {
     /// is not avoided, and that serves as few stripes as possible.
     fn choose_validator(&self, stripe: &Stripe) -> NodeIndex {
         let group = self.client.get_group();
+        // The endpoints are never locked after the policy.
+        let is_active = |index: &NodeIndex| group.context.get_endpoint(*index).is_ok();
+        let active_nodes = Vec::from_iter(group.iter_nodes().filter(is_active));
         let mut policy = group.context.policy.lock();
         let sources = || self.stripes.iter().flat_map(Stripe::iter_sources);
         let is_first_source = sources().next().is_none() && !stripe.has_failed;
@@ -329,10 +331,14 @@ impl LogReader {
                 sources().filter(|source| is_at_node(source)).count(),
             )
         };
-        let ranks: Vec<_> = group.iter_nodes().map(compute_rank).collect();
-        let best_rank = ranks.iter().min();
-        policy
-            .choose_reader(|index| Some(&ranks[usize::from(index)]) != best_rank)
-            .expect("a node has the best rank")
+        let ranks = BTreeMap::from_iter(
+            active_nodes
+                .iter()
+                .map(|&index| (index, compute_rank(index))),
+        );
+        let best_rank = ranks.values().min();
+        // After a concurrent change, the source at a node that has left fails, and is replaced.
+        (policy.choose_reader(|index| ranks.get(&index) != best_rank))
+            .unwrap_or(self.client.get_preferred_validator())
     }
 }

@@ -30,7 +30,8 @@ impl Submission {
         context.counters.refusals.fetch_add(1, Ordering::Relaxed);
         let cause = refusal.cause();
         if cause == RefusalCause::ExpectedRejection {
-            self.quota_refusers.insert(ValidatorIndex(validator_index));
+            self.quota_refusers
+                .add_node(self.client.get_group(), validator_index);
             return;
         }
         let is_temporary = matches!(cause, RefusalCause::Overloaded | RefusalCause::Unavailable);
@@ -53,13 +54,13 @@ impl Submission {
 
     /// Returns the error once a correct validator must be among those that object in one way.
     pub(super) fn find_objection(&self) -> Option<SubmitError> {
-        let quorum = self.client.get_group().get_witness_count();
-        if self.id_conflict_reporters.len() >= quorum {
+        let group = self.client.get_group();
+        if self.id_conflict_reporters.has_quorum(group) {
             return Some(SubmitError::IdUsed);
         }
         match &self.last_error {
             (_, NodeError::Refused(refusal))
-                if self.quota_refusers.len() >= quorum && self.copies.is_empty() =>
+                if self.quota_refusers.has_quorum(group) && self.copies.is_empty() =>
             {
                 Some(SubmitError::QuotaExceeded(refusal.message.clone()))
             }
@@ -70,7 +71,7 @@ impl Submission {
     /// Counts each objection as a lost copy, after the transaction has moved money.
     pub(super) fn score_false_objections(&self) {
         for objectors in [self.quota_refusers, self.id_conflict_reporters] {
-            for ValidatorIndex(index) in objectors.iter() {
+            for ValidatorIndex(index) in objectors.get_nodes(self.client.get_group()).iter() {
                 let context = self.get_context();
                 let [started_at, now] =
                     [self.history.started_at, Instant::now()].map(|time| context.get_time(time));
@@ -113,10 +114,14 @@ impl Submission {
             Duration,
         ) -> T,
     ) -> T {
-        let context = &self.client.get_group().context;
+        let group = self.client.get_group();
+        let context = &group.context;
+        let objectors = [self.quota_refusers, self.id_conflict_reporters]
+            .map(|witnesses| witnesses.get_nodes(group));
         let is_excluded = |index| {
-            self.quota_refusers.contains(ValidatorIndex(index))
-                || self.id_conflict_reporters.contains(ValidatorIndex(index))
+            objectors
+                .iter()
+                .any(|nodes| nodes.contains(ValidatorIndex(index)))
         };
         let mut policy = context.policy.lock();
         update(

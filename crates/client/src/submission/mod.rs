@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use vatrena_load_control::Attempts;
-use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex, ValidatorSet};
+use vatrena_types::{Outcome, Transaction, TransactionError, ValidatorIndex};
 
 use crate::{
     Client, Committed, NodeError, NodeIndex, ReadError, Settled, SubmitError,
@@ -26,6 +26,7 @@ use crate::{
     context::GroupContext,
     error::Denials,
     reads::{Answer, Purpose},
+    witnesses::Witnesses,
 };
 
 /// A transaction that has not been sent by this fraction of its timeout is never sent. Otherwise a
@@ -52,9 +53,9 @@ pub struct Submission {
     invalidity: Option<TransactionError>,
     denials: Denials,
     /// The validators that have refused it as an expected rejection.
-    quota_refusers: ValidatorSet,
+    quota_refusers: Witnesses,
     /// Those that report its id as used by a payment that the credential may not read.
-    id_conflict_reporters: ValidatorSet,
+    id_conflict_reporters: Witnesses,
     committed: Option<Box<Committed>>,
     settled: Option<Box<Settled>>,
     /// When every correct node refuses the credentials that the settlement has ended.
@@ -102,8 +103,8 @@ impl Submission {
             expires_at: now.checked_add(Duration::from_millis(validity_ms)),
             inbox: Inbox::new(transaction),
             denials: Denials::default(),
-            quota_refusers: ValidatorSet::default(),
-            id_conflict_reporters: ValidatorSet::default(),
+            quota_refusers: Witnesses::default(),
+            id_conflict_reporters: Witnesses::default(),
             history: SubmissionHistory {
                 started_at: now,
                 first_validator: None,
@@ -250,7 +251,7 @@ impl Submission {
             }
             if let Some(error) = self.find_objection() {
                 // A later wait asks the validators anew.
-                self.quota_refusers = ValidatorSet::default();
+                self.quota_refusers = Witnesses::default();
                 return Err(error);
             }
             let lookup_at = self.get_lookup_time().filter(|_| lookup.is_none());
@@ -343,15 +344,16 @@ impl Submission {
                 self.reported_outcome = Some(outcome);
                 if outcome == Outcome::IdUsed {
                     self.id_conflict_reporters
-                        .insert(ValidatorIndex(validator_index));
+                        .add_node(self.client.get_group(), validator_index);
                 }
             }
             Event::Failed(error) => {
                 if let NodeError::Refused(refusal) = &error {
                     self.handle_refusal(validator_index, refusal, now);
                 }
-                let quorum = self.client.get_group().get_witness_count();
-                let denial = self.denials.record_error(validator_index, &error, quorum);
+                let denial =
+                    self.denials
+                        .record_error(self.client.get_group(), validator_index, &error);
                 self.last_error = (validator_index, denial.unwrap_or(error));
             }
         }

@@ -2,5 +2,6 @@
 
 mod failover;
 mod mock;
+mod proofs;
 mod reads;
 mod submissions;

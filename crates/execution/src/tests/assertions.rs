@@ -151,7 +151,7 @@ fn follower_gets_a_certificate_through_its_upstream_while_f_validators_are_silen
         panic!("the collection has timed out");
     };
     assert_eq!(certificate.statement, assertion);
-    (certificate.verify_witnesses(&cluster.network.committee)).unwrap();
+    (certificate.verify_quorum(&cluster.network.committee)).unwrap();
 }
 
 #[test]

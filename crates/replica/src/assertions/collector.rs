@@ -108,7 +108,7 @@ impl<R> Collector<R> {
             && let RoundState::Early(signatures) = &mut round.state
         {
             let signatures = std::mem::take(signatures);
-            round.state = start_collecting(&self.committee, assertion);
+            round.state = RoundState::Collecting(SignatureCollector::new(assertion));
             for (signer, signature) in signatures {
                 self.add_signature(digest, signer, signature);
             }
@@ -181,7 +181,9 @@ impl<R> Collector<R> {
                 expires_at,
                 state: match &query {
                     _ if !self.is_validator => RoundState::Relayed(Vec::new()),
-                    Query::Check(assertion) => start_collecting(&self.committee, assertion.clone()),
+                    Query::Check(assertion) => {
+                        RoundState::Collecting(SignatureCollector::new(assertion.clone()))
+                    }
                     Query::Block { .. } => RoundState::Early(Vec::new()),
                 },
                 query,
@@ -243,7 +245,7 @@ impl<R> Collector<R> {
         {
             upstreams.push(upstream);
             if round.query.is_answered_by(&certificate.statement)
-                && certificate.verify_witnesses(&self.committee).is_ok()
+                && certificate.verify_quorum(&self.committee).is_ok()
             {
                 self.finish_round(digest, certificate);
             }
@@ -272,11 +274,6 @@ impl<R> Collector<R> {
         }
         round
     }
-}
-
-fn start_collecting(committee: &Committee, assertion: Assertion) -> RoundState {
-    let threshold = Assertion::get_threshold(committee);
-    RoundState::Collecting(SignatureCollector::with_threshold(assertion, threshold))
 }
 
 fn encode_certificate(digest: Digest, certificate: &AssertionCertificate) -> Bytes {

@@ -5,7 +5,7 @@
 //!                           <-Certificate-         <-Signatures-
 //! ```
 //!
-//! [`Collector`] gathers f + 1 signatures, and [`WitnessQueue`] orders a validator's checks. Nothing is
+//! [`Collector`] gathers q signatures, and [`WitnessQueue`] orders a validator's checks. Nothing is
 //! stored or sent again: a validator that disagrees stays silent, and after a timeout the client asks anew.
 
 mod collector;

@@ -78,13 +78,14 @@ fn committed_vectors_are_current() {
     let predicates = list_predicates(&positions);
     let mut cases = Vec::from_iter(
         (predicates.clone())
-            .map(|(name, predicate)| (name, sign_predicate(predicate, &[1, 3]), true)),
+            .map(|(name, predicate)| (name, sign_predicate(predicate, &[0, 1, 3]), true)),
     );
     for (name, signers) in [
         ("f signers", &[1][..]),
-        ("f + 2 signers", &[0, 1, 3]),
-        ("repeated signer", &[1, 1]),
-        ("descending signers", &[3, 1]),
+        ("f + 1 signers", &[1, 3]),
+        ("q + 1 signers", &[0, 1, 2, 3]),
+        ("repeated signer", &[0, 1, 1]),
+        ("descending signers", &[0, 3, 1]),
     ] {
         cases.push((
             name,
@@ -99,7 +100,7 @@ fn committed_vectors_are_current() {
     };
     cases.push(("another nonce", replayed, false));
     let certificates = cases.into_iter().map(|(name, certificate, is_valid)| {
-        let result = certificate.verify_witnesses(&network.committee);
+        let result = certificate.verify_quorum(&network.committee);
         assert_eq!(result.is_ok(), is_valid, "{name}");
         json!({ "name": name, "bytes": hex::encode(encode(&certificate)), "is_valid": is_valid })
     });

@@ -169,14 +169,16 @@ class GetSettlementResponse(_message.Message):
     def __init__(self, settlement: _Optional[_Union[Settlement, _Mapping]] = ..., absence: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
 
 class Absence(_message.Message):
-    __slots__ = ("height", "timestamp_ms", "signatures")
+    __slots__ = ("height", "timestamp_ms", "signatures", "remaining_signatures")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURES_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_SIGNATURES_FIELD_NUMBER: _ClassVar[int]
     height: int
     timestamp_ms: int
     signatures: bytes
-    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
+    remaining_signatures: bytes
+    def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ..., remaining_signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetAccountRequest(_message.Message):
     __slots__ = ("name", "minimum_height", "known_certificates", "with_sequences", "nonce")
@@ -233,16 +235,18 @@ class GetFeedResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Settlement, _Mapping]]] = ..., ranges: _Optional[_Iterable[_Union[FeedRange, _Mapping]]] = ...) -> None: ...
 
 class FeedRange(_message.Message):
-    __slots__ = ("end", "height", "timestamp_ms", "signatures")
+    __slots__ = ("end", "height", "timestamp_ms", "signatures", "remaining_signatures")
     END_FIELD_NUMBER: _ClassVar[int]
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_MS_FIELD_NUMBER: _ClassVar[int]
     SIGNATURES_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_SIGNATURES_FIELD_NUMBER: _ClassVar[int]
     end: Cursor
     height: int
     timestamp_ms: int
     signatures: bytes
-    def __init__(self, end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ...) -> None: ...
+    remaining_signatures: bytes
+    def __init__(self, end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ..., remaining_signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadRequest(_message.Message):
     __slots__ = ("minimum_height",)

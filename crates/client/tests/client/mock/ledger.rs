@@ -8,9 +8,9 @@ use std::{
 use vatrena_client::NodeIndex;
 use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
-    Account, AccountId, AccountProof, Assertion, Batch, BlockFields, BlockHeader, CommitProof,
-    CommitVote, Digest, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
-    SettlementProof, Signature, StateHeader, Transaction, ValidatorIndex, VoteSetting, encode,
+    Account, AccountId, AccountProof, Batch, BlockFields, BlockHeader, CommitProof, CommitVote,
+    Digest, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
+    SettlementProof, StateHeader, Transaction, ValidatorIndex, VoteSetting, encode,
     hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
@@ -218,13 +218,6 @@ impl MockLedger {
         self.settlements
             .get(&(parse_account(payer), sequence))
             .cloned()
-    }
-
-    /// Returns the signatures of f + 1 validators.
-    pub fn sign_assertion(&self, assertion: &Assertion) -> Vec<(ValidatorIndex, Signature)> {
-        let mut signatures = self.network.certify_statement(assertion.clone()).signatures;
-        signatures.truncate(Assertion::get_threshold(&self.network.committee));
-        signatures
     }
 
     pub fn get_timestamp_ms(&self, height: u64) -> u64 {

@@ -33,7 +33,7 @@ use vatrena_client::{
 };
 use vatrena_network::tls::{Identity, build_server_config};
 use vatrena_types::{
-    Transaction,
+    Outcome, Transaction,
     testing::{TestNetwork, derive_key},
 };
 
@@ -45,6 +45,8 @@ pub enum Behavior {
     /// Accepts connections and answers nothing.
     Silent,
     Refuse(RefusalCause),
+    /// Orders nothing, and answers each transaction with this unproven outcome.
+    Report(Outcome),
     /// Refuses as overloaded, just before the client would hedge.
     RefuseLate,
     AdvertiseSlowLinks,

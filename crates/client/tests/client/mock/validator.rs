@@ -79,6 +79,7 @@ impl MockValidator {
                     ..Refusal::default()
                 })];
             }
+            Behavior::Report(outcome) => return vec![Event::NonFinalOutcome(outcome as u32)],
             Behavior::Refuse(cause) => return vec![create_refusal(cause)],
             _ => {}
         }
@@ -143,19 +144,23 @@ impl MockValidator {
             Behavior::CutOff => ledger.get_timestamp_ms(height),
             _ => get_unix_time_ms(),
         };
-        let mut signatures = ledger.sign_assertion(&Assertion {
+        let mut certificate = ledger.network.certify_statement(Assertion {
             height: Height(height),
             timestamp_ms,
             predicate,
         });
-        if self.get_behavior() == Behavior::ClaimAbsence {
-            // It has the signatures of f Byzantine validators.
-            signatures.pop();
-        }
+        let (signatures, remaining_signatures) = if self.get_behavior() == Behavior::ClaimAbsence {
+            // It has the signatures of the largest minority.
+            certificate.signatures.pop();
+            (encode(&certificate.signatures).into(), Bytes::new())
+        } else {
+            encode_signatures(&certificate, &ledger.network.committee)
+        };
         Absence {
             height,
             timestamp_ms,
-            signatures: encode(&signatures).into(),
+            signatures,
+            remaining_signatures,
         }
     }
 

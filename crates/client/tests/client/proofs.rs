@@ -1,0 +1,80 @@
+//! Only a proof or a quorum yields a final answer.
+
+use vatrena_client::{
+    SubmitError,
+    proto::{RefusalCause, encode_signatures},
+};
+use vatrena_types::{
+    Assertion, Certificate, Height, Outcome, Predicate, decode,
+    testing::{TestNetwork, parse_account},
+};
+
+use crate::mock::{ACCOUNT_NAME, Behavior, MockNetwork};
+
+/// Two of four validators may be faulty once a fifth has joined, of which the client need not know.
+#[tokio::test]
+async fn half_of_the_committee_cannot_prove_an_absence() {
+    let mock = MockNetwork::start(4, &[Behavior::ClaimAbsence; 2]).await;
+    mock.append_payments(1);
+    let name = parse_account(ACCOUNT_NAME);
+    let find_settlement = async |sequence| {
+        mock.create_client()
+            .get_settlement(name, sequence)
+            .await
+            .unwrap()
+    };
+    assert!(find_settlement(1).await.is_some());
+    assert!(find_settlement(2).await.is_none());
+    assert!(
+        mock.create_client()
+            .get_account(name)
+            .await
+            .unwrap()
+            .is_some()
+    );
+}
+
+#[tokio::test]
+async fn half_of_the_committee_cannot_end_a_submission() {
+    for behavior in [
+        Behavior::Report(Outcome::IdUsed),
+        Behavior::Refuse(RefusalCause::NotPermitted),
+        Behavior::Refuse(RefusalCause::ExpectedRejection),
+    ] {
+        let overloaded = Behavior::Refuse(RefusalCause::Overloaded);
+        let mock = MockNetwork::start(4, &[behavior, behavior, overloaded, overloaded]).await;
+        let mut submission = mock.create_client().submit(mock.sign_payment(1));
+        submission.send_copy_to(vatrena_types::ValidatorIndex(1));
+        submission.set_deadline(tokio::time::Instant::now() + std::time::Duration::from_secs(2));
+        let error = submission.wait_for_settlement().await.unwrap_err();
+        assert!(
+            matches!(
+                error,
+                SubmitError::Unknown { .. } | SubmitError::NotSent { .. }
+            ),
+            "{behavior:?}: {error}"
+        );
+    }
+}
+
+#[test]
+fn first_field_has_the_signatures_that_version_0_4_0_requires() {
+    for validator_count in 1..=6 {
+        let network = TestNetwork::new(validator_count);
+        let certificate = network.certify_statement(Assertion {
+            height: Height(1),
+            timestamp_ms: 1,
+            predicate: Predicate::AccountAbsent {
+                nonce: [1; 16],
+                name: parse_account("nobody"),
+            },
+        });
+        let (first, remaining) = encode_signatures(&certificate, &network.committee);
+        let old_certificate = Certificate {
+            signatures: decode(&first).unwrap(),
+            ..certificate
+        };
+        (old_certificate.verify_signers(&network.committee, validator_count.div_ceil(2))).unwrap();
+        assert_eq!(remaining.is_empty(), validator_count % 2 == 1);
+    }
+}
