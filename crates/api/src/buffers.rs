@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use vatrena_types::ValidatorIndex;
 
-use crate::connection::MAX_SUBMIT_REQUEST_BYTES;
+use crate::{connection::MAX_SUBMIT_REQUEST_BYTES, paced_stream::ReadBacklog};
 
 /// An estimate of a stream's task, headers and initial codec buffers.
 const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
@@ -119,11 +119,13 @@ impl ConnectionBuffers {
         self.evicted.notified().await;
     }
 
-    /// Passes `request` to `service`, and charges the buffers of its stream.
+    /// Passes `request` to `service`, and charges the buffers of its stream. The response's data is
+    /// added to `read_backlog`.
     pub fn call_service<S, B>(
         self: &Arc<Self>,
         service: &S,
         request: Request<Incoming>,
+        read_backlog: Option<ReadBacklog>,
     ) -> impl Future<Output = Result<Response<ChargedBody<B>>, Infallible>> + use<S, B>
     where
         S: Service<Request<ChargedBody<Incoming>>, Response = Response<B>, Error = Infallible>,
@@ -134,6 +136,7 @@ impl ConnectionBuffers {
             stream_charge: stream_charge.clone(),
             peak_bytes: 0,
             request_framing: Some(MessageFraming::default()),
+            read_backlog: None,
         }));
         async move {
             Ok(response.await?.map(|body| ChargedBody {
@@ -141,6 +144,7 @@ impl ConnectionBuffers {
                 stream_charge,
                 peak_bytes: 0,
                 request_framing: None,
+                read_backlog,
             }))
         }
     }
@@ -200,6 +204,7 @@ pub(crate) struct ChargedBody<B> {
     peak_bytes: usize,
     /// `None` in a response.
     request_framing: Option<MessageFraming>,
+    read_backlog: Option<ReadBacklog>,
 }
 
 impl<B> ChargedBody<B> {
@@ -217,6 +222,9 @@ impl<B> ChargedBody<B> {
         }
         if self.request_framing.is_some() {
             return data;
+        }
+        if let Some(backlog) = &self.read_backlog {
+            backlog.add_bytes(data.len());
         }
         let _charge = Charge::new(&self.stream_charge.connection, data.len());
         Bytes::from_owner(ChargedData { data, _charge })

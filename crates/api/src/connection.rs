@@ -25,6 +25,7 @@ use vatrena_client::{
     proto::{EPOCH_KEY, ledger_server::LedgerServer},
     transport::configure_socket,
 };
+use vatrena_network::ClientKey;
 use vatrena_types::MAX_TRANSACTION_BYTES;
 
 use crate::{
@@ -33,11 +34,14 @@ use crate::{
     buffers::ChargedBody,
     changes::{answer_node, find_readable_epoch},
     fair_pool::{Holder, Lease},
+    paced_stream::{PacedStream, ReadBacklog},
     service::LedgerService,
     standard_services::{is_health_call, is_standard_call},
     write_buffer::run_connection,
 };
 
+/// All connections without a valid credential share the link as one further member.
+const UNAUTHENTICATED_MEMBER: u64 = u64::MAX;
 /// How long a connection may stay without a valid credential.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a revocation, how long the connection stays open for the answers that it is owed.
@@ -79,11 +83,13 @@ pub(crate) struct Connection {
     pub closure: SetOnce<&'static str>,
 }
 
-/// Serves a connection. `handshake_lease` covers it until it is authenticated.
+/// Serves a connection. Until it is authenticated, `handshake_lease` covers it, and its traffic counts
+/// toward `source`, which identifies its address.
 pub(crate) async fn serve_connection(
     api: &Arc<ApiState>,
     shard_index: usize,
     stream: std::net::TcpStream,
+    source: u64,
     handshake_lease: Lease,
 ) -> Result<()> {
     let close_connection = |cause: &str| {
@@ -91,8 +97,11 @@ pub(crate) async fn serve_connection(
         bail!("closed by the node: {cause}")
     };
     // The handshake's state is large, and would otherwise stay allocated as part of this task.
-    let authentication = Box::pin(timeout(HANDSHAKE_TIMEOUT, authenticate_client(api, stream)));
-    let (stream, principal) = tokio::select! {
+    let authentication = Box::pin(timeout(
+        HANDSHAKE_TIMEOUT,
+        authenticate_client(api, stream, source),
+    ));
+    let (mut stream, principal) = tokio::select! {
         result = authentication => match result {
             Ok(Ok(accepted)) => accepted,
             Ok(Err(error)) => return close_connection("unauthenticated").map_err(|_| error),
@@ -111,6 +120,8 @@ pub(crate) async fn serve_connection(
         return close_connection("limit");
     };
     drop(handshake_lease);
+    let [member, credential, _] = holder;
+    stream.get_mut().0.set_key(ClientKey { member, credential });
     let connection = Arc::new(Connection {
         shard_index,
         principal,
@@ -127,11 +138,22 @@ pub(crate) async fn serve_connection(
 async fn authenticate_client(
     api: &ApiState,
     stream: std::net::TcpStream,
-) -> Result<(TlsStream<TcpStream>, Arc<Principal>)> {
+    source: u64,
+) -> Result<(TlsStream<PacedStream>, Arc<Principal>)> {
     // GOAWAY lets a health checker finish its calls and reconnect before the connection is closed.
     let goaway_time = Instant::now() + HANDSHAKE_TIMEOUT / 2;
     let stream = TcpStream::from_std(stream)?;
     configure_socket(&stream)?;
+    let key = ClientKey {
+        member: UNAUTHENTICATED_MEMBER,
+        credential: source,
+    };
+    let stream = PacedStream::new(
+        stream,
+        &api.context.link_budget,
+        key,
+        ReadBacklog::default(),
+    )?;
     let stream = api.tls_acceptor.accept_stream(stream).await?;
     if api.context.config.anonymous_access {
         return Ok((stream, api.principals.create_anonymous()));
@@ -202,7 +224,7 @@ fn find_method<B>(request: &Request<B>) -> &'static str {
 async fn serve_calls(
     api: &Arc<ApiState>,
     connection: &Arc<Connection>,
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<PacedStream>,
 ) -> Result<Option<&'static str>> {
     let server = LedgerServer::new(LedgerService::new(api.clone(), connection.clone()));
     let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
@@ -245,7 +267,11 @@ async fn serve_calls(
     let buffers = api
         .buffer_budget
         .register_connection(connection.principal.member.index);
-    let call_service = |request| buffers.call_service(&service, request);
+    let read_backlog = stream.get_ref().0.get_read_backlog();
+    let call_service = |request| {
+        let is_read = !matches!(find_method(&request), "Submit" | "SubmitBatches");
+        buffers.call_service(&service, request, is_read.then(|| read_backlog.clone()))
+    };
     let mut calls = pin!(run_connection(stream, |stream| {
         http2::Builder::new(TokioExecutor::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)

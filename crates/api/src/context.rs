@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use vatrena_network::LinkBudget;
 use vatrena_replica::Role;
 use vatrena_runtime::{
     QueueReceiver, Supervisor, WatchReader,
@@ -36,6 +37,7 @@ pub struct ApiContext {
     pub role: Role,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
+    pub link_budget: LinkBudget,
     /// In ascending height, possibly with gaps.
     pub finalized_blocks: QueueReceiver<FinalizedBlock>,
     pub finalized_height: WatchReader<FinalizedHeight>,

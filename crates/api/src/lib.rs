@@ -28,6 +28,7 @@ mod log_stream;
 mod metrics;
 mod monitor;
 mod own_lane;
+mod paced_stream;
 mod quota;
 mod read_pool;
 mod reads;
@@ -72,6 +73,7 @@ pub use self::{
     metrics::{ApiMetrics, ApiReport, CredentialExpiry},
     monitor::compute_min_free_bytes,
     own_lane::OwnLane,
+    paced_stream::{PacedStream, ReadBacklog},
 };
 
 /// At the connection limit, a connection without a request for this long yields to a new one.

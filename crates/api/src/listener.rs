@@ -154,7 +154,8 @@ async fn accept_connections(api: Arc<ApiState>, listener: TcpListener) {
             .expect("without an idle timeout, any lease yields");
         let connection_api = api.clone();
         api.shards[shard_index].spawn(async move {
-            if let Err(error) = serve_connection(&connection_api, shard_index, stream, lease).await
+            if let Err(error) =
+                serve_connection(&connection_api, shard_index, stream, source, lease).await
             {
                 tracing::debug!("client connection from {address} ended: {error:#}");
             }

@@ -11,7 +11,7 @@ use std::{io, sync::Arc};
 
 use anyhow::Result;
 use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{
     LazyConfigAcceptor,
     rustls::{
@@ -86,7 +86,10 @@ impl TlsAcceptor {
         })
     }
 
-    pub async fn accept_stream(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn accept_stream<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> io::Result<TlsStream<S>> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let offered_types = handshake
             .client_hello()
@@ -154,7 +157,7 @@ impl ClientCertVerifier for KeyPossessionVerifier {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
     use tokio_rustls::{
         TlsConnector,
         rustls::pki_types::{PrivateKeyDer, pem::PemObject},

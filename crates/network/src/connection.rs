@@ -10,6 +10,7 @@ use crate::decoder::Decoded;
 use crate::error::ConnectionError;
 use crate::frame::{ChunkHeader, PRIORITY_COUNT, Priority};
 use crate::grant::{FlowReport, IssuedGrant, ReceivedGrant};
+use crate::link_budget::{Direction, LinkBudget};
 use crate::probe::Prober;
 use crate::receiver::{BufferPool, Receiver, Step};
 use crate::send_queue::SendQueue;
@@ -39,6 +40,16 @@ impl SharedState {
             has_new_backlog: false,
             read_buffers,
             write_buffer: Vec::new(),
+        }
+    }
+
+    pub(crate) fn get_link_budget(&self) -> &LinkBudget {
+        self.config.usage_meter.get_link_budget()
+    }
+
+    fn charge_link_budget(&self, direction: Direction, byte_counts: [u64; PRIORITY_COUNT]) {
+        if self.config.plane == Plane::Bulk {
+            (self.get_link_budget()).charge_peers(direction, byte_counts.iter().sum());
         }
     }
 }
@@ -111,6 +122,7 @@ impl Connection {
         let byte_counts = std::mem::take(&mut self.receiver.decoder.new_bytes);
         self.issued_grant.record_bytes(byte_counts);
         shared.config.usage_meter.record_received_bytes(byte_counts);
+        shared.charge_link_budget(Direction::Ingress, byte_counts);
     }
 
     /// Returns the count of bytes that have reached this host, or the maximum if the stream has ended.
@@ -187,6 +199,7 @@ impl Connection {
         writer.write_all(buffer)?;
         self.write_records(now)?;
         shared.config.usage_meter.record_sent_bytes(byte_counts);
+        shared.charge_link_budget(Direction::Egress, byte_counts);
         Ok(byte_counts)
     }
 }

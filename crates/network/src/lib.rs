@@ -27,6 +27,7 @@ mod frame;
 pub mod fuzzing;
 mod grant;
 mod hooks;
+mod link_budget;
 mod listen;
 mod mesh;
 mod pacer;
@@ -37,6 +38,7 @@ mod rate_control;
 mod receiver;
 mod record;
 mod send_queue;
+mod send_window;
 mod socket;
 mod socket_options;
 pub mod tls;
@@ -49,11 +51,15 @@ pub use config::{
 pub use error::{BindError, SendError};
 pub use frame::{Frame, MAX_BULK_FRAME_BYTES, Priority};
 pub use hooks::{FilterOutput, FrameFilter, Link, LinkLayer, MeshHooks};
+pub use link_budget::{
+    ClientClass, ClientKey, ClientRequest, ClientUsage, Direction, LinkBudget, Permit,
+};
 pub use listen::bind_tcp_listener;
 pub use mesh::{CONNECTION_LIMIT, Event, Mesh, Waker};
 pub use pacer::Rates;
 pub use peer::PeerStatistics;
 pub use preface::encode_dialer_preface;
 pub use rate_control::{BulkShares, DelaySample, QueueingDelay, RateController};
+pub use send_window::{SEGMENT_HEADER_BYTES, SendWindow};
 pub use socket::Socket;
 pub use usage::{BulkUsage, UsageMeter};

@@ -12,7 +12,7 @@ use crate::frame::{PRIORITY_COUNT, Priority};
 pub type Rates = [Option<u64>; PRIORITY_COUNT];
 
 /// The longest burst that pacing allows, and so the queueing delay that it can cause.
-const PACING_BURST: Duration = Duration::from_millis(5);
+pub(crate) const PACING_BURST: Duration = Duration::from_millis(5);
 
 /// Permits any output until it is given rates.
 pub(crate) struct Pacer {

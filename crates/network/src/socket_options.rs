@@ -71,12 +71,12 @@ fn grow_receive_buffer(socket: &SockRef<'_>, size_bytes: usize) -> io::Result<()
 /// A rate-based algorithm such as BBR paces the bursts of these mostly idle connections, which delays
 /// them; the mesh does its own pacing. Where CUBIC needs a privilege, Reno takes its place: it is
 /// window-based too, built into every kernel and permitted to every user.
-fn select_congestion_control(socket: &SockRef<'_>) {
+pub(crate) fn select_congestion_control(socket: &SockRef<'_>) {
     static NOTICE: Once = Once::new();
     if let Err(error) = socket.set_tcp_congestion(b"cubic") {
         let is_reno_set = socket.set_tcp_congestion(b"reno").is_ok();
         NOTICE.call_once(|| {
-            info!(%error, is_reno_set, "TCP CUBIC is unavailable, so peer connections use Reno; deploy/90-vatrena.conf permits CUBIC");
+            info!(%error, is_reno_set, "TCP CUBIC is unavailable, so connections use Reno; deploy/90-vatrena.conf permits CUBIC");
         });
     }
 }

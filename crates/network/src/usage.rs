@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::frame::PRIORITY_COUNT;
+use crate::link_budget::{ClientUsage, LinkBudget};
 
 /// Frame bytes since the meter was created. Each entry covers its priority and all lower ones.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BulkUsage {
     pub sent_bytes: [u64; PRIORITY_COUNT],
     pub received_bytes: [u64; PRIORITY_COUNT],
+    /// The traffic of the clients that share the mesh's [`LinkBudget`].
+    pub client_bytes: ClientUsage,
 }
 
 /// Clones share their counters.
@@ -20,9 +23,22 @@ pub struct UsageMeter(Arc<Counters>);
 struct Counters {
     sent_bytes: [AtomicU64; PRIORITY_COUNT],
     received_bytes: [AtomicU64; PRIORITY_COUNT],
+    link_budget: LinkBudget,
 }
 
 impl UsageMeter {
+    /// Returns a meter for a mesh that shares `link_budget` with clients.
+    pub fn with_link_budget(link_budget: LinkBudget) -> Self {
+        Self(Arc::new(Counters {
+            link_budget,
+            ..Counters::default()
+        }))
+    }
+
+    pub(crate) fn get_link_budget(&self) -> &LinkBudget {
+        &self.0.link_budget
+    }
+
     pub fn get_usage(&self) -> BulkUsage {
         let load_counters = |counters: &[AtomicU64; PRIORITY_COUNT]| {
             include_lower_priorities(counters.each_ref().map(|counter| counter.load(Relaxed)))
@@ -30,6 +46,7 @@ impl UsageMeter {
         BulkUsage {
             sent_bytes: load_counters(&self.0.sent_bytes),
             received_bytes: load_counters(&self.0.received_bytes),
+            client_bytes: self.0.link_budget.get_client_usage(),
         }
     }
 

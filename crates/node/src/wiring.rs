@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use vatrena_api::{ApiConfig, ApiContext, OwnLane, SocketBudget};
 use vatrena_execution::{AssertionQueue, ExecutionContext, ExecutionMetrics, ExecutionQueues};
-use vatrena_network::UsageMeter;
+use vatrena_network::{LinkBudget, UsageMeter};
 use vatrena_replica::Role;
 use vatrena_runtime::{Supervisor, watch::create_watch};
 use vatrena_storage::{BatchWriter, FinalizedLog, Recovered};
@@ -16,6 +16,7 @@ use crate::{
     bulk::{self, BulkContext, BulkQueues, BulkWatches},
     chain::{self, ChainContext, ChainQueues},
     change_poller,
+    config::NodeConfig,
     control::{self, ControlContext, ControlQueues},
     epochs::Restart,
     finality::FinalityPublisher,
@@ -32,6 +33,18 @@ pub(crate) struct Stores {
     pub log: Arc<FinalizedLog>,
     pub batch_writer: BatchWriter,
     pub recovered: Recovered,
+}
+
+fn start_link_budget(supervisor: &Supervisor, config: &NodeConfig) -> Result<LinkBudget> {
+    let peer_addresses = [config.control_listen, config.bulk_listen];
+    let has_remote_peers = (peer_addresses.iter()).any(|address| !address.ip().is_loopback());
+    let link_budget = LinkBudget::new(has_remote_peers);
+    let dispatcher = link_budget.clone();
+    supervisor.spawn_responsive_thread("link-budget", move |supervisor| {
+        dispatcher.run_dispatcher(|| supervisor.is_stopping());
+        Ok(())
+    })?;
+    Ok(link_budget)
 }
 
 pub(crate) fn start_subsystems(
@@ -69,7 +82,8 @@ pub(crate) fn start_subsystems(
     let (executed_height_writer, executed_height) = create_watch();
     let (connected_count_writer, connected_count) = create_watch();
     let (round_trip_writer, bulk_round_trip) = create_watch();
-    let bulk_usage = UsageMeter::default();
+    let link_budget = start_link_budget(supervisor, config)?;
+    let bulk_usage = UsageMeter::with_link_budget(link_budget.clone());
 
     let own_lane = Arc::new(OwnLane::new(
         role.get_signer().cloned(),
@@ -229,6 +243,7 @@ pub(crate) fn start_subsystems(
         role: role.clone(),
         log: log.clone(),
         own_lane: own_lane.clone(),
+        link_budget: link_budget.clone(),
         finalized_blocks,
         finalized_height,
         executed_height,
@@ -286,6 +301,7 @@ pub(crate) fn start_subsystems(
         peers: peers.clone(),
         log: log.clone(),
         own_lane,
+        link_budget,
         status: status.clone(),
     }))
 }

@@ -149,7 +149,7 @@ impl Mesh {
                     burst_bytes.min(WRITE_QUANTUM_BYTES)
                 });
             loop {
-                if self.egress_pacer.get_resume_time(priority, now).is_some() {
+                if self.get_egress_resume_time(priority, now).is_some() {
                     return;
                 }
                 let peers = &self.peers;
@@ -218,10 +218,15 @@ impl Mesh {
         let priority = peers
             .map(|peer| self.peers[peer].get_next_priority())
             .min()?;
-        Some(
-            self.egress_pacer
-                .get_resume_time(priority, now)
-                .unwrap_or(now),
-        )
+        Some(self.get_egress_resume_time(priority, now).unwrap_or(now))
+    }
+
+    /// Returns when both the mesh's own rates and the link's budget admit `priority`, or `None` if they do at `now`.
+    fn get_egress_resume_time(&self, priority: Priority, now: Instant) -> Option<Instant> {
+        self.egress_pacer.get_burst_bytes(priority)?;
+        let link_time = self.get_link_budget().get_peer_resume_time();
+        self.egress_pacer
+            .get_resume_time(priority, now)
+            .max(link_time)
     }
 }

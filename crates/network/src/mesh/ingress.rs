@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::Mesh;
 use crate::frame::Priority;
 use crate::grant::allocate_grants;
+use crate::link_budget::{Direction, LinkBudget};
 use crate::pacer::Rates;
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(90);
@@ -23,6 +24,10 @@ impl Mesh {
         }
         self.demands_measured_at = now;
         self.is_allocation_due = true;
+        let usage = self.get_link_budget().get_client_usage();
+        let input_bytes: u64 = usage[Direction::Ingress as usize].iter().sum();
+        let new_bytes = input_bytes - std::mem::replace(&mut self.client_input_bytes, input_bytes);
+        self.client_input_rate = (new_bytes as f64 / elapsed.as_secs_f64()) as u64;
         for connection in self.peers.iter_mut().flat_map(|peer| &mut peer.connection) {
             connection.issued_grant.measure_rates(elapsed);
         }
@@ -35,9 +40,12 @@ impl Mesh {
         if !std::mem::take(&mut self.shared.has_new_backlog) && !is_allocation_due {
             return;
         }
+        let mut ingress_rates = self.ingress_rates;
+        ingress_rates[0] = ingress_rates[0]
+            .map(|rate| LinkBudget::compute_peer_ingress_rate(rate, self.client_input_rate));
         let connections = self.peers.iter_mut().flat_map(|peer| &mut peer.connection);
         let mut grants: Vec<_> = connections.map(|entry| &mut entry.issued_grant).collect();
-        for (priority, total_rate) in Priority::ALL.into_iter().zip(self.ingress_rates).rev() {
+        for (priority, total_rate) in Priority::ALL.into_iter().zip(ingress_rates).rev() {
             let demands: Vec<_> =
                 (grants.iter().map(|grant| grant.get_demands(priority))).collect();
             let rates = total_rate.map(|total_rate| allocate_grants(total_rate as f64, &demands));

@@ -28,6 +28,7 @@ use crate::connector::Connector;
 use crate::error::BindError;
 use crate::frame::MAX_WIRE_FRAME_BYTES;
 use crate::hooks::{FilterOutput, FrameFilter, MeshHooks};
+use crate::link_budget::LinkBudget;
 use crate::pacer::{Pacer, Rates};
 use crate::peer::{Peer, PeerStatistics};
 use crate::rate_control::DelaySample;
@@ -93,6 +94,9 @@ pub struct Mesh {
     egress_pacer: Pacer,
     ingress_rates: Rates,
     demands_measured_at: Instant,
+    /// The clients' input until `demands_measured_at`, and its rate since the measurement before.
+    client_input_bytes: u64,
+    client_input_rate: u64,
     /// Whether the ingress rates, the measured demands or the peers have changed.
     is_allocation_due: bool,
     next_maintenance_at: Instant,
@@ -145,6 +149,8 @@ impl Mesh {
             egress_pacer: Pacer::new(shared.clock, Duration::ZERO),
             ingress_rates: Rates::default(),
             demands_measured_at: now,
+            client_input_bytes: 0,
+            client_input_rate: 0,
             is_allocation_due: false,
             next_maintenance_at: now,
             pending_events: Vec::new(),
@@ -257,6 +263,10 @@ impl Mesh {
         self.update_grants(now);
         self.advance_barriers();
         events.append(&mut self.pending_events);
+    }
+
+    pub(crate) fn get_link_budget(&self) -> &LinkBudget {
+        self.shared.get_link_budget()
     }
 
     fn get_connection(&self, peer: usize) -> Option<&Connection> {

@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::RateController;
-use crate::frame::PRIORITY_COUNT;
+use crate::frame::{PRIORITY_COUNT, Priority};
+use crate::link_budget::ClientClass;
 
 /// Leaves room for packet headers, acknowledgements and control messages.
 pub(super) const MAX_SHARE: f64 = 0.85;
@@ -44,6 +45,8 @@ pub(super) struct Tuning {
     growth_step: f64,
     /// The highest estimate of an idle priority, from which new traffic starts.
     initial_share: f64,
+    /// The highest estimate above `initial_share`, as a multiple of the delivered rate.
+    max_overshoot: f64,
 }
 
 /// Indexed by priority. A false alarm costs catch-up nothing, and live traffic its latency.
@@ -54,6 +57,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         decrease_factor: 0.92,
         growth_step: 0.001,
         initial_share: MAX_SHARE,
+        max_overshoot: HEADROOM,
     },
     Tuning {
         target_share: 0.25,
@@ -61,6 +65,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         decrease_factor: 0.75,
         growth_step: 0.002,
         initial_share: 0.4,
+        max_overshoot: HEADROOM,
     },
     Tuning {
         target_share: 0.1,
@@ -68,6 +73,23 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         decrease_factor: 0.7,
         growth_step: 0.004,
         initial_share: 0.25,
+        max_overshoot: HEADROOM,
+    },
+];
+
+/// Indexed by [`ClientClass`](crate::ClientClass). Any client can start a burst, so it starts far below
+/// a configured rate that may be overstated, and exceeds a proven rate by little.
+pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
+    Tuning {
+        growth_step: 0.01,
+        initial_share: 0.1,
+        max_overshoot: 1.15,
+        ..TUNINGS[Priority::Repair as usize]
+    },
+    Tuning {
+        initial_share: 0.05,
+        max_overshoot: 1.15,
+        ..TUNINGS[Priority::CatchUp as usize]
     },
 ];
 
@@ -174,7 +196,8 @@ impl Limit {
 
     fn raise_estimate(&mut self, target_ratio: f64, delivered_share: f64) {
         let growth = self.tuning.growth_step * f64::from(self.growth_update_count);
-        let max_estimate = (HEADROOM * delivered_share).clamp(self.tuning.initial_share, MAX_SHARE);
+        let max_estimate = (self.tuning.max_overshoot * delivered_share)
+            .clamp(self.tuning.initial_share, MAX_SHARE);
         self.estimate =
             max_estimate.min(self.estimate * (1.0 + growth * (1.0 - target_ratio).max(0.0)));
         let needed_share = (HEADROOM * self.history[0].used_share).max(RECOVERY_SHARE);

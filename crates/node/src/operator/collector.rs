@@ -39,6 +39,7 @@ pub(crate) struct OperatorContext {
     pub peers: Arc<[Peer]>,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
+    pub link_budget: vatrena_network::LinkBudget,
     pub status: Arc<Status>,
 }
 

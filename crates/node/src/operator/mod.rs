@@ -48,6 +48,7 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
     let listener = vatrena_network::bind_tcp_listener(address)
         .with_context(|| format!("cannot listen on operator_listen {address}"))?;
     let collector = Arc::new(StatusCollector::new(context.clone())?);
+    let link_budget = context.link_budget.clone();
     context
         .supervisor
         .spawn_thread("operator", move |supervisor| {
@@ -57,7 +58,7 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
             runtime.block_on(async {
                 let listener = tokio::net::TcpListener::from_std(listener)?;
                 tokio::select! {
-                    () = server::serve_connections(listener, build_router(collector.clone())) => {}
+                    () = server::serve_connections(listener, build_router(collector.clone()), &link_budget) => {}
                     () = sample_periodically(&collector) => {}
                     () = supervisor.wait_for_stop() => {}
                 }

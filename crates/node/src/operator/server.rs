@@ -9,6 +9,8 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{net::TcpListener, task::JoinHandle};
+use vatrena_api::{PacedStream, ReadBacklog};
+use vatrena_network::{ClientKey, LinkBudget};
 
 /// Within the descriptors that the API leaves to the rest of the node. Beyond it, the oldest is closed.
 const MAX_CONNECTIONS: usize = 64;
@@ -16,8 +18,17 @@ const MAX_CONNECTIONS: usize = 64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The port shares the rate of reads as one further member.
+const CLIENT_KEY: ClientKey = ClientKey {
+    member: u64::MAX,
+    credential: 0,
+};
 
-pub(super) async fn serve_connections(listener: TcpListener, router: Router) {
+pub(super) async fn serve_connections(
+    listener: TcpListener,
+    router: Router,
+    link_budget: &LinkBudget,
+) {
     let mut connections: Vec<JoinHandle<_>> = Vec::new();
     loop {
         let stream = match listener.accept().await {
@@ -27,6 +38,15 @@ pub(super) async fn serve_connections(listener: TcpListener, router: Router) {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
+        };
+        // It fails if the client has already reset the connection.
+        let Ok(stream) = PacedStream::new(
+            stream,
+            link_budget,
+            CLIENT_KEY,
+            ReadBacklog::create_permanent(),
+        ) else {
+            continue;
         };
         connections.retain(|connection| !connection.is_finished());
         if connections.len() == MAX_CONNECTIONS {

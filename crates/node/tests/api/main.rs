@@ -7,6 +7,7 @@ mod freshness;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod limits;
+mod link_budget;
 mod quotas;
 mod reads;
 mod revocation;
