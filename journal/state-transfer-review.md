@@ -39,7 +39,5 @@ compares that form with the schedule.
 
 ## Open
 
-- A node that transfers while a change is approved, without a majority for any snapshot, can still be given a checkpoint from that interval. So can a follower by most of its upstreams.
-  It stops, and its data must be deleted. The cure is to have the approved change under the state root.
 - A source reads a large record whole for each part, and the budget charges only the answer.
 - With more than n - q incomplete indexes, payments with ids are committed, but not settled until enough backfills end. Such a network has more than f faulty validators.

@@ -19,7 +19,8 @@ from vatrena import (
     encode_receipt_file,
     verify_receipt_file,
 )
-from vatrena._borsh import decode_value, encode_value
+from vatrena._borsh import U64, decode_value, encode_value
+from vatrena.certificate import ResultCertificate, ValidatorSignature
 from vatrena.change import CertifiedChange, apply_changes
 
 
@@ -97,6 +98,17 @@ def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path
                 break
         assert approval_count >= 8
         receipts = [client.find_receipt("alice", sequence) for sequence in (1, payment_count)]
+
+    # The last committee certifies the first results again, as after their loss on every node.
+    assert receipts[0]
+    statement = receipts[0].certificate.statement
+    message = genesis.chain_id + encode_value(genesis.epoch, U64) + encode_value(statement)
+    keys = [SecretKey.load_file(devnet / f"validator-{index}/node-2.key") for index in (0, 1)]
+    new_signatures = tuple(
+        ValidatorSignature(index, key.sign_message(ResultCertificate.DOMAIN, message))
+        for index, key in enumerate(keys)
+    )
+    receipts.append(replace(receipts[0], certificate=ResultCertificate(statement, new_signatures)))
 
     for receipt in receipts:
         assert receipt

@@ -32,14 +32,14 @@ pub(crate) fn list_changes(genesis: &Genesis, request: &GetChangesRequest) -> Ge
     }
 }
 
-/// If a transport key that the credential's member has, or has had, signed `certificate`, returns the last
+/// If a transport key that a member has, or has had, signed `certificate`, returns the last
 /// epoch that it may learn of: the one that replaced the key or removed the member, or else the present one.
 pub(crate) fn find_readable_epoch<'a>(
     genesis: &'a Genesis,
     certificate: &CertificateDer<'_>,
 ) -> Option<&'a Genesis> {
     let certificate = CredentialCertificate::parse_der(certificate).ok()?;
-    let member = genesis.find_member(&certificate.get_grant().member)?;
+    let member = genesis.find_key_owner(&certificate.get_first_signer()?)?;
     let successors = std::iter::once(genesis).chain(genesis.iter_epochs());
     let mut keys: Vec<_> = (genesis.iter_epochs().zip(successors))
         .filter(|(epoch, _)| epoch.get_member_status(member) != MemberStatus::Removed)

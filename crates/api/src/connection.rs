@@ -178,7 +178,7 @@ async fn authenticate_client(
     let reason = status.message().to_owned();
     let routes = api.standard_services.routes.clone();
     let genesis = &api.context.genesis;
-    let readable_epoch = (certificate.filter(|_| genesis.get_epoch() > 0))
+    let readable_epoch = certificate
         .and_then(|der| find_readable_epoch(genesis, der))
         .map(|epoch| Arc::new(epoch.clone()));
     let refuse_call = move |request: Request<Incoming>| {

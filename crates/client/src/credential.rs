@@ -190,6 +190,11 @@ impl CredentialCertificate {
                 key: admin_key,
             })
     }
+
+    /// Returns the key of the first signature, without verifying that.
+    pub fn get_first_signer(&self) -> Option<PublicKey> {
+        self.signed.signatures.first().map(|(key, _)| *key)
+    }
 }
 
 fn encode_signed_message(grant: &Grant, key_info: &[u8]) -> Vec<u8> {

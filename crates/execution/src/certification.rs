@@ -95,7 +95,8 @@ pub fn start_threads(
     })?;
     let mut thread = CertifierThread {
         shared: shared.clone(),
-        certifier: Certifier::new(config, shared.results.get_certified_height()),
+        certifier: Certifier::new(config, shared.results.get_certified_height())
+            .with_recertification(context.result_signer.as_deref()),
         queues,
         local_inputs,
         state_hasher,

@@ -14,7 +14,7 @@ use vatrena_runtime::{
     watch::{ExecutedHeight, FinalizedHeight},
 };
 use vatrena_storage::{FinalizedLog, NodeDirectory, sequence_index::IndexReport};
-use vatrena_types::{Committee, Genesis};
+use vatrena_types::{Committee, Genesis, Signer};
 
 pub struct ExecutionContext {
     pub supervisor: Supervisor,
@@ -22,6 +22,8 @@ pub struct ExecutionContext {
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
     pub role: Role,
+    /// Signs the results of earlier epochs that no peer has, also while the validator is a follower.
+    pub result_signer: Option<Arc<Signer>>,
     pub peers: Arc<[Peer]>,
     /// The most blocks between two snapshots.
     pub snapshot_interval_blocks: u64,

@@ -177,7 +177,12 @@ impl ChainThread {
             Action::Halt(evidence) => {
                 // The other threads stop first: nothing more may be signed or answered.
                 self.context.supervisor.request_stop();
-                return Err(record_fork(&self.context.directory, &evidence));
+                let ChainContext {
+                    directory,
+                    committee,
+                    ..
+                } = &*self.context;
+                return Err(record_fork(directory, committee, *evidence));
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! The holder of that key cannot connect to a peer of another epoch, so the one that is behind asks the client
 //! API of the others, whichever key they have. It does so while finality has stalled with a peer disconnected,
 //! and at once if it lacks a quorum of peers and its directory has a key that is not yet in force.
+//! A node that fails to start asks in the same way.
 
 use std::{
     sync::Arc,
@@ -10,16 +11,18 @@ use std::{
 };
 
 use anyhow::Result;
+use tokio::task::JoinSet;
 use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
 use vatrena_runtime::{
     Supervisor, WatchReader,
     watch::{ConnectedValidatorCount, FinalizedHeight},
 };
-use vatrena_types::{Genesis, Validator, decode};
+use vatrena_types::{Genesis, SecretKey, Validator, decode};
 
 use crate::{
+    config::NodeDirectory,
     epochs::Restart,
-    identity::{Identity, has_unused_key},
+    identity::{Identity, has_unused_key, list_transport_keys},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -39,13 +42,6 @@ pub(crate) fn start_thread(
     };
     let (genesis, directory) = (Arc::clone(&identity.genesis), identity.directory.clone());
     let (committee, transport_key) = (identity.committee.clone(), identity.transport_key.clone());
-    let grant = Grant {
-        scopes: Vec::new(),
-        ..Grant::create_unrestricted(
-            identity.committee.get_chain_id(),
-            genesis.validators[own_member].name,
-        )
-    };
     let poll_validators = async move {
         let peers: Vec<_> = (genesis.iter_active_members())
             .filter(|&(member, _)| member != own_member)
@@ -64,9 +60,7 @@ pub(crate) fn start_thread(
                     break;
                 }
             }
-            let credential =
-                Credential::issue_in_memory(grant.clone(), std::slice::from_ref(&transport_key));
-            let request = fetch_changes(&genesis, validator, credential);
+            let request = fetch_changes(&genesis, validator, &transport_key);
             if let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
                 && next.get_epoch() > genesis.get_epoch()
             {
@@ -90,11 +84,41 @@ pub(crate) fn start_thread(
     })
 }
 
+/// Asks every validator once, with each transport key of `directory`. Returns the first later epoch.
+pub(crate) async fn fetch_later_epoch(
+    directory: &NodeDirectory,
+    genesis: &Genesis,
+) -> Option<Genesis> {
+    let (genesis, mut requests) = (Arc::new(genesis.clone()), JoinSet::new());
+    for key in list_transport_keys(directory) {
+        for (member, _) in genesis.iter_active_members() {
+            let (genesis, key) = (genesis.clone(), key.clone());
+            requests.spawn(tokio::time::timeout(REQUEST_TIMEOUT, async move {
+                fetch_changes(&genesis, &genesis.validators[member], &key).await
+            }));
+        }
+    }
+    while let Some(result) = requests.join_next().await {
+        if let Ok(Ok(Ok(next))) = result
+            && next.get_epoch() > genesis.get_epoch()
+        {
+            return Some(next);
+        }
+    }
+    None
+}
+
 async fn fetch_changes(
     genesis: &Genesis,
     validator: &Validator,
-    credential: Credential,
+    transport_key: &SecretKey,
 ) -> Result<Genesis> {
+    // The signing key identifies the caller, which may not know its member.
+    let grant = Grant {
+        scopes: Vec::new(),
+        ..Grant::create_unrestricted(genesis.compute_chain_id(), validator.name)
+    };
+    let credential = Credential::issue_in_memory(grant, std::slice::from_ref(transport_key));
     let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
     endpoint.unpin_key();
     endpoint.set_credential(credential);

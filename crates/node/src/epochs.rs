@@ -1,37 +1,121 @@
 //! The changes that a node has stored, and its passage from one epoch to the next.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use parking_lot::Mutex;
 use vatrena_execution::Settlements;
+use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{BlockStore, read_checksummed, write_checksummed};
+use vatrena_storage::{BlockStore, StorageError, read_checksummed, write_checksummed};
 use vatrena_types::{BlockHeader, CertifiedChange, Committee, FinalizedBlock, Genesis, Height};
 
-use crate::config::NodeDirectory;
+use crate::{
+    chain::StoredHeaders,
+    config::{NodeDirectory, read_genesis},
+    fork::record_fork,
+};
 
 const CHANGES_FILE_VERSION: u32 = 1;
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Advances `genesis` through the changes that the node in `directory` has stored, and verifies them.
-pub fn apply_stored_changes(directory: &NodeDirectory, genesis: &mut Genesis) -> Result<()> {
-    let path = directory.get_changes_path();
-    let changes: Option<Vec<Arc<CertifiedChange>>> =
-        match read_checksummed(&path, CHANGES_FILE_VERSION) {
-            Err(error) if error.is_corruption() => {
-                tracing::warn!(%error, "ignoring the stored changes; peers supply them again");
-                None
-            }
-            result => result?,
-        };
-    (genesis.apply_changes(&changes.unwrap_or_default()))
-        .with_context(|| format!("cannot use {}", path.display()))
+/// The node needs a change that none of its files has.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the known changes end in epoch {known_epoch}, and the node needs a later one; if no validator \
+     supplies it, replace genesis.toml with the output of `vatrena change export`"
+)]
+pub(crate) struct MissingChange {
+    pub known_epoch: u64,
 }
 
-pub(crate) fn store_changes(directory: &NodeDirectory, genesis: &Genesis) -> Result<()> {
-    let (path, changes) = (directory.get_changes_path(), genesis.list_changes(0));
-    Ok(write_checksummed(&path, CHANGES_FILE_VERSION, &changes)?)
+/// Returns the node's genesis file, advanced through its stored changes.
+pub(crate) fn read_known_genesis(directory: &NodeDirectory) -> Result<Genesis> {
+    let mut genesis = read_genesis(&directory.get_genesis_path())?;
+    apply_stored_changes(directory, &mut genesis)?;
+    Ok(genesis)
+}
+
+/// Advances `genesis` through the changes that the node in `directory` has stored, and verifies them.
+pub fn apply_stored_changes(directory: &NodeDirectory, genesis: &mut Genesis) -> Result<()> {
+    for path in list_changes_paths(directory) {
+        (genesis.apply_changes(&read_changes(&path)?))
+            .with_context(|| format!("cannot use {}", path.display()))?;
+    }
+    Ok(())
+}
+
+fn list_changes_paths(directory: &NodeDirectory) -> [PathBuf; 2] {
+    [
+        directory.get_changes_path(),
+        directory.get_known_changes_path(),
+    ]
+}
+
+/// An absent, damaged or unreadable file has no change.
+fn read_changes(path: &Path) -> Result<Vec<Arc<CertifiedChange>>> {
+    match read_checksummed(path, CHANGES_FILE_VERSION) {
+        Ok(changes) => Ok(changes.unwrap_or_default()),
+        Err(error @ StorageError::UnsupportedVersion { .. }) => Err(error.into()),
+        Err(error) => {
+            tracing::warn!(%error, "ignoring a copy of the stored changes");
+            Ok(Vec::new())
+        }
+    }
+}
+
+/// Writes each copy that differs from the changes of `genesis`, and returns how many it wrote. The
+/// directory may be read-only outside `data/`; see [`ensure_changes_recorded`].
+pub(crate) fn store_changes(directory: &NodeDirectory, genesis: &Genesis) -> Result<u64> {
+    let changes = genesis.list_changes(0);
+    let [data_result, record_result] = list_changes_paths(directory).map(|path| {
+        let is_outdated = read_changes(&path)? != changes;
+        if is_outdated {
+            write_checksummed(&path, CHANGES_FILE_VERSION, &changes)?;
+        }
+        anyhow::Ok(u64::from(is_outdated))
+    });
+    let record_count = record_result.unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot record the changes outside the data directory");
+        0
+    });
+    Ok(data_result? + record_count)
+}
+
+/// Fails if tolerated faults can form a quorum of an ended epoch, and only the data directory records
+/// its end. A restore of that directory would then suffice to continue the epoch.
+pub(crate) fn ensure_changes_recorded(directory: &NodeDirectory, genesis: &Genesis) -> Result<()> {
+    let Some(exposed) = genesis.iter_exposed_epochs(genesis).next() else {
+        return Ok(());
+    };
+    let (epoch, path) = (exposed.get_epoch(), directory.get_known_changes_path());
+    ensure!(
+        read_changes(&path)?.len() as u64 > epoch
+            || read_genesis(&directory.get_genesis_path())?.get_epoch() > epoch,
+        "cannot write {}, so a restore of the data directory could continue epoch {epoch}; let the \
+         node write that file, or replace genesis.toml with the output of `vatrena change export`",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Records a fork, and fails, if a change of `committee` contradicts the node's chain.
+pub(crate) fn check_boundary_blocks(
+    directory: &NodeDirectory,
+    store: &BlockStore,
+    committee: &Committee,
+) -> Result<()> {
+    let headers = StoredHeaders(store.clone());
+    let conflicts = (committee.iter_epochs())
+        .filter_map(|epoch| find_change_conflict(epoch, |height| headers.get_block(height)));
+    match conflicts.last() {
+        Some(evidence) => Err(record_fork(directory, committee, *evidence)),
+        None => Ok(()),
+    }
 }
 
 /// Stores the two blocks around each boundary. A change proves them, and a commit certificate may not.

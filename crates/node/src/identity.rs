@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, ensure};
 use vatrena_consensus::WalRecord;
 use vatrena_replica::{Peer, Role};
 use vatrena_storage::HeightStore;
@@ -14,9 +14,9 @@ use vatrena_types::{
 };
 
 use crate::{
-    config::{NodeConfig, NodeDirectory, read_genesis},
+    config::{NodeConfig, NodeDirectory},
     control::open_wal,
-    epochs::apply_stored_changes,
+    epochs::MissingChange,
     key_file::read_secret_key,
 };
 
@@ -32,50 +32,68 @@ pub(crate) struct Identity {
     pub role: Role,
     /// The validator is a follower until it has completed the previous epoch.
     pub lacks_previous_epoch: bool,
+    /// Present also while `lacks_previous_epoch`, to sign the results that no peer has.
+    pub signer: Option<Arc<Signer>>,
     pub peers: Arc<[Peer]>,
 }
 
 impl Identity {
-    pub fn read_directory(directory: &Path) -> Result<Self> {
-        let directory = NodeDirectory(directory.to_owned());
+    /// `genesis` is that of `directory`, in the last known epoch.
+    pub fn read_directory(directory: &NodeDirectory, genesis: Genesis) -> Result<Self> {
         let config = NodeConfig::read_file(&directory.get_config_path())?;
-        let mut genesis = read_genesis(&directory.get_genesis_path())?;
-        apply_stored_changes(&directory, &mut genesis)?;
         let committee = Arc::new(genesis.build_committee());
-        let (member, secret_key) = read_node_key(&directory, &genesis)?;
-        let own_key = secret_key.get_public_key();
-        let transport_key = match member {
-            Some(member) => read_transport_key(&directory, &genesis.validators[member])?,
-            None => secret_key.clone(),
+        let missing_change = MissingChange {
+            known_epoch: genesis.get_epoch(),
         };
-        match member {
-            None => ensure!(
-                !config.upstreams.is_empty(),
-                "key {own_key} is not a validator in the genesis file, and node.toml lists no upstreams to follow"
-            ),
-            Some(_) => ensure!(
-                config.upstreams.is_empty(),
-                "key {own_key} is a validator, so node.toml must not list upstreams"
-            ),
+        let (member, secret_key, transport_key) = match read_own_keys(directory, &genesis, &config)
+        {
+            Err(error) if has_unused_later_key(directory, &genesis) => {
+                return Err(error.context(missing_change));
+            }
+            result => result?,
+        };
+        ensure!(
+            read_wal_epoch(directory)? <= genesis.get_epoch(),
+            missing_change
+        );
+        let validator = member.map(|member| &genesis.validators[member]);
+        let has_retired_transport_key = validator
+            .is_some_and(|entry| entry.get_transport_key() != transport_key.get_public_key());
+        if let Some(validator) = validator
+            && (has_retired_transport_key || validator.key != secret_key.get_public_key())
+        {
+            tracing::warn!(
+                voting_key = %validator.key,
+                transport_key = %validator.get_transport_key(),
+                "a change has replaced a key of this node, so it only hands its log over; to vote, \
+                 it needs these keys, in files named node-NAME.key and transport-NAME.key"
+            );
         }
-        let signer = Signer::new(committee.clone(), secret_key);
-        let lacks_previous_epoch = signer.is_some() && !has_previous_epoch(&directory, &committee)?;
-        let signer = signer.filter(|_| !lacks_previous_epoch);
-        let is_outdated = signer.is_some() && has_later_wal(&directory, &committee)?;
-        let role = (signer.filter(|_| !is_outdated))
-            .map_or(Role::Follower, |signer| Role::Validator(signer.into()));
+        let signer = Signer::new(committee.clone(), secret_key)
+            .filter(|_| !has_retired_transport_key)
+            .map(Arc::new);
+        let lacks_previous_epoch = signer.is_some() && !has_previous_epoch(directory, &committee)?;
+        let role = (signer.clone().filter(|_| !lacks_previous_epoch))
+            .map_or(Role::Follower, Role::Validator);
         let mut peers = list_members(&genesis, member, &transport_key, lacks_previous_epoch);
+        if has_retired_transport_key {
+            peers.iter_mut().for_each(|peer| peer.is_source = false);
+        }
+        if let Some(member) = member.filter(|_| lacks_previous_epoch) {
+            add_replaced_nodes(&mut peers, &genesis, member);
+        }
         add_other_peers(&mut peers, &genesis, &config);
         Ok(Self {
             peers: peers.into(),
             genesis: Arc::new(genesis),
-            directory,
+            directory: directory.clone(),
             config,
             committee,
             transport_key,
             member,
             role,
             lacks_previous_epoch,
+            signer,
         })
     }
 }
@@ -85,18 +103,23 @@ fn has_previous_epoch(directory: &NodeDirectory, committee: &Committee) -> Resul
     let Some(change) = committee.get_last_change() else {
         return Ok(true);
     };
+    // Only the writable store recovers from every state, but it must not create the directory.
     let path = directory.get_results_directory();
-    Ok(path.exists()
-        && HeightStore::open_read_only(&path)?.contains_prefix(change.boundary.height - 1))
+    Ok(contains_path(&path, "segments")?
+        && HeightStore::open(&path)?.contains_prefix(change.boundary.height - 1))
 }
 
-/// Returns whether the validator has voted in an epoch whose change it has lost. It then waits for that.
-fn has_later_wal(directory: &NodeDirectory, committee: &Committee) -> Result<bool> {
-    // Only a damaged file lacks a change that the node has known.
-    if !directory.get_changes_path().exists() || !directory.get_wal_directory().exists() {
-        return Ok(false);
+/// Returns the last epoch in which the node has run consensus. It creates no log.
+fn read_wal_epoch(directory: &NodeDirectory) -> Result<u64> {
+    if !contains_path(&directory.get_wal_directory(), "wal.segment")? {
+        return Ok(0);
     }
-    Ok(WalRecord::find_epoch(&open_wal(directory)?.1) > committee.get_epoch())
+    Ok(WalRecord::find_epoch(&open_wal(directory)?.1))
+}
+
+fn contains_path(directory: &Path, name: &str) -> Result<bool> {
+    let path = directory.join(name);
+    (path.try_exists()).with_context(|| format!("cannot look for {}", path.display()))
 }
 
 /// Reads the keys that replace the one in `first_path`: those in `STEM-*.key` beside it.
@@ -124,31 +147,75 @@ pub(crate) fn has_unused_key(directory: &NodeDirectory, genesis: &Genesis) -> bo
     keys.any(|key| genesis.find_key_owner(&key.get_public_key()).is_none())
 }
 
-/// Returns the node's member, if it has one, and the key that the node has in the epoch of `genesis`.
+/// Returns whether a file `node-*.key` or `transport-*.key` has a key that no known change names.
+fn has_unused_later_key(directory: &NodeDirectory, genesis: &Genesis) -> bool {
+    let paths = [directory.get_key_path(), directory.get_transport_key_path()];
+    let mut keys = (paths.iter()).flat_map(|path| read_later_keys(path).unwrap_or_default());
+    keys.any(|key| genesis.find_key_owner(&key.get_public_key()).is_none())
+}
+
+/// Returns every readable key that may be, or may have been, the node's transport key.
+pub(crate) fn list_transport_keys(directory: &NodeDirectory) -> Vec<SecretKey> {
+    let read_keys = |path: PathBuf| {
+        let later_keys = read_later_keys(&path).unwrap_or_default();
+        later_keys.into_iter().chain(read_secret_key(&path).ok())
+    };
+    let keys = Vec::from_iter(read_keys(directory.get_transport_key_path()));
+    match keys.is_empty() {
+        true => read_keys(directory.get_key_path()).collect(),
+        false => keys,
+    }
+}
+
+/// Returns the node's member, if it has one, and its newest voting and transport keys. Those of a
+/// member may be retired.
+fn read_own_keys(
+    directory: &NodeDirectory,
+    genesis: &Genesis,
+    config: &NodeConfig,
+) -> Result<(Option<ValidatorIndex>, SecretKey, SecretKey)> {
+    let (member, secret_key) = read_node_key(directory, genesis)?;
+    let own_key = secret_key.get_public_key();
+    let Some(member) = member else {
+        ensure!(
+            !config.upstreams.is_empty(),
+            "key {own_key} is not a validator in the genesis file, and node.toml lists no upstreams \
+             to follow; if a change has added the key, replace genesis.toml with the output of \
+             `vatrena change export`"
+        );
+        return Ok((None, secret_key.clone(), secret_key));
+    };
+    ensure!(
+        config.upstreams.is_empty(),
+        "key {own_key} is a validator, so node.toml must not list upstreams"
+    );
+    let transport_key =
+        read_transport_key(directory, &genesis.validators[member]).or_else(|error| {
+            let mut validators = (genesis.iter_epochs())
+                .filter_map(|epoch| epoch.validators.get(usize::from(member)));
+            let retired_key =
+                validators.find_map(|entry| read_transport_key(directory, entry).ok());
+            retired_key.ok_or(error)
+        })?;
+    Ok((Some(member), secret_key, transport_key))
+}
+
+/// Returns the key that has voted last, and its member; or else the key in `node.key`.
 fn read_node_key(
     directory: &NodeDirectory,
     genesis: &Genesis,
 ) -> Result<(Option<ValidatorIndex>, SecretKey)> {
     let path = directory.get_key_path();
-    let find_member = |key: &SecretKey| {
-        let mut validators = ValidatorIndex::enumerate(&genesis.validators);
-        validators.find_map(|(member, entry)| (entry.key == key.get_public_key()).then_some(member))
+    let (later_keys, first_key) = (read_later_keys(&path)?, read_secret_key(&path));
+    let find_voter = |epoch: &Genesis| {
+        later_keys.iter().chain(&first_key).find_map(|key| {
+            let (member, _) = ValidatorIndex::enumerate(&epoch.validators)
+                .find(|(_, entry)| entry.key == key.get_public_key())?;
+            Some((Some(member), key.clone()))
+        })
     };
-    let later_key = (read_later_keys(&path)?.into_iter()).find(|key| find_member(key).is_some());
-    let key = later_key.map_or_else(|| read_secret_key(&path), Ok)?;
-    match (
-        find_member(&key),
-        genesis.find_key_owner(&key.get_public_key()),
-    ) {
-        (None, Some(member)) if genesis.get_epoch() > 0 => bail!(
-            "a change has replaced the key in {}; the validator of {} now needs the key {}, in a \
-             file named node-NAME.key",
-            path.display(),
-            genesis.validators[member].name,
-            genesis.validators[member].key,
-        ),
-        (member, _) => Ok((member, key)),
-    }
+    let voter = genesis.iter_epochs().find_map(find_voter);
+    voter.map_or_else(|| Ok((None, first_key?)), Ok)
 }
 
 /// Reads the secret key of [`Validator::get_transport_key`].
@@ -200,6 +267,22 @@ fn list_members(
         }
     };
     (ValidatorIndex::enumerate(&genesis.validators).map(create_peer)).collect()
+}
+
+/// Adds the nodes whose transport keys the last change has replaced. They may hold the only copies of
+/// the last blocks, and get no data.
+fn add_replaced_nodes(peers: &mut Vec<Peer>, genesis: &Genesis, own_member: ValidatorIndex) {
+    let voters = (genesis.get_previous_epoch().into_iter()).flat_map(Genesis::iter_active_members);
+    for (member, validator) in voters {
+        let key = validator.get_transport_key();
+        if key != genesis.validators[member].get_transport_key() {
+            peers.push(Peer {
+                key,
+                bulk_address: (member <= own_member).then(|| validator.bulk_address.clone()),
+                is_source: true,
+            });
+        }
+    }
 }
 
 fn add_other_peers(peers: &mut Vec<Peer>, genesis: &Genesis, config: &NodeConfig) {

@@ -7,19 +7,26 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    runtime::Runtime,
+    signal::unix::{SignalKind, signal},
+};
 use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
 use vatrena_storage::{
     BatchStore, BlockStore, FinalizedLog, LogGap, read_checksummed, write_checksummed,
 };
-use vatrena_types::Digest;
+use vatrena_types::{Digest, Genesis};
 
 use crate::{
     Hooks,
-    config::NodeDirectory,
-    epochs::{Restart, store_boundary_blocks, store_changes},
-    fork::ensure_no_fork,
+    change_poller::fetch_later_epoch,
+    config::{NodeConfig, NodeDirectory},
+    epochs::{
+        MissingChange, Restart, check_boundary_blocks, ensure_changes_recorded, read_known_genesis,
+        store_boundary_blocks, store_changes,
+    },
+    fork::{ChainForked, ensure_no_fork},
     identity::Identity,
     signals::StopSignals,
     status::Status,
@@ -27,6 +34,8 @@ use crate::{
 };
 
 pub(crate) const CHAIN_ID_FILE_VERSION: u32 = 1;
+/// How often a node that needs a change asks the validators for it.
+const CHANGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A running validator or follower.
 pub struct Node {
@@ -35,13 +44,19 @@ pub struct Node {
     identity: Identity,
     restart: Restart,
     log: Weak<FinalizedLog>,
+    blocks: BlockStore,
 }
 
 impl Node {
     /// Recovers the data in `directory` and starts every thread.
     pub fn start_threads(directory: &Path, hooks: Hooks) -> Result<Self> {
-        let identity = Identity::read_directory(directory)?;
-        ensure_no_fork(&identity.directory)?;
+        let directory = NodeDirectory(directory.to_owned());
+        Self::start_in_epoch(&directory, read_known_genesis(&directory)?, hooks)
+    }
+
+    fn start_in_epoch(directory: &NodeDirectory, genesis: Genesis, hooks: Hooks) -> Result<Self> {
+        ensure_no_fork(directory)?;
+        let identity = Identity::read_directory(directory, genesis)?;
         let socket_budget = SocketBudget::reserve_descriptors(
             identity.config.max_api_connections,
             identity.peers.len(),
@@ -52,6 +67,7 @@ impl Node {
             status: Arc::new(Status::new(identity.committee.get_size())),
             restart: Restart::new(supervisor.clone()),
             log: Arc::downgrade(&stores.log),
+            blocks: stores.log.get_block_store().clone(),
             supervisor,
             identity,
         };
@@ -96,11 +112,18 @@ impl Node {
     /// Like [`Self::stop_threads`]. Returns whether the threads stopped in order to start again.
     fn finish_run(self) -> Result<bool> {
         self.request_stop();
-        self.supervisor.join_threads()?;
+        let result = self.supervisor.join_threads();
         let Some(genesis) = self.restart.take_request() else {
-            return Ok(false);
+            return result.map(|()| false);
         };
-        store_changes(&self.identity.directory, &genesis)?;
+        // This may be the only copy of the change, so it is stored even if a thread has failed.
+        let directory = &self.identity.directory;
+        let store_result = ensure_no_fork(directory)
+            .and_then(|()| {
+                check_boundary_blocks(directory, &self.blocks, &genesis.build_committee())
+            })
+            .and_then(|()| store_changes(directory, &genesis));
+        result.and(store_result)?;
         tracing::info!(epoch = genesis.get_epoch(), "entering an epoch");
         // A read of the operator's thread, which nothing joins, may still lock the stores.
         while self.log.strong_count() > 0 {
@@ -125,8 +148,12 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
     // The block store's lock keeps a second process from writing the file.
     bind_data_directory(directory, committee.get_chain_id())?;
     if committee.get_epoch() > 0 {
-        // The genesis file may have later changes, and an audit reads only the data directory.
+        check_boundary_blocks(directory, &blocks, committee)?;
+        // The genesis file may have later changes, and an audit does not read that file.
         store_changes(directory, &identity.genesis)?;
+        if identity.signer.is_some() {
+            ensure_changes_recorded(directory, &identity.genesis)?;
+        }
         store_boundary_blocks(&blocks, committee)?;
     }
     let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(
@@ -170,6 +197,41 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
     Ok(())
 }
 
+/// Starts the node. Its keys and data may be of a later epoch than its changes, so after a failure it
+/// asks the validators for those. Returns `None` if a signal ends the wait for them.
+fn start_node(
+    directory: &NodeDirectory,
+    create_hooks: &impl Fn() -> Hooks,
+    runtime: &Runtime,
+    signals: &mut StopSignals,
+) -> Result<Option<Node>> {
+    // No change repairs this file.
+    NodeConfig::read_file(&directory.get_config_path())?;
+    let (mut fetched_changes, mut has_warned) = (Vec::new(), false);
+    loop {
+        let mut genesis = read_known_genesis(directory)?;
+        genesis.apply_changes(&fetched_changes)?;
+        let error = match Node::start_in_epoch(directory, genesis.clone(), create_hooks()) {
+            Err(error) if !error.is::<ChainForked>() => error,
+            result => return result.map(Some),
+        };
+        if let Some(next) = runtime.block_on(fetch_later_epoch(directory, &genesis)) {
+            tracing::info!(epoch = next.get_epoch(), "a validator has supplied changes");
+            fetched_changes = next.list_changes(0);
+            continue;
+        } else if !error.is::<MissingChange>() {
+            return Err(error);
+        } else if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(error = format!("{error:#}"), "waiting for a change");
+        }
+        let wait_for_signal =
+            async { tokio::time::timeout(CHANGE_RETRY_INTERVAL, signals.wait_for_signal()).await };
+        if runtime.block_on(wait_for_signal).is_ok() {
+            return Ok(None);
+        }
+    }
+}
+
 /// Runs the node in `directory` until SIGINT, SIGTERM, [`Node::request_stop`] or a failure.
 /// `handle_start` is called once all threads run. A signal during start-up takes effect after it.
 ///
@@ -184,9 +246,11 @@ pub fn run_node(
         .build()?;
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
-    let mut node = Node::start_threads(directory, create_hooks())?;
-    handle_start(&node);
-    loop {
+    let (directory, mut handle_start) = (NodeDirectory(directory.to_owned()), Some(handle_start));
+    while let Some(node) = start_node(&directory, &create_hooks, &runtime, &mut signals)? {
+        if let Some(handle_start) = handle_start.take() {
+            handle_start(&node);
+        }
         let is_signaled = runtime.block_on(async {
             let ignore_hangups = async {
                 while hangups.recv().await.is_some() {
@@ -203,8 +267,8 @@ pub fn run_node(
             }
         });
         if !node.finish_run()? || is_signaled {
-            return Ok(());
+            break;
         }
-        node = Node::start_threads(directory, create_hooks())?;
     }
+    Ok(())
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
-    BlockHeader, CertificateError, CommitCertificate, Committee, Digest, FinalizedBlock, Height,
-    ResultCertificate,
+    BlockHeader, CertificateError, CertifiedChange, CommitCertificate, Committee, Digest,
+    FinalizedBlock, Height, ResultCertificate,
 };
 
 /// Far above the longest run of blocks without a certificate.
@@ -87,6 +87,8 @@ pub enum ConflictingProof {
     Commit(FinalityProof),
     /// A quorum has executed the block, which an honest validator does only once it is finalized.
     Results(Arc<ResultCertificate>),
+    /// Like `Results` for its boundary block, whose header also proves the parent.
+    Change(Arc<CertifiedChange>),
 }
 
 impl ConflictingProof {
@@ -102,6 +104,15 @@ impl ConflictingProof {
                 Ok(certificate.statement.block_hash)
             }
             Self::Results(_) => Err(ForkEvidenceError::BrokenChain(height)),
+            Self::Change(change) => {
+                let (boundary, results) = (&change.boundary, change.certificate.clone());
+                let hash = Self::Results(results).verify_hash(committee, boundary.height)?;
+                match boundary.height.0.checked_sub(height.0) {
+                    Some(0) => Ok(hash),
+                    Some(1) if hash == boundary.get_hash() => Ok(boundary.parent),
+                    _ => Err(ForkEvidenceError::BrokenChain(height)),
+                }
+            }
         }
     }
 }

@@ -41,6 +41,11 @@ impl NodeDirectory {
         self.get_data_directory().join("changes")
     }
 
+    /// The same changes outside the data directory, so that an older copy of that reopens no epoch.
+    pub fn get_known_changes_path(&self) -> PathBuf {
+        self.0.join("known-changes")
+    }
+
     pub fn get_batches_directory(&self) -> PathBuf {
         self.get_data_directory().join("batches")
     }

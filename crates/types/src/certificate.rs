@@ -25,8 +25,22 @@ pub struct Certificate<T> {
 impl<T: Statement> Certificate<T> {
     /// Checks that exactly q distinct validators signed the statement.
     pub fn verify_quorum(&self, committee: &Committee) -> Result<(), CertificateError> {
-        let committee = committee.select_epoch(self.statement.get_scope());
-        self.verify_signers(committee, committee.get_quorum())
+        self.find_signing_epoch(committee).map(drop)
+    }
+
+    /// Like [`Self::verify_quorum`]. Returns the epoch of the signers: that of the statement, or with
+    /// [`Statement::IS_RECERTIFIABLE`] also a later one.
+    pub fn find_signing_epoch(&self, committee: &Committee) -> Result<u64, CertificateError> {
+        let verify_epoch = |signers: &Committee| {
+            (self.verify_signers(signers, signers.get_quorum())).map(|()| signers.get_epoch())
+        };
+        let own = committee.select_epoch(self.statement.get_scope());
+        verify_epoch(own).or_else(|error| {
+            (committee.iter_epochs())
+                .take_while(|later| T::IS_RECERTIFIABLE && later.get_epoch() > own.get_epoch())
+                .find_map(|later| verify_epoch(&later.extend_to_earlier_blocks()).ok())
+                .ok_or(error)
+        })
     }
 
     /// Checks that exactly `expected` distinct validators signed the statement. An invalid

@@ -28,6 +28,10 @@ pub trait Statement: BorshSerialize {
     /// Unique per type, of the form `vatrena/1/NAME`.
     const DOMAIN: &'static str;
 
+    /// Whether the statement follows from the log, so that the committee of a later epoch may certify
+    /// it again after every certificate is lost.
+    const IS_RECERTIFIABLE: bool = false;
+
     fn get_scope(&self) -> StatementScope {
         StatementScope::Current
     }
@@ -43,6 +47,8 @@ pub struct Committee {
     keys: Vec<Option<PublicKey>>,
     /// Has each voter once.
     leader_schedule: Vec<ValidatorIndex>,
+    /// See [`Self::extend_to_earlier_blocks`].
+    signs_earlier_blocks: bool,
     #[cfg(feature = "simulation")]
     simulates_signatures: bool,
 }
@@ -68,6 +74,16 @@ impl Committee {
         }
     }
 
+    /// Returns this committee as the signer of statements about the blocks of earlier epochs too. That
+    /// is valid only for those with [`Statement::IS_RECERTIFIABLE`].
+    #[must_use]
+    pub fn extend_to_earlier_blocks(&self) -> Self {
+        Self {
+            signs_earlier_blocks: true,
+            ..self.clone()
+        }
+    }
+
     fn from_members(chain_id: Digest, keys: Vec<Option<PublicKey>>) -> Self {
         assert!(
             (1..=MAX_VALIDATORS).contains(&keys.len()),
@@ -84,6 +100,7 @@ impl Committee {
             origin: None,
             keys,
             leader_schedule,
+            signs_earlier_blocks: false,
             #[cfg(feature = "simulation")]
             simulates_signatures: false,
         }
@@ -141,7 +158,9 @@ impl Committee {
         while let Some((change, previous)) = &committee.origin
             && match scope {
                 StatementScope::Current => false,
-                StatementScope::Block(height) => height <= change.boundary.height,
+                StatementScope::Block(height) => {
+                    !self.signs_earlier_blocks && height <= change.boundary.height
+                }
                 StatementScope::Lane(lane, height) => {
                     height <= change.boundary.get_lane_entry(lane).height
                 }
@@ -405,6 +424,15 @@ impl Signer {
             index,
             secret_key,
         })
+    }
+
+    /// See [`Committee::extend_to_earlier_blocks`].
+    #[must_use]
+    pub fn extend_to_earlier_blocks(&self) -> Self {
+        Self {
+            committee: Arc::new(self.committee.extend_to_earlier_blocks()),
+            ..self.clone()
+        }
     }
 
     pub fn get_index(&self) -> ValidatorIndex {

@@ -240,6 +240,28 @@ impl Genesis {
         })
     }
 
+    /// Iterates over this epoch and the earlier ones of which the f faulty validators that `later`
+    /// tolerates can be a quorum, with the voting keys that they have in `later`.
+    pub fn iter_exposed_epochs<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = &'a Self> {
+        let fault_limit = (later.iter_active_members().count() - 1) / 2;
+        self.iter_epochs().filter(move |earlier| {
+            let quorum = earlier.iter_active_members().count() / 2 + 1;
+            (earlier.iter_retained_voters(later).count()).min(fault_limit) >= quorum
+        })
+    }
+
+    /// Iterates over the validators of this epoch that vote with the same key in `later`.
+    pub fn iter_retained_voters<'a>(
+        &'a self,
+        later: &'a Self,
+    ) -> impl Iterator<Item = &'a Validator> {
+        self.iter_active_members().filter_map(|(member, entry)| {
+            let is_retained =
+                later.is_active_member(member) && later.validators[member].key == entry.key;
+            is_retained.then_some(entry)
+        })
+    }
+
     fn apply_action(&mut self, action: &ChangeAction) -> Result<(), ChangeError> {
         match action.clone() {
             ChangeAction::AddMember {

@@ -122,6 +122,7 @@ pub struct ResultHeader {
 
 impl Statement for ResultHeader {
     const DOMAIN: &'static str = "vatrena/1/results";
+    const IS_RECERTIFIABLE: bool = true;
 
     fn get_scope(&self) -> StatementScope {
         StatementScope::Block(self.height)
@@ -140,6 +141,7 @@ pub struct StateHeader {
 
 impl Statement for StateHeader {
     const DOMAIN: &'static str = "vatrena/1/state";
+    const IS_RECERTIFIABLE: bool = true;
 
     fn get_scope(&self) -> StatementScope {
         StatementScope::Block(self.height)

@@ -256,13 +256,20 @@ impl Receipt {
         [Self::FILE_PREFIX, &encode(self)].concat()
     }
 
-    /// Adds the changes of `genesis` that precede the receipt, so that the first genesis file verifies it.
+    /// Adds the changes of `genesis` that precede the signers of the receipt, so that the first genesis file verifies it.
     pub fn encode_file_with_changes(&self, genesis: &Genesis) -> Vec<u8> {
         let height = match self {
             Self::Commit(receipt) => receipt.certificate.statement.0.height,
             Self::Settlement(receipt) => receipt.certificate.statement.height,
         };
-        match &genesis.find_epoch(height).list_changes(0)[..] {
+        let mut epoch = genesis.find_epoch(height).get_epoch();
+        if let Self::Settlement(receipt) = self
+            && epoch < genesis.get_epoch()
+        {
+            let committee = genesis.build_committee();
+            epoch = (receipt.certificate.find_signing_epoch(&committee)).unwrap_or(epoch);
+        }
+        match &genesis.list_changes(0)[..epoch as usize] {
             [] => self.encode_file(),
             changes => [Self::CHANGES_FILE_PREFIX, &encode(&(self, changes))].concat(),
         }

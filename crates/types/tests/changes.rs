@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use vatrena_types::{
     BlockFields, BlockHeader, Certificate, CertifiedChange, Change, ChangeAction, ChangeError,
-    Digest, Genesis, Height, MemberStatus, ResultHeader, Signer, Vote, VoteSetting,
+    CommitVote, Digest, Genesis, Height, MemberStatus, ResultHeader, Signer, Statement, Vote,
+    VoteSetting,
     testing::{TestNetwork, derive_key, extend_block, parse_account},
 };
 
@@ -174,4 +175,25 @@ fn a_vote_counts_only_in_its_epoch() {
     let vote = Vote(extend_block(&block, &[]).get_ref());
     let [old, new] = [&first, &second].map(|genesis| find_signer(genesis, "validator-1"));
     assert_ne!(old.sign_statement(&vote), new.sign_statement(&vote));
+}
+
+#[test]
+fn a_later_committee_certifies_lost_results_but_no_commit() {
+    let (first, second) = create_epochs(replace_first_key());
+    let signers = ["replacement", "validator-1"]
+        .map(|label| find_signer(&second, label).extend_to_earlier_blocks());
+    fn certify_statement<T: Statement>(signers: &[Signer], statement: T) -> Certificate<T> {
+        let sign = |signer: &Signer| (signer.get_index(), signer.sign_statement(&statement));
+        let signatures = signers.iter().map(sign).collect();
+        Certificate {
+            statement,
+            signatures,
+        }
+    }
+    let results = certify_statement(&signers, create_results(Height(1)));
+    assert_eq!(results.find_signing_epoch(&second.build_committee()), Ok(1));
+    assert!(results.verify_quorum(&first.build_committee()).is_err());
+    let block = second.get_last_change().unwrap().boundary.get_ref();
+    let commit = certify_statement(&signers, CommitVote(block));
+    assert!(commit.verify_quorum(&second.build_committee()).is_err());
 }

@@ -1,5 +1,6 @@
 """Certificates: exactly a quorum of validator signatures on one statement."""
 
+import contextlib
 import functools
 import itertools
 from dataclasses import dataclass
@@ -103,9 +104,31 @@ def verify_certificate(certificate: Certificate, expected: object, genesis: Gene
     if certificate.statement != expected:
         raise VerificationError("the certificate is for a different statement than the proof")
     # Only the present validators vouch for an assertion, whichever block it names.
-    if not isinstance(certificate, AssertionCertificate):
-        genesis = genesis.find_epoch(certificate.statement.height)
-    _verify_signatures(certificate, genesis)
+    if isinstance(certificate, AssertionCertificate):
+        _verify_signatures(certificate, genesis)
+    else:
+        find_signing_epoch(certificate, genesis)
+
+
+def find_signing_epoch(
+    certificate: CommitCertificate | ResultCertificate | StateCertificate, genesis: Genesis
+) -> Genesis:
+    """Verify the signatures, and return the epoch of the signers.
+
+    That is the epoch of the block, or a later one that has certified lost results or states again.
+    """
+    own = genesis.find_epoch(certificate.statement.height)
+    try:
+        _verify_signatures(certificate, own)
+    except VerificationError:
+        later: Genesis | None = None if isinstance(certificate, CommitCertificate) else genesis
+        while later and later.epoch > own.epoch:
+            with contextlib.suppress(VerificationError):
+                _verify_signatures(certificate, later)
+                return later
+            later = later.previous
+        raise
+    return own
 
 
 @functools.lru_cache(maxsize=_VERIFIED_CERTIFICATE_COUNT)

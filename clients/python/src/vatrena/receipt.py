@@ -6,7 +6,13 @@ from dataclasses import dataclass
 
 from ._borsh import decode_value, encode_value
 from .block import BatchHeader, BlockSummary, LaneEntry
-from .certificate import CommitCertificate, ResultCertificate, ResultHeader, verify_certificate
+from .certificate import (
+    CommitCertificate,
+    ResultCertificate,
+    ResultHeader,
+    find_signing_epoch,
+    verify_certificate,
+)
 from .change import CertifiedChange, apply_changes
 from .errors import FormatError, VerificationError
 from .genesis import Genesis
@@ -137,8 +143,9 @@ def encode_receipt_file(receipt: Receipt, genesis: Genesis | None = None) -> byt
 
     With `Client.genesis`, the file has the changes that let the first genesis file verify it.
     """
-    height = receipt.certificate.statement.height
-    if genesis and (proofs := genesis.find_epoch(height).list_change_proofs()):
+    if genesis and genesis.find_epoch(receipt.certificate.statement.height).epoch < genesis.epoch:
+        genesis = find_signing_epoch(receipt.certificate, genesis)
+    if genesis and (proofs := genesis.list_change_proofs()):
         changes = tuple(decode_value(CertifiedChange, proof) for proof in proofs)
         return _CHANGES_FILE_PREFIX + encode_value(_ReceiptFileWithChanges(receipt, changes))
     return _FILE_PREFIX + encode_value(_ReceiptFile(receipt))

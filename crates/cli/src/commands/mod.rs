@@ -6,6 +6,7 @@ pub mod archive;
 pub mod audit;
 pub mod balance;
 pub mod change;
+pub mod confirm_log;
 pub mod credential;
 pub mod demo;
 pub mod devnet;

@@ -213,6 +213,7 @@ impl Cluster {
             let [executed_height, executed_transaction_count, snapshot_height] =
                 [(); 3].map(|()| Gauge::default());
             let context = ExecutionContext {
+                result_signer: None,
                 supervisor: supervisor.clone(),
                 directory: self.get_directory(index),
                 genesis: Arc::new(self.network.genesis.clone()),

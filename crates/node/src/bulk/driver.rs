@@ -222,8 +222,11 @@ impl Driver {
 
     fn is_removed(&self, peer: PeerIndex) -> bool {
         let genesis = &self.context.genesis;
-        let member = peer.to_validator(genesis.validators.len());
-        member.is_some_and(|member| genesis.get_member_status(member) == MemberStatus::Removed)
+        match peer.to_validator(genesis.validators.len()) {
+            Some(member) => genesis.get_member_status(member) == MemberStatus::Removed,
+            // A node with a retired transport key.
+            None => (genesis.find_key_owner(&self.context.peers[peer].key)).is_some(),
+        }
     }
 
     fn perform_change_action(&mut self, action: change_sync::Action) {

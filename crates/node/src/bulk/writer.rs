@@ -12,13 +12,12 @@ use vatrena_storage::{BatchWriter, Location};
 use vatrena_types::{Batch, BatchId, Height, SignedBatchHeader};
 
 use super::{BulkContext, pipeline::Completion};
+use crate::evidence_file::{Evidence, EvidenceFile};
 
 /// Bounds what a restart scans.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// A group is synced once it has this many bytes, even if more batches are waiting.
 const MAX_GROUP_BYTES: usize = 8 << 20;
-
-const FORK_FILE_VERSION: u32 = 1;
 
 pub(super) enum WriteJob {
     Append(BatchToken, Arc<Batch>),
@@ -100,12 +99,7 @@ pub(super) fn run_writer(
 
 /// Writes the evidence of a lane fork, replacing any earlier one of that lane.
 fn store_fork(context: &BulkContext, headers: &[SignedBatchHeader; 2]) -> Result<()> {
-    let directory = context.directory.get_evidence_directory();
-    vatrena_storage::create_directory(&directory)?;
-    let path = directory.join(format!("lane-{}.fork", headers[0].header.lane));
-    Ok(vatrena_storage::write_checksummed(
-        &path,
-        FORK_FILE_VERSION,
-        headers,
-    )?)
+    let name = format!("lane-{}.fork", headers[0].header.lane);
+    let file = EvidenceFile::new(&context.committee, Evidence::LaneFork(Box::new(*headers)));
+    Ok(file.write_file(&context.directory.get_evidence_directory(), &name)?)
 }

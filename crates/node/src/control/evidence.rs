@@ -4,10 +4,10 @@ use std::{io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
 use vatrena_consensus::Equivocation;
-use vatrena_storage::{create_directory, read_checksummed, write_checksummed};
 use vatrena_types::{Committee, ValidatorIndex};
 
-const FILE_VERSION: u32 = 1;
+use crate::evidence_file::{Evidence, EvidenceFile};
+
 const FILE_PREFIX: &str = "equivocation-";
 const FILE_SUFFIX: &str = ".evidence";
 
@@ -18,19 +18,8 @@ pub(super) fn write_file(
     evidence: &Equivocation,
 ) -> Result<()> {
     let validator = committee.get_leader(evidence.get_view());
-    create_directory(directory)?;
-    let path = directory.join(format!("{FILE_PREFIX}{validator}{FILE_SUFFIX}"));
-    Ok(write_checksummed(&path, FILE_VERSION, evidence)?)
-}
-
-/// Reads an evidence file and verifies it against `committee`. Returns the validator that it
-/// convicts, and the evidence.
-pub fn verify_file(path: &Path, committee: &Committee) -> Result<(ValidatorIndex, Equivocation)> {
-    let evidence: Equivocation = read_checksummed(path, FILE_VERSION)?
-        .with_context(|| format!("{} does not exist", path.display()))?;
-    let validator = (evidence.verify_evidence(committee))
-        .with_context(|| format!("{} is not valid evidence", path.display()))?;
-    Ok((validator, evidence))
+    let file = EvidenceFile::new(committee, Evidence::Equivocation(Box::new(*evidence)));
+    Ok(file.write_file(directory, &format!("{FILE_PREFIX}{validator}{FILE_SUFFIX}"))?)
 }
 
 /// Returns the accused validator and the name of each evidence file in `directory`.

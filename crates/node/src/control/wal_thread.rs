@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow};
 use vatrena_consensus::{Equivocation, SyncToken, WalRecord};
 use vatrena_network::Waker;
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
@@ -79,16 +79,6 @@ pub(super) fn start_thread(
     waker: Waker,
 ) -> Result<(WalHandle, Vec<WalRecord>)> {
     let (mut wal, records) = open_wal(&context.directory)?;
-    let (epoch, log_epoch) = (
-        context.committee.get_epoch(),
-        WalRecord::find_epoch(&records),
-    );
-    ensure!(
-        log_epoch <= epoch,
-        "the write-ahead log is of epoch {log_epoch}, but the known changes end in epoch {epoch}; \
-         replace {} with the output of `vatrena change export`",
-        context.directory.get_genesis_path().display()
-    );
     let (command_sender, command_receiver) = context
         .supervisor
         .create_queue("wal_commands", QUEUE_CAPACITY_BYTES);

@@ -106,6 +106,7 @@ pub(crate) struct ScanContext {
     pub directory: NodeDirectory,
     pub config: NodeConfig,
     pub chain_id: Digest,
+    pub genesis: Arc<vatrena_types::Genesis>,
     pub log: Arc<FinalizedLog>,
     pub settlements: Settlements,
     pub status: Arc<Status>,

@@ -1,5 +1,5 @@
 //! The scan of the files that the node can write again by itself: snapshots, the sequence and feed indexes,
-//! checkpoints and the chain id.
+//! checkpoints, the changes and the chain id.
 
 use std::mem::take;
 
@@ -13,7 +13,7 @@ use vatrena_storage::{
 use vatrena_types::{Digest, Height};
 
 use super::{DataKind, PositionFile, ScanContext};
-use crate::node::CHAIN_ID_FILE_VERSION;
+use crate::{epochs::store_changes, node::CHAIN_ID_FILE_VERSION};
 
 struct StateScan<'a> {
     context: &'a ScanContext,
@@ -78,12 +78,13 @@ impl StateScan<'_> {
         }
         let (results, _) = context.settlements.get_stores();
         let count = u64::from(is_id_damaged)
+            + store_changes(&context.directory, &context.genesis)?
             + u64::from(context.log.get_block_store().repair_checkpoint()?)
             + u64::from(results.get_height_store().repair_checkpoint()?);
         if count > 0 {
             tracing::warn!(
                 count,
-                "the scan wrote damaged checkpoint or chain id files again"
+                "the scan wrote damaged checkpoint, changes or chain id files again"
             );
             context.record_damage(DataKind::Metadata, count);
             context.record_repair(DataKind::Metadata, count);

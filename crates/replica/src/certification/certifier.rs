@@ -6,7 +6,8 @@ use bytes::Bytes;
 use vatrena_flow::{Outcome, RateLimit, RateLimiter};
 use vatrena_ledger::{BlockResults, Certificates, SettledBlock, create_result_header};
 use vatrena_types::{
-    Certificate, Committee, Height, PeerIndex, ResultHeader, Signature, StateHeader, Statement,
+    Certificate, Committee, Height, PeerIndex, ResultHeader, Signature, Signer, StateHeader,
+    Statement,
 };
 
 use super::{
@@ -35,6 +36,17 @@ const SIGNATURE_LIST_LIMIT: RateLimit = RateLimit::per_second(100, 16);
 const SIGNATURE_INTERVAL: Duration = Duration::from_millis(1);
 const FOLLOWER_RETRY_DELAY: Duration = Duration::from_millis(20);
 const VALIDATOR_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After this long without a certificate for a block of an earlier epoch, the node signs such blocks
+/// itself. Each source has been asked by then, so the original certificates stay wherever they exist.
+const RECERTIFICATION_DELAY: Duration = Duration::from_secs(3);
+
+/// The certification, by the current committee, of the earlier epochs' blocks that no peer has.
+struct Recertification {
+    signer: Signer,
+    /// The complete height, and since when the next block has waited for a certificate.
+    stall: Option<(Height, Duration)>,
+    is_active: bool,
+}
 
 struct PendingBlock<Results> {
     results: Results,
@@ -57,6 +69,7 @@ pub struct Certifier {
     broadcast_limiter: RateLimiter,
     lacks_certificate: bool,
     signature_list_limiters: Vec<RateLimiter>,
+    recertification: Option<Recertification>,
     actions: VecDeque<Action>,
 }
 
@@ -70,10 +83,12 @@ impl Certifier {
         let sources: Vec<_> = config.peers.iter().map(|peer| peer.is_source).collect();
         let block_interval = Duration::from_millis(config.parameters.block_interval_ms);
         let signature_interval = (block_interval / 8).min(SIGNATURE_INTERVAL);
+        let signers = Arc::new(config.committee.extend_to_earlier_blocks());
         Self {
+            recertification: None,
             fetcher: Fetcher::new(&sources, rotation, retry_delay),
-            result_rounds: Rounds::new(config.committee.clone()),
-            state_rounds: Rounds::new(config.committee.clone()),
+            result_rounds: Rounds::new(signers.clone()),
+            state_rounds: Rounds::new(signers),
             complete_height,
             certified_blocks: VecDeque::new(),
             executed_blocks: VecDeque::new(),
@@ -86,6 +101,19 @@ impl Certifier {
             ],
             actions: VecDeque::new(),
             config,
+        }
+    }
+
+    /// Lets `signer` certify the blocks of earlier epochs again, whatever the node's role.
+    #[must_use]
+    pub fn with_recertification(self, signer: Option<&Signer>) -> Self {
+        Self {
+            recertification: signer.map(|signer| Recertification {
+                signer: signer.extend_to_earlier_blocks(),
+                stall: None,
+                is_active: false,
+            }),
+            ..self
         }
     }
 
@@ -132,7 +160,7 @@ impl Certifier {
                 let signature = self.result_rounds.set_own_header(
                     block.height,
                     header,
-                    self.config.role.get_signer(),
+                    self.config.get_block_signer(block.height),
                 )?;
                 self.queue_signature(Subject::Results, block.height, signature);
             }
@@ -140,7 +168,7 @@ impl Certifier {
                 let signature = self.state_rounds.set_own_header(
                     header.height,
                     header,
-                    self.config.role.get_signer(),
+                    self.config.get_block_signer(header.height),
                 )?;
                 self.queue_signature(Subject::State, header.height, signature);
             }
@@ -165,6 +193,7 @@ impl Certifier {
         progress: LogProgress,
         store: &mut S,
     ) -> Result<(), S::Error> {
+        self.recertify_blocks(now, progress);
         self.broadcast_signatures(now);
         self.publish_certified_blocks();
         self.complete_blocks(store)?;
@@ -199,6 +228,37 @@ impl Certifier {
             .iter_certified()
             .find(|(own, certificate)| own.block_hash != certificate.statement.block_hash)
             .map(|(_, certificate)| certificate.clone())
+    }
+
+    /// Signs the executed blocks of earlier epochs once one has stalled. Peers fetch these signatures.
+    fn recertify_blocks(&mut self, now: Duration, progress: LogProgress) {
+        let (first_height, height) = (
+            self.config.committee.get_first_height(),
+            self.complete_height,
+        );
+        // Retired keys can certify any block, so the chain must be linked to the last boundary.
+        let Some(state) = (self.recertification.as_mut())
+            .filter(|_| height + 1 < first_height && progress.assembled_height >= first_height)
+        else {
+            return;
+        };
+        if !state.is_active {
+            let is_waiting = self.result_rounds.awaits_signatures(height + 1)
+                || self.state_rounds.awaits_signatures(height + 1);
+            state
+                .stall
+                .take_if(|stall| stall.0 != height || !is_waiting);
+            if now < state.stall.get_or_insert((height, now)).1 + RECERTIFICATION_DELAY {
+                return;
+            }
+            state.is_active = true;
+            tracing::warn!(
+                height = height.0 + 1,
+                "no peer has the certificates of an earlier epoch, so this committee signs them again"
+            );
+        }
+        (self.result_rounds).sign_uncertified_headers(first_height, &state.signer);
+        (self.state_rounds).sign_uncertified_headers(first_height, &state.signer);
     }
 
     fn queue_signature(&mut self, subject: Subject, height: Height, signature: Option<Signature>) {

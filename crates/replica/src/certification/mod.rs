@@ -14,8 +14,8 @@ use std::{sync::Arc, time::Duration};
 
 use vatrena_ledger::{BatchResults, BlockResults, Certificates, ResultRecord, SettledBlock};
 use vatrena_types::{
-    Batch, BlockHeader, Committee, Height, Parameters, PeerIndex, StateCertificate, StateHeader,
-    ValidatorIndex,
+    Batch, BlockHeader, Committee, Height, Parameters, PeerIndex, Signer, StateCertificate,
+    StateHeader, ValidatorIndex,
 };
 
 pub use self::{
@@ -40,6 +40,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Returns the signer for the block at `height`, unless its epoch has ended.
+    fn get_block_signer(&self, height: Height) -> Option<&Signer> {
+        (self.role.get_signer()).filter(|_| height >= self.committee.get_first_height())
+    }
+
     fn get_delta(&self) -> Duration {
         Duration::from_millis(self.parameters.delta_ms)
     }

@@ -111,6 +111,20 @@ impl<T: Statement + Clone + PartialEq + Debug> Rounds<T> {
         Ok(round.own_signature.filter(|_| !was_certified))
     }
 
+    /// Signs every own header below `end_height` that has neither a certificate nor an own signature.
+    pub fn sign_uncertified_headers(&mut self, end_height: Height, signer: &Signer) {
+        for (_, round) in self.rounds.range_mut(..end_height) {
+            if let Some(collector) = &round.collector
+                && round.certificate.is_none()
+                && round.own_signature.is_none()
+            {
+                let signature = signer.sign_statement(collector.get_statement());
+                round.own_signature = Some(signature);
+                round.add_signature(&self.committee, signer.get_index(), signature);
+            }
+        }
+    }
+
     /// Adds a signature from the authenticated `sender`. Only its first one for `height` counts.
     pub fn add_signature(&mut self, height: Height, sender: ValidatorIndex, signature: Signature) {
         self.rounds

@@ -1,6 +1,6 @@
 //! Comparison of finalized blocks with the stored chain.
 
-use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Height};
+use vatrena_types::{BlockHeader, Committee, Digest, FinalizedBlock, Height};
 
 use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
@@ -41,4 +41,16 @@ pub(super) fn create_evidence(
         own,
         conflicting,
     })
+}
+
+/// Returns the evidence if the change that began the epoch of `committee` contradicts the stored chain.
+pub fn find_change_conflict(
+    committee: &Committee,
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
+) -> Option<Box<ForkEvidence>> {
+    let change = committee.get_last_change()?;
+    let height = find_conflict(&change.boundary, &get_stored)
+        .or_else(|| find_conflict(&BlockHeader::create_genesis(committee), &get_stored))?;
+    let conflicting = ConflictingProof::Change(change.clone());
+    Some(create_evidence(height, conflicting, get_stored))
 }

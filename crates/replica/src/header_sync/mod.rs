@@ -26,7 +26,7 @@ use vatrena_types::{
     BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, Height, HeightSet, PeerIndex,
 };
 
-pub use self::server::Server;
+pub use self::{conflict::find_change_conflict, server::Server};
 use self::{
     conflict::{create_evidence, find_conflict, find_finalized_hash},
     fetcher::Fetcher,

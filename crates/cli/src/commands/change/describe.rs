@@ -120,3 +120,19 @@ pub(super) fn describe_committee(genesis: &Genesis) -> String {
     }
     text
 }
+
+/// `exposed` is one of the [exposed epochs](Genesis::iter_exposed_epochs) of `later`.
+pub(super) fn describe_exposure(exposed: &Genesis, later: &Genesis) -> String {
+    let quorum = exposed.iter_active_members().count() / 2 + 1;
+    let voters = exposed.iter_retained_voters(later);
+    let names = Vec::from_iter(voters.map(|validator| validator.name.as_str()));
+    format!(
+        "epoch {} is exposed: its quorum is {quorum}, and the {} faulty validators that epoch {} \
+         tolerates can continue it; replace (--validator-key) and destroy the voting keys of {} of {}",
+        exposed.get_epoch(),
+        (later.iter_active_members().count() - 1) / 2,
+        later.get_epoch(),
+        names.len() + 1 - quorum,
+        names.join(", ")
+    )
+}

@@ -14,7 +14,7 @@ use vatrena_types::{
     encode,
 };
 
-use self::describe::{describe_actions, describe_change, describe_committee};
+use self::describe::{describe_actions, describe_change, describe_committee, describe_exposure};
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::client_state::derive_first_sequence;
 use crate::known_changes::read_current_genesis;
@@ -139,7 +139,25 @@ impl Proposal {
         write_file(path, toml::to_string(&file)?.as_bytes())
     }
 
-    /// Fails if `genesis` is past the proposal's epoch, or the proposal has expired.
+    /// Fails if the change lets the faults that its committee tolerates continue an ended epoch. The
+    /// ledger accepts such a change, since stored logs have them.
+    fn check_exposure(&self) -> Result<()> {
+        let Self { current, next, .. } = self;
+        let known_epochs =
+            Vec::from_iter(current.iter_exposed_epochs(current).map(Genesis::get_epoch));
+        let descriptions: Vec<_> = (current.iter_exposed_epochs(next))
+            .filter(|exposed| !known_epochs.contains(&exposed.get_epoch()))
+            .map(|exposed| describe_exposure(exposed, next))
+            .collect();
+        ensure!(
+            descriptions.is_empty(),
+            "after the change, {}; do that in this change or before it",
+            descriptions.join("; and ")
+        );
+        Ok(())
+    }
+
+    /// Fails if `genesis` is past the proposal's epoch, or the proposal has expired or is unsafe.
     fn check_open(&self, genesis: &Genesis) -> Result<()> {
         let (epoch, expires_at_ms) = (self.change.epoch, self.change.expires_at_ms);
         ensure!(
@@ -151,7 +169,7 @@ impl Proposal {
             "the proposal expired at {}",
             format_timestamp(expires_at_ms)
         );
-        Ok(())
+        self.check_exposure()
     }
 }
 
@@ -162,6 +180,9 @@ pub async fn run_command(command: Command) -> Result<Exit> {
             let (_, genesis) = read_offline_config(&arguments.config)?;
             let proposal = Proposal::read_file(&arguments.proposal, &genesis)?;
             print_line(describe_change(&proposal))?;
+            if let Err(error) = proposal.check_exposure() {
+                print_line(format_args!("warning: {error}"))?;
+            }
         }
         Command::Approve(arguments) => approve_change(arguments)?,
         Command::Submit(arguments) => return submit::submit_change(arguments).await,
@@ -261,5 +282,12 @@ fn print_changes(genesis: &Genesis) -> Result<()> {
             describe_actions(change, genesis.find_epoch(boundary.height))
         ))?;
     }
-    print_line(describe_committee(genesis))
+    print_line(describe_committee(genesis))?;
+    for exposed in genesis.iter_exposed_epochs(genesis) {
+        print_line(format_args!(
+            "warning: {}",
+            describe_exposure(exposed, genesis)
+        ))?;
+    }
+    Ok(())
 }

@@ -173,6 +173,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
         actions,
     };
     let proposal = Proposal::new(change, genesis)?;
+    proposal.check_exposure()?;
     proposal.write_file(&arguments.output)?;
     print_line(describe_change(&proposal))?;
     print_line(format_args!(

@@ -1,0 +1,44 @@
+//! `vatrena member confirm-log`: continues a stopped node's log from an agreed block.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use vatrena_node::{config::NodeDirectory, log_confirmation::LogEnd};
+use vatrena_types::Digest;
+
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory of a stopped node
+    #[arg(long)]
+    dir: PathBuf,
+    /// The block that the members have agreed on. Without it, the command only prints where the log ends
+    #[arg(long, value_name = "HASH")]
+    block_hash: Option<Digest>,
+}
+
+pub fn confirm_log(arguments: Arguments) -> Result<()> {
+    let log_end = LogEnd::read_directory(&NodeDirectory(arguments.dir))?;
+    if let Some(hash) = arguments.block_hash {
+        let height = log_end.confirm_block(hash)?;
+        return print_line(format_args!(
+            "the log continues after block {height}, hash {hash}"
+        ));
+    }
+    let [first, last] = [0, log_end.blocks.len() - 1].map(|index| &log_end.blocks[index].header);
+    if first != last {
+        print_line(format_args!(
+            "the transactions are stored up to block {}; if no node has the later ones, the log can \
+             end with block {}, hash {}",
+            log_end.assembled_height,
+            first.height,
+            first.get_hash()
+        ))?;
+    }
+    print_line(format_args!(
+        "the log ends with block {}, hash {}",
+        last.height,
+        last.get_hash()
+    ))
+}

@@ -1,0 +1,186 @@
+//! The evidence of a fork, and the recovery of "A fork" in `docs/monitoring.md`.
+
+use std::fs;
+
+use vatrena_node::evidence_file::{Evidence, EvidenceFile};
+use vatrena_node::setup::PortBlock;
+use vatrena_types::{Batch, Digest, testing::TestNetwork};
+
+use super::harness::{run_command, wait_until};
+use super::*;
+
+const RESTORED: [&str; 2] = ["validator-0", "validator-1"];
+const SURVIVOR: &str = "validator-2";
+const EVIDENCE: &str = "data/evidence/chain-fork.evidence";
+
+/// Restores two whole node directories to before `extend_chain`, and lets them finalize a longer chain.
+/// Returns the balance of bob on the chain of the stopped survivor.
+fn create_fork(cluster: &mut Cluster, extend_chain: impl FnOnce(&Cluster)) -> String {
+    stop_nodes(cluster);
+    for name in RESTORED {
+        copy_directory(
+            &cluster.get_path(name),
+            &cluster.get_path(format!("backup-{name}")),
+        );
+    }
+    cluster.start_validators();
+    cluster.run_command(PAY).assert_exit(0);
+    extend_chain(cluster);
+    let balance = read_balance(cluster);
+    let report = cluster.wait_for_report(RESTORED[0], "its height", |_| true);
+    let height = report.finalized.height;
+    cluster.wait_for_report(SURVIVOR, "every block", |report| {
+        report.certified_height > height
+    });
+    stop_nodes(cluster);
+    for name in RESTORED {
+        copy_directory(
+            &cluster.get_path(format!("backup-{name}")),
+            &cluster.get_path(name),
+        );
+        cluster.start_node(name);
+    }
+    for name in RESTORED {
+        cluster.wait_for_report(name, "a longer chain", |report| {
+            report.certified_height > height + 20
+        });
+    }
+    balance
+}
+
+/// Starts the survivor, and waits until a node halts with evidence that the first genesis file verifies.
+fn detect_fork(cluster: &mut Cluster) -> String {
+    cluster.start_node(SURVIVOR);
+    let mut halted_name = None;
+    wait_until("a validator exits", || {
+        let mut processes = cluster.processes.iter_mut();
+        halted_name =
+            processes.find_map(|(name, process)| (!process.is_running()).then(|| name.clone()));
+        halted_name.is_some()
+    });
+    let name = halted_name.unwrap();
+    let status = cluster.processes.get_mut(&name).unwrap().wait_for_exit();
+    assert_eq!(status.code(), Some(5));
+    cluster.processes.clear();
+    fs::copy(
+        cluster.get_path(&name).join(EVIDENCE),
+        cluster.get_path("sent.evidence"),
+    )
+    .unwrap();
+    (cluster
+        .run_command("evidence --genesis genesis.toml sent.evidence")
+        .assert_exit(0))
+    .assert_contains("valid: two blocks are finalized");
+    name
+}
+
+fn read_last_hash(cluster: &Cluster, name: &str) -> String {
+    let output = (cluster.run_command(&format!("member confirm-log --dir {name}"))).assert_exit(0);
+    output.stdout.split_whitespace().last().unwrap().to_owned()
+}
+
+fn confirm_log(cluster: &Cluster, name: &str, hash: &str) -> Output {
+    cluster.run_command(&format!(
+        "member confirm-log --dir {name} --block-hash {hash}"
+    ))
+}
+
+/// Continues the survivor's chain, which is in `epoch`.
+fn recover_network(cluster: &mut Cluster, epoch: u64, expected_balance: &str) {
+    let hash = read_last_hash(cluster, SURVIVOR);
+    (confirm_log(cluster, RESTORED[0], &hash).assert_exit(1))
+        .assert_contains("nothing was changed");
+    let output = confirm_log(cluster, SURVIVOR, &hash).assert_exit(0);
+    let mut words = output.stdout.split([' ', ',']);
+    let height: u64 = words.find_map(|word| word.parse().ok()).unwrap();
+    for name in RESTORED {
+        fs::remove_dir_all(cluster.get_path(name).join("data")).unwrap();
+        _ = fs::remove_file(cluster.get_path(name).join("known-changes"));
+    }
+    cluster.start_validators();
+    for name in RESTORED {
+        cluster.wait_for_report(name, "the whole log", |report| {
+            report.assembled.height >= height
+                && report.missing_heights.is_none()
+                && report.transfer.is_none()
+        });
+        cluster.stop_node(name, Signal::TERM);
+        confirm_log(cluster, name, &hash).assert_exit(0);
+    }
+    // The two alone continue the agreed chain.
+    cluster.stop_node(SURVIVOR, Signal::TERM);
+    RESTORED.iter().for_each(|name| cluster.start_node(name));
+    wait_for_voter(cluster, RESTORED[0], epoch);
+    assert_eq!(read_balance(cluster), expected_balance);
+    cluster.start_node(SURVIVOR);
+    cluster.stop_node(RESTORED[1], Signal::TERM);
+    cluster.run_command(PAY).assert_exit(0);
+    cluster.assert_passes_audit(SURVIVOR);
+}
+
+#[test]
+fn fork_after_a_change_has_valid_evidence_and_the_minority_chain_continues() {
+    let mut cluster = start_cluster(3);
+    apply_change(&cluster, "--quota member-0=32");
+    for name in cluster.list_validators() {
+        wait_for_voter(&cluster, &name, 1);
+    }
+    let balance = create_fork(&mut cluster, |_| ());
+    detect_fork(&mut cluster);
+    recover_network(&mut cluster, 1, &balance);
+}
+
+#[test]
+fn fork_across_a_change_has_valid_evidence_and_the_minority_chain_continues() {
+    let mut cluster = start_cluster(3);
+    let balance = create_fork(&mut cluster, |cluster| {
+        apply_change(cluster, "--quota member-0=32");
+        wait_for_voter(cluster, SURVIVOR, 1);
+    });
+    let name = detect_fork(&mut cluster);
+    assert!(
+        !cluster.get_path(name).join("data/changes").exists(),
+        "the other chain's change is stored"
+    );
+    recover_network(&mut cluster, 1, &balance);
+}
+
+#[test]
+fn lane_fork_is_verified_in_both_formats() {
+    let (network, directory) = (TestNetwork::new(3), tempfile::tempdir().unwrap());
+    let path = directory.path();
+    // The chain id does not cover the addresses.
+    let mut genesis = network.genesis.clone();
+    for (index, entry) in genesis.validators.iter_mut().enumerate() {
+        let ports = PortBlock::select_block(7400, index).unwrap();
+        [entry.control_address, entry.bulk_address, entry.api_address] =
+            ports.list_addresses("127.0.0.1");
+    }
+    fs::write(path.join("genesis.toml"), genesis.format_toml()).unwrap();
+    let sign_header = |sequence| {
+        let transactions = vec![network.sign_payment("alice", sequence, "bob", 1)];
+        let batch = Batch::seal_transactions(&network.signers[1], 1, Digest::ZERO, transactions);
+        *batch.get_signed_header()
+    };
+    let headers = [1, 2].map(sign_header);
+    vatrena_storage::write_checksummed(&path.join("old.fork"), 1, &headers).unwrap();
+    let mut forged = headers;
+    forged[1].signature = forged[0].signature;
+    for (name, headers) in [
+        ("new.fork", headers),
+        ("same.fork", [headers[0]; 2]),
+        ("forged.fork", forged),
+    ] {
+        let file = EvidenceFile::new(&network.committee, Evidence::LaneFork(Box::new(headers)));
+        file.write_file(path, name).unwrap();
+    }
+    for (name, exit_code, expected) in [
+        ("old.fork", 0, "signed two batches for height 1"),
+        ("new.fork", 0, "signed two batches for height 1"),
+        ("same.fork", 1, "not two different ones"),
+        ("forged.fork", 1, "not signed by the owner"),
+    ] {
+        let output = run_command(path, &format!("evidence --genesis genesis.toml {name}"));
+        output.assert_exit(exit_code).assert_contains(expected);
+    }
+}

@@ -1,0 +1,151 @@
+//! How a network continues from an agreed block, after a fork or the loss of most write-ahead logs.
+//!
+//! A node that has met another chain may hold that chain's later blocks, locks and changes. A node with a
+//! new disk cannot know that its log is complete. The operator's confirmation resolves both.
+
+use anyhow::{Context as _, Result, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use vatrena_consensus::WalRecord;
+use vatrena_runtime::get_unix_time_ms;
+use vatrena_storage::{BatchStore, BlockStore, HeightStore, LogGap, sync_directory};
+use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Genesis, Height};
+
+use crate::{
+    config::{NodeDirectory, read_genesis},
+    control::open_wal,
+    epochs::{read_known_genesis, store_changes},
+    fork::resolve_fork,
+};
+
+/// The end of a stopped node's own chain.
+pub struct LogEnd {
+    directory: NodeDirectory,
+    store: BlockStore,
+    /// In the last epoch that the chain has reached.
+    genesis: Genesis,
+    /// The node has the transactions of every block up to this height.
+    pub assembled_height: Height,
+    /// The blocks with which the log can end, in ascending height. There is at least one.
+    pub blocks: Vec<FinalizedBlock>,
+}
+
+impl LogEnd {
+    pub fn read_directory(directory: &NodeDirectory) -> Result<Self> {
+        let known = read_known_genesis(directory)?;
+        let batches_directory = directory.get_batches_directory();
+        ensure!(
+            batches_directory.try_exists()?
+                && LogGap::read_file(&batches_directory)? == LogGap::Absent,
+            "{} lacks a part of the log; run the node until `vatrena status` shows no missing blocks",
+            directory.get_data_directory().display()
+        );
+        let store = BlockStore::open(&directory.get_blocks_directory())?;
+        let (_, _, recovered) = BatchStore::open(&batches_directory, known.validators.len())?;
+        let results = HeightStore::open(&directory.get_results_directory())?;
+        let assembled_height =
+            (recovered.assembled_height).max(results.get_heights().get_highest_height());
+
+        // Only a linked block is assembled. A later one may be of the other chain.
+        let mut blocks = Vec::<FinalizedBlock>::new();
+        let mut height = assembled_height.max(Height(1));
+        while let Some(block) = store.get_block(height)?
+            && (blocks.last()).is_none_or(|parent| parent.header.get_hash() == block.header.parent)
+        {
+            blocks.push(block);
+            height += 1;
+        }
+        let mut genesis = &known;
+        while let Some(previous) = genesis.get_previous_epoch() {
+            let first = BlockHeader::create_genesis(&genesis.build_committee());
+            let stored = store.get_block(first.height)?;
+            if first.height < height && stored.is_some_and(|block| block.header == first) {
+                break;
+            }
+            genesis = previous;
+        }
+        let first_height = genesis.build_committee().get_first_height();
+        blocks.retain(|block| {
+            let height = block.header.height;
+            height == first_height || (height > first_height && block.certificate.is_some())
+        });
+        ensure!(
+            !blocks.is_empty(),
+            "{} has no certified block at or above height {assembled_height}; let the node catch up",
+            directory.get_blocks_directory().display()
+        );
+        Ok(Self {
+            directory: directory.clone(),
+            genesis: genesis.clone(),
+            store,
+            assembled_height,
+            blocks,
+        })
+    }
+
+    /// Makes the block with `hash` the end of the log, and lets the validator vote on its children
+    /// without waiting for peers that have their write-ahead logs. Returns its height. It can be repeated.
+    pub fn confirm_block(self, hash: Digest) -> Result<Height> {
+        let Self {
+            directory, genesis, ..
+        } = &self;
+        let last = &self.blocks.last().expect("the log has an end").header;
+        let block = (self.blocks.iter())
+            .find(|block| block.header.get_hash() == hash)
+            .with_context(|| {
+                format!(
+                    "the log ends with block {}, whose hash is {}, expected {hash}; nothing was changed",
+                    last.height,
+                    last.get_hash()
+                )
+            })?;
+        let (height, epoch) = (block.header.height, genesis.get_epoch());
+        let genesis_path = directory.get_genesis_path();
+        ensure!(
+            read_genesis(&genesis_path)?.get_epoch() <= epoch,
+            "{} has a change that block {height} does not follow; use the first genesis file",
+            genesis_path.display()
+        );
+        let (mut wal, records) = open_wal(directory)?;
+        if self.store.get_heights().get_highest_height() > height {
+            self.discard_later_blocks(height)?;
+        }
+
+        // Views belong to no chain. The commit certificate takes the place of the lock.
+        let is_same_epoch = WalRecord::find_epoch(&records) == epoch;
+        let mut records = Vec::from_iter(records.into_iter().filter(|record| match record {
+            WalRecord::ViewEnded(_) => is_same_epoch,
+            _ => matches!(record, WalRecord::ClockConfirmed { .. }),
+        }));
+        records.extend([WalRecord::Joined, WalRecord::Epoch(epoch)]);
+        if let Some(certificate) = block.certificate.clone() {
+            let header = WalRecord::Header(block.header.clone());
+            records.extend([WalRecord::Finalized(certificate), header]);
+        }
+        wal.rewrite_records(records.iter().map(WalRecord::encode_record))?;
+        wal.sync_records()?;
+        store_changes(directory, genesis)?;
+        resolve_fork(directory)?;
+        Ok(height)
+    }
+
+    /// Replaces the block store atomically with a copy up to `height`. The original stays beside it.
+    fn discard_later_blocks(&self, height: Height) -> Result<()> {
+        let path = self.directory.get_blocks_directory();
+        let other_path = path.with_extension(format!("abandoned-{}", get_unix_time_ms()));
+        let copy = BlockStore::open(&other_path)?;
+        for height in Height::iter_range(Height(1)..=height) {
+            let block = self.store.get_block(height)?;
+            copy.put_block(&block.with_context(|| format!("block {height} is missing"))?)?;
+        }
+        copy.sync_blocks()?;
+        drop(copy);
+        renameat_with(CWD, &path, CWD, &other_path, RenameFlags::EXCHANGE).with_context(|| {
+            format!(
+                "cannot exchange {} and {}",
+                path.display(),
+                other_path.display()
+            )
+        })?;
+        Ok(sync_directory(&self.directory.get_data_directory())?)
+    }
+}
