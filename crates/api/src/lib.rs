@@ -13,6 +13,7 @@
 mod absence;
 mod access;
 mod admission;
+mod block_age;
 mod buffers;
 mod changes;
 mod commits;

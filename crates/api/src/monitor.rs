@@ -17,7 +17,7 @@ use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
 use vatrena_storage::LocalSegmentMeter;
 use vatrena_types::{Height, Parameters};
 
-use crate::ApiState;
+use crate::{ApiState, block_age::HeadHistory};
 
 /// How often the idle streams of expired credentials are ended, and the disk is measured.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,8 +30,8 @@ const DEFAULT_MIN_FREE_DIVISOR: u64 = 10;
 /// a process that resumes after a pause is not mistaken for current.
 pub(crate) struct Freshness {
     max_age_ms: u64,
-    /// The timestamp of a certified block whose revocations are in force. It is 0 until the node
-    /// has a certified state from after its start.
+    /// The time of a certified block whose revocations are in force, by [`HeadHistory::find_time_ms`].
+    /// It is 0 until the node has a certified state from after its start.
     certified_at_ms: AtomicU64,
 }
 
@@ -125,7 +125,7 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
     let (config, started_at) = (&api.context.config, Instant::now());
     let mut certified_height = api.settlements.subscribe_height();
     let state_height = api.settlements.subscribe_state_height();
-    let mut has_caught_up = false;
+    let (mut has_caught_up, mut heads) = (false, HeadHistory::default());
     let mut segment_meter = LocalSegmentMeter::new(&config.batches_directory);
     let (mut review_at, mut was_serving) = (Instant::now(), false);
     while !api.context.supervisor.is_stopping() {
@@ -151,8 +151,16 @@ pub(crate) fn run_monitor_thread(api: &ApiState) -> Result<()> {
             find_timestamp(api, state_height.min(height))
                 .is_some_and(|timestamp_ms| timestamp_ms >= started_at_ms)
         };
-        if has_caught_up && let Some(timestamp_ms) = find_timestamp(api, height) {
-            api.freshness.certified_at_ms.store(timestamp_ms, Release);
+        if let Some(head) = api.recent_blocks.get_observed_head() {
+            heads.record_head(head);
+        }
+        let time_ms = find_timestamp(api, height).and_then(|timestamp_ms| {
+            let now = (Instant::now(), get_unix_time_ms());
+            let max_skew_ms = api.context.genesis.parameters.max_clock_skew_ms;
+            heads.find_time_ms((height, timestamp_ms), now, max_skew_ms)
+        });
+        if has_caught_up && let Some(time_ms) = time_ms {
+            api.freshness.certified_at_ms.store(time_ms, Release);
         }
         if is_review_due {
             review_at = Instant::now() + REVIEW_INTERVAL;

@@ -17,6 +17,8 @@ pub const MAX_STALL: Duration = Duration::from_secs(60);
 
 /// Safety waits are lengthened by this fraction, which covers clocks that run up to 1.5% fast.
 const DRIFT_MARGIN_DIVISOR: u32 = 64;
+/// The timestamps of a log that is dated ahead advance at this fraction of the elapsed time.
+const AHEAD_RATE_DIVISOR: u64 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Config {
@@ -214,6 +216,17 @@ impl Settings {
     /// its proposal, the skew of its timestamp, and as many Δ again for the commit.
     pub fn get_max_ledger_time_lag_ms(&self) -> u64 {
         2 * self.get_max_proposal_age_ms()
+    }
+
+    /// Returns by how much a block advances the timestamp of a log that is dated ahead. At the highest
+    /// rate of acceptances (C1), ledger time is still slower than the clocks.
+    pub fn get_ahead_step_ms(&self) -> u64 {
+        (self.get_min_block_interval().as_millis() as u64 / AHEAD_RATE_DIVISOR).max(1)
+    }
+
+    /// Returns the time between idle blocks while the log is dated ahead.
+    pub fn get_ahead_block_interval(&self) -> Duration {
+        (self.get_min_block_interval()).max(Duration::from_millis(AHEAD_RATE_DIVISOR))
     }
 }
 

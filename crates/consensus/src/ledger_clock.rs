@@ -21,6 +21,8 @@ pub(crate) struct LedgerClock {
     /// `None` until a recent block has been finalized. Afterwards, by how much `limit` can be behind
     /// the true time.
     max_lag_ms: Option<u64>,
+    /// Since when every reading of the wall clock has been refused.
+    stepped_at: Option<Duration>,
 }
 
 impl LedgerClock {
@@ -30,6 +32,7 @@ impl LedgerClock {
             limit: Duration::from_millis(wall_ms + 1),
             updated_at: monotonic,
             max_lag_ms: None,
+            stepped_at: None,
         }
     }
 
@@ -48,10 +51,17 @@ impl LedgerClock {
             self.limit += elapsed / SLEW_DIVISOR;
         }
         let limit_ms = self.limit.as_millis() as u64;
-        match wall_ms <= limit_ms + self.max_lag_ms.unwrap_or(ORDINARY_OUTAGE_MS) {
-            true => wall_ms,
-            false => limit_ms,
+        if wall_ms <= limit_ms + self.max_lag_ms.unwrap_or(ORDINARY_OUTAGE_MS) {
+            self.stepped_at = None;
+            return wall_ms;
         }
+        self.stepped_at.get_or_insert(monotonic);
+        limit_ms
+    }
+
+    /// Returns for how long the wall clock had been refused at its last reading.
+    pub fn get_step_duration(&self) -> Duration {
+        (self.stepped_at).map_or(Duration::ZERO, |time| self.updated_at - time)
     }
 
     /// Notes that the trusted time is at most `max_lag_ms` behind the true time.

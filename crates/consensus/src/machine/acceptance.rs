@@ -312,9 +312,14 @@ impl Consensus {
 
     /// C1.4: returns whether the timestamp is too far in the future as yet.
     fn defers_timestamp(&mut self, header: &BlockHeader, parent: &BlockHeader) -> bool {
-        let max_timestamp_ms =
-            (self.read_ledger_time_ms()).saturating_add(self.settings.max_clock_skew_ms);
-        let is_deferred = header.timestamp_ms > max_timestamp_ms.max(parent.timestamp_ms + 1);
+        let time_ms = self.read_ledger_time_ms();
+        let max_timestamp_ms = time_ms.saturating_add(self.settings.max_clock_skew_ms);
+        let step_ms =
+            match parent.timestamp_ms > time_ms + self.settings.get_max_ledger_time_lag_ms() {
+                true => self.settings.get_ahead_step_ms(),
+                false => 1,
+            };
+        let is_deferred = header.timestamp_ms > max_timestamp_ms.max(parent.timestamp_ms + step_ms);
         if is_deferred {
             let delay = Duration::from_millis(header.timestamp_ms - max_timestamp_ms);
             self.clock

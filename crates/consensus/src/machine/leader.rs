@@ -130,9 +130,19 @@ impl Consensus {
         {
             // Abstention ends with a round number, so empty blocks bring restarted validators back.
             Some(self.settings.get_min_block_interval())
+        } else if self.is_dated_ahead(&self.finality.tip) {
+            Some(self.settings.get_ahead_block_interval())
         } else {
             Some(IDLE_BLOCK_INTERVAL)
         }
+    }
+
+    /// Returns whether `block` is so far in the future that every voter lets its child advance the
+    /// timestamp (C1.4), even after the longest age of a proposal.
+    fn is_dated_ahead(&self, block: &BlockHeader) -> bool {
+        let settings = &self.settings;
+        let margin_ms = settings.get_max_ledger_time_lag_ms() + settings.get_max_proposal_age_ms();
+        block.timestamp_ms > self.clock.wall_ms + margin_ms
     }
 
     /// C5: extends the highest lock, once every live peer has reported its own or the wait is over.
@@ -174,7 +184,11 @@ impl Consensus {
     fn propose_block(&mut self, parent: &BlockHeader, round: u64, concluded_poll: Option<Digest>) {
         let fast_voters = (self.peers.get_participants()).subtract(&self.view.abstaining_peers);
         let has_wide_threshold = fast_voters.len() + 1 >= self.settings.fast_quorum;
-        let timestamp_ms = self.read_ledger_time_ms().max(parent.timestamp_ms + 1);
+        let step_ms = match self.is_dated_ahead(parent) {
+            true => self.settings.get_ahead_step_ms(),
+            false => 1,
+        };
+        let timestamp_ms = (self.read_ledger_time_ms()).max(parent.timestamp_ms + step_ms);
         let max_poll_age_ms = self.get_max_poll_age_ms();
         let end_marker = self.get_end_marker(parent);
         let Some(leadership) = &mut self.view.leadership else {

@@ -437,13 +437,15 @@ impl Consensus {
         }
     }
 
-    /// Returns the time that dates blocks. If nothing is finalized any more, the cause may be that
-    /// the wall clock was wrong at start-up and has been corrected, so it is trusted again.
+    /// Returns the time that dates blocks. A step of the wall clock counts as a correction once it has
+    /// lasted, or once nothing is finalized any more, since clients judge blocks by their wall clocks.
     fn read_ledger_time_ms(&mut self) -> u64 {
         let (now, wall_ms) = (self.clock.uptime, self.clock.wall_ms);
         let step_ms = wall_ms - self.ledger_clock.read_time_ms(now, wall_ms);
         let wait = LedgerClock::get_confirmation_time(step_ms).max(self.settings.startup_timeout);
-        if self.clock.now >= self.finality.progressed_at + wait {
+        if self.clock.now >= self.finality.progressed_at + wait
+            || self.ledger_clock.get_step_duration() >= wait
+        {
             self.ledger_clock.trust_time(now, wall_ms, wall_ms);
         }
         self.ledger_clock.read_time_ms(now, wall_ms)

@@ -242,7 +242,7 @@ impl StatusCollector {
 }
 
 /// Returns the network's time, with which blocks are dated: this node's clock may be wrong.
-fn estimate_network_time_ms(report: &StatusReport) -> u64 {
+pub(super) fn estimate_network_time_ms(report: &StatusReport) -> u64 {
     let mut offsets_ms: Vec<_> = (report.members.iter())
         .filter_map(|member| member.clock_offset_ms)
         .chain(report.own_index.map(|_| 0))

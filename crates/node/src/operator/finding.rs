@@ -89,6 +89,7 @@ declare_enumeration! {
         DeltaBreach,
         DeltaMargin,
         ClockOffset,
+        LogDatedAhead,
         Abstaining,
         LeaderChurn,
         LaneStuck,

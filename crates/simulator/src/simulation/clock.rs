@@ -27,6 +27,8 @@ pub(super) struct HostClock {
     slew_phase_ms: u64,
     /// Nonzero while the wall clock is stepped.
     pub wall_step_ms: i64,
+    /// Since when it has been stepped without a correction.
+    pub stepped_at: Duration,
     /// The latest span in which the monotonic clock stands still, and the length of the earlier ones.
     suspension: Range<Duration>,
     earlier_suspended_time: Duration,
@@ -42,6 +44,7 @@ impl HostClock {
             slew_ppm: random.choose_item(&[0, 0, MAX_SLEW_PPM]),
             slew_phase_ms: random.draw_below(2 * max_skew_ms),
             wall_step_ms: 0,
+            stepped_at: Duration::ZERO,
             suspension: Range::default(),
             earlier_suspended_time: Duration::ZERO,
         }

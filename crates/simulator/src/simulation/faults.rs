@@ -378,7 +378,11 @@ impl World {
         let size = (self.random).draw_scaled_duration(Duration::from_secs(3_600), 14);
         let until = self.now + duration;
         for host in validators.iter().map(usize::from) {
-            self.hosts[host].clock.wall_step_ms = sign * size.as_millis() as i64;
+            let clock = &mut self.hosts[host].clock;
+            if clock.wall_step_ms <= 0 {
+                clock.stepped_at = self.now;
+            }
+            clock.wall_step_ms = sign * size.as_millis() as i64;
             self.queue.push_event(until, Event::EndClockStep(host));
         }
         let slewed_ms = &mut self.checker.slewed_step_ms;
@@ -403,8 +407,9 @@ impl World {
         }
     }
 
-    /// Consensus follows a step that can be a correction, and any step after `startup_timeout` without
-    /// finality. `docs/protocol.md` states these limits.
+    /// Consensus follows a step that can be a correction, any step after `startup_timeout` without
+    /// finality, and one that has lasted that long and for 1/100 of its size. `docs/protocol.md` states
+    /// these limits.
     pub fn review_clock_steps(&mut self) {
         let timeout = self.scenario.get_startup_timeout() - 3 * self.delta;
         let parameters = self.scenario.parameters;
@@ -421,7 +426,15 @@ impl World {
             let credible_ms =
                 checker.trusted_step_ms + checker.slewed_step_ms + parameters.max_clock_skew_ms;
             let step_ms = state.clock.wall_step_ms.max(0) as u64;
-            if step_ms <= credible_ms + max_correction_ms {
+            let step_duration = self.now - state.clock.stepped_at;
+            let lasting_ms = match step_duration >= timeout {
+                true => {
+                    (step_duration + 3 * self.delta).as_millis() as u64
+                        * CLOCK_CONFIRMATION_FACTORS.end()
+                }
+                false => 0,
+            };
+            if step_ms <= credible_ms + max_correction_ms.max(lasting_ms) {
                 checker.trusted_step_ms = checker.trusted_step_ms.max(step_ms);
             } else if process.finalized_at + timeout <= self.now {
                 self.allow_clock_step(host);

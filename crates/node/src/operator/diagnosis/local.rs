@@ -3,11 +3,14 @@
 use super::{Diagnosis, format_milliseconds};
 use crate::control::StartupWait;
 use crate::operator::{
+    collector::estimate_network_time_ms,
     finding::{Finding, FindingCode as Code, Party, Verdict},
     report::RECENT_SECONDS,
 };
 
 const MAX_CONTROL_SILENCE_MS: u64 = 10_000;
+/// Beyond the skew, for the error of the measured clock offsets.
+const MIN_LOG_LEAD_MS: u64 = 1_000;
 const CREDENTIAL_WARNING_DAYS: u64 = 14;
 /// At the main workload, this is 15,000 random reads a second.
 const MAX_READS_PER_THOUSAND_IDS: u64 = 50;
@@ -27,6 +30,7 @@ impl Diagnosis<'_> {
             ));
         }
         self.check_startup();
+        self.check_log_date();
         self.check_transfer();
         self.check_queues();
         self.check_disks();
@@ -55,6 +59,22 @@ impl Diagnosis<'_> {
             ),
         };
         self.add_finding(Finding::new(code, Verdict::NotServing, message, action));
+    }
+
+    fn check_log_date(&mut self) {
+        let report = &self.report;
+        let lead_ms =
+            (report.finalized.timestamp_ms).saturating_sub(estimate_network_time_ms(report));
+        if lead_ms > 2 * report.max_clock_skew_ms + MIN_LOG_LEAD_MS {
+            self.add_finding(Finding::new_degraded(
+                Code::LogDatedAhead,
+                format!(
+                    "The newest block is dated {} ahead of the validators' clocks, so earlier deadlines count as passed.",
+                    format_milliseconds(lead_ms)
+                ),
+                "Check the time source. If the clocks are right, pay without deadlines until they have caught up.",
+            ));
+        }
     }
 
     fn check_transfer(&mut self) {

@@ -132,6 +132,22 @@ fn clocks_are_judged_against_a_majority_if_there_is_one() {
 }
 
 #[test]
+fn log_that_is_dated_ahead_of_the_validators_clocks_is_reported() {
+    for (lead_ms, offset_ms, expected) in [
+        (2_000, 0, &[][..]),
+        (7_200_000, 0, &["log_dated_ahead"]),
+        (7_200_000, 7_200_000, &["tolerance_low", "own_clock_offset"]),
+    ] {
+        let mut report = create_report(4);
+        report.finalized.timestamp_ms = report.unix_time_ms + lead_ms;
+        for member in &mut report.members[1..] {
+            member.clock_offset_ms = Some(offset_ms);
+        }
+        assert_eq!(list_findings(&mut report), expected);
+    }
+}
+
+#[test]
 fn faulty_lanes_alone_cannot_make_a_node_unready() {
     for (lanes, expected) in [
         (1..3, Verdict::Degraded),
