@@ -3,7 +3,7 @@
 //! HTTP/2 flow control does not bound them. tonic moves a partial request into a buffer of its
 //! stream, which reopens the window, and hyper's send buffer is per stream too. So every stream is
 //! charged for its buffers, and above the limit the member with the highest charges loses
-//! its largest connections.
+//! its largest connections. [`crate::retention`] charges what the libraries retain besides.
 
 use std::{
     collections::HashMap,
@@ -19,18 +19,26 @@ use std::{
 
 use bytes::Bytes;
 use hyper::{
-    Request, Response,
-    body::{Body, Frame, Incoming, SizeHint},
+    HeaderMap, Request, Response,
+    body::{Body, Frame, SizeHint},
+    header::HeaderValue,
     service::Service,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use vatrena_types::ValidatorIndex;
+use tonic::Status;
 
-use crate::{connection::MAX_SUBMIT_REQUEST_BYTES, paced_stream::ReadBacklog};
+use crate::{
+    connection::MAX_SUBMIT_REQUEST_BYTES, paced_stream::ReadBacklog, retention::TrackedBody,
+};
 
 /// An estimate of a stream's task, headers and initial codec buffers.
 const STREAM_OVERHEAD_BYTES: usize = 8 << 10;
+/// An estimate of one entry in a map of headers, and in h2's tables of streams and frames.
+const HEADER_ENTRY_BYTES: usize = 128;
+const TABLE_ENTRY_BYTES: usize = 512;
+/// After percent-encoding.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2 << 10;
 /// Lets the closed connections release their charges before further ones are selected.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(20);
 /// A gRPC message starts with a compression flag and a big-endian 32-bit length.
@@ -54,10 +62,12 @@ impl BufferBudget {
         })
     }
 
-    pub fn register_connection(self: &Arc<Self>, member: ValidatorIndex) -> Arc<ConnectionBuffers> {
+    pub fn register_connection(self: &Arc<Self>, member: u64) -> Arc<ConnectionBuffers> {
         let connection = Arc::new(ConnectionBuffers {
             budget: self.clone(),
             member,
+            table_entry_count: AtomicUsize::new(0),
+            peak_table_entry_count: AtomicUsize::new(0),
             charged_bytes: AtomicUsize::new(0),
             evicted: Notify::new(),
         });
@@ -108,7 +118,10 @@ impl BufferBudget {
 /// The charges of one connection.
 pub(crate) struct ConnectionBuffers {
     budget: Arc<BufferBudget>,
-    member: ValidatorIndex,
+    member: u64,
+    /// The open streams and unsent frames.
+    table_entry_count: AtomicUsize,
+    peak_table_entry_count: AtomicUsize,
     charged_bytes: AtomicUsize,
     evicted: Notify,
 }
@@ -119,18 +132,50 @@ impl ConnectionBuffers {
         self.evicted.notified().await;
     }
 
+    /// h2's tables of streams and of queued frames never shrink, so their highest number of entries stays
+    /// charged. `unread_frame_count` adds to the open streams and the unsent frames.
+    pub fn charge_table_growth(&self, unread_frame_count: usize) {
+        let entry_count = self.table_entry_count.load(Relaxed) + unread_frame_count;
+        let peak_count = self.peak_table_entry_count.fetch_max(entry_count, Relaxed);
+        self.add_bytes(entry_count.saturating_sub(peak_count) * TABLE_ENTRY_BYTES);
+    }
+
+    fn add_bytes(&self, size_bytes: usize) {
+        if size_bytes == 0 {
+            return;
+        }
+        let budget = &self.budget;
+        self.charged_bytes.fetch_add(size_bytes, Relaxed);
+        if budget.charged_bytes.fetch_add(size_bytes, Relaxed) + size_bytes > budget.limit_bytes {
+            budget.limit_exceeded.notify_one();
+        }
+    }
+
+    fn remove_bytes(&self, size_bytes: usize) {
+        if size_bytes > 0 {
+            self.charged_bytes.fetch_sub(size_bytes, Relaxed);
+            self.budget.charged_bytes.fetch_sub(size_bytes, Relaxed);
+        }
+    }
+
     /// Passes `request` to `service`, and charges the buffers of its stream. The response's data is
     /// added to `read_backlog`.
     pub fn call_service<S, B>(
         self: &Arc<Self>,
         service: &S,
-        request: Request<Incoming>,
+        mut request: Request<TrackedBody>,
         read_backlog: Option<ReadBacklog>,
     ) -> impl Future<Output = Result<Response<ChargedBody<B>>, Infallible>> + use<S, B>
     where
-        S: Service<Request<ChargedBody<Incoming>>, Response = Response<B>, Error = Infallible>,
+        S: Service<Request<RequestBody>, Response = Response<B>, Error = Infallible>,
     {
-        let stream_charge = Arc::new(Charge::new(self, STREAM_OVERHEAD_BYTES));
+        // The parts of the received URI keep read buffers allocated.
+        *request.uri_mut() = request.uri().path().parse().unwrap_or_default();
+        let header_bytes = request.headers().len() * HEADER_ENTRY_BYTES;
+        let stream_charge = Arc::new(Charge::with_table_entry(
+            self,
+            STREAM_OVERHEAD_BYTES + header_bytes,
+        ));
         let response = service.call(request.map(|body| ChargedBody {
             body,
             stream_charge: stream_charge.clone(),
@@ -139,7 +184,9 @@ impl ConnectionBuffers {
             read_backlog: None,
         }));
         async move {
-            Ok(response.await?.map(|body| ChargedBody {
+            let mut response = response.await?;
+            charge_status_message(response.headers_mut(), &stream_charge);
+            Ok(response.map(|body| ChargedBody {
                 body,
                 stream_charge,
                 peak_bytes: 0,
@@ -150,44 +197,78 @@ impl ConnectionBuffers {
     }
 }
 
+impl Drop for ConnectionBuffers {
+    fn drop(&mut self) {
+        self.remove_bytes(self.charged_bytes.load(Relaxed));
+    }
+}
+
 /// Bytes that count toward a connection and the budget until they are dropped.
-struct Charge {
+pub(crate) struct Charge {
     connection: Arc<ConnectionBuffers>,
     size_bytes: AtomicUsize,
+    has_table_entry: bool,
 }
 
 impl Charge {
-    fn new(connection: &Arc<ConnectionBuffers>, size_bytes: usize) -> Self {
-        let charge = Self {
+    pub fn new(connection: &Arc<ConnectionBuffers>, size_bytes: usize) -> Self {
+        connection.add_bytes(size_bytes);
+        Self {
             connection: connection.clone(),
-            size_bytes: AtomicUsize::new(0),
-        };
-        charge.add_bytes(size_bytes);
+            size_bytes: AtomicUsize::new(size_bytes),
+            has_table_entry: false,
+        }
+    }
+
+    /// Returns the charge of a stream or of an unsent frame.
+    fn with_table_entry(connection: &Arc<ConnectionBuffers>, size_bytes: usize) -> Self {
+        connection.table_entry_count.fetch_add(1, Relaxed);
+        connection.charge_table_growth(0);
+        let mut charge = Self::new(connection, size_bytes);
+        charge.has_table_entry = true;
         charge
     }
 
+    pub fn get_bytes(&self) -> usize {
+        self.size_bytes.load(Relaxed)
+    }
+
+    pub fn set_bytes(&self, size_bytes: usize) {
+        let previous_bytes = self.size_bytes.swap(size_bytes, Relaxed);
+        self.connection
+            .add_bytes(size_bytes.saturating_sub(previous_bytes));
+        self.connection
+            .remove_bytes(previous_bytes.saturating_sub(size_bytes));
+    }
+
     fn add_bytes(&self, size_bytes: usize) {
-        let budget = &self.connection.budget;
         self.size_bytes.fetch_add(size_bytes, Relaxed);
-        self.connection.charged_bytes.fetch_add(size_bytes, Relaxed);
-        if budget.charged_bytes.fetch_add(size_bytes, Relaxed) + size_bytes > budget.limit_bytes {
-            budget.limit_exceeded.notify_one();
-        }
+        self.connection.add_bytes(size_bytes);
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let (connection, size_bytes) = (&self.connection, *self.size_bytes.get_mut());
-        connection.charged_bytes.fetch_sub(size_bytes, Relaxed);
-        (connection.budget.charged_bytes).fetch_sub(size_bytes, Relaxed);
+        self.connection.remove_bytes(self.get_bytes());
+        (self.connection.table_entry_count).fetch_sub(self.has_table_entry.into(), Relaxed);
     }
 }
 
-/// Response data that is charged until hyper has written or discarded it.
+/// Response data that is charged, together with its stream, until hyper has written or discarded it.
 struct ChargedData {
     data: Bytes,
     _charge: Charge,
+    _stream_charge: Arc<Charge>,
+}
+
+impl ChargedData {
+    fn wrap_bytes(data: Bytes, stream_charge: &Arc<Charge>) -> Bytes {
+        Bytes::from_owner(Self {
+            _charge: Charge::with_table_entry(&stream_charge.connection, data.len()),
+            _stream_charge: stream_charge.clone(),
+            data,
+        })
+    }
 }
 
 impl AsRef<[u8]> for ChargedData {
@@ -195,6 +276,33 @@ impl AsRef<[u8]> for ChargedData {
         &self.data
     }
 }
+
+/// Truncates the message of an error, and charges it until it is encoded. h2 applies neither flow control nor
+/// its send buffer's limit to headers.
+fn charge_status_message(headers: &mut HeaderMap, stream_charge: &Arc<Charge>) {
+    if let Some(value) = headers.get_mut(Status::GRPC_MESSAGE) {
+        let message = ChargedData::wrap_bytes(truncate_message(value.as_bytes()), stream_charge);
+        *value = HeaderValue::from_maybe_shared(message).expect("a part of a valid value is valid");
+        // This keeps the value, and so its charge, out of the HPACK table.
+        value.set_sensitive(true);
+    }
+}
+
+/// Cuts percent-encoded UTF-8 between two characters.
+fn truncate_message(message: &[u8]) -> Bytes {
+    if message.len() <= MAX_STATUS_MESSAGE_BYTES {
+        return Bytes::copy_from_slice(message);
+    }
+    let is_boundary = |&length: &usize| {
+        let (kept, removed) = message.split_at(length);
+        !matches!(kept, [.., b'%'] | [.., b'%', _])
+            && !matches!(removed, [b'%', b'8' | b'9' | b'A' | b'B', ..])
+    };
+    let length = (0..=MAX_STATUS_MESSAGE_BYTES).rfind(is_boundary);
+    [&message[..length.unwrap_or(0)], b"..."].concat().into()
+}
+
+pub(crate) type RequestBody = ChargedBody<TrackedBody>;
 
 /// A request or response body. A codec buffer never shrinks, so its stream is charged for the
 /// largest request message and the largest response frame.
@@ -226,8 +334,7 @@ impl<B> ChargedBody<B> {
         if let Some(backlog) = &self.read_backlog {
             backlog.add_bytes(data.len());
         }
-        let _charge = Charge::new(&self.stream_charge.connection, data.len());
-        Bytes::from_owner(ChargedData { data, _charge })
+        ChargedData::wrap_bytes(data, &self.stream_charge)
     }
 }
 
@@ -240,7 +347,12 @@ impl<B: Body<Data = Bytes> + Unpin> Body for ChargedBody<B> {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
         let result = ready!(Pin::new(&mut self.body).poll_frame(context));
-        let charge_frame = |frame: Frame<Bytes>| frame.map_data(|data| self.charge_data(data));
+        let charge_frame = |mut frame: Frame<Bytes>| {
+            if let Some(trailers) = frame.trailers_mut() {
+                charge_status_message(trailers, &self.stream_charge);
+            }
+            frame.map_data(|data| self.charge_data(data))
+        };
         Poll::Ready(result.map(|result| result.map(charge_frame)))
     }
 
@@ -286,6 +398,26 @@ impl MessageFraming {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn truncated_message_stays_valid_text() {
+        for prefix_length in 0..9 {
+            let message = "a".repeat(prefix_length) + &"€".repeat(MAX_STATUS_MESSAGE_BYTES);
+            let mut headers = Status::invalid_argument(&message)
+                .into_http::<()>()
+                .headers()
+                .clone();
+            let budget = BufferBudget::new(usize::MAX);
+            let stream_charge = Arc::new(Charge::new(&budget.register_connection(0), 0));
+            charge_status_message(&mut headers, &stream_charge);
+            let status = Status::from_header_map(&headers).unwrap();
+            assert!(message.starts_with(status.message().strip_suffix("€...").unwrap()));
+            let charged_bytes = budget.charged_bytes.load(Relaxed) - TABLE_ENTRY_BYTES;
+            assert!(charged_bytes.abs_diff(MAX_STATUS_MESSAGE_BYTES) < 9);
+            drop((headers, stream_charge));
+            assert_eq!(budget.charged_bytes.load(Relaxed), 0);
+        }
+    }
 
     #[test]
     fn message_lengths_are_found_at_any_frame_boundary() {

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use hyper::{Request, Response, body::Incoming};
+use hyper::{Request, Response};
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tonic::{
     Status,
@@ -22,7 +22,7 @@ use vatrena_client::{
 use vatrena_replica::change_sync::MAX_CHANGES_PER_MESSAGE;
 use vatrena_types::{Genesis, MemberStatus, encode};
 
-use crate::connection::MAX_READ_REQUEST_BYTES;
+use crate::{buffers::RequestBody, connection::MAX_READ_REQUEST_BYTES};
 
 pub(crate) fn list_changes(genesis: &Genesis, request: &GetChangesRequest) -> GetChangesResponse {
     let changes = genesis.list_changes(request.after_epoch);
@@ -67,7 +67,7 @@ impl UnaryService<GetChangesRequest> for ChangesService {
 /// Answers `GetChanges` on a connection without a member's credential.
 pub(crate) async fn answer_node(
     genesis: Arc<Genesis>,
-    request: Request<Incoming>,
+    request: Request<RequestBody>,
 ) -> Response<Body> {
     let mut server =
         Grpc::new(SmallBufferCodec::default()).max_decoding_message_size(MAX_READ_REQUEST_BYTES);

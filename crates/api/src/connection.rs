@@ -31,22 +31,23 @@ use vatrena_types::MAX_TRANSACTION_BYTES;
 use crate::{
     ApiState,
     access::{AuthenticationError, Principal},
-    buffers::ChargedBody,
+    buffers::RequestBody,
     changes::{answer_node, find_readable_epoch},
     fair_pool::{Holder, Lease},
     paced_stream::{PacedStream, ReadBacklog},
+    retention::{MeteredStream, TrackedBody, UnreadInput},
     service::LedgerService,
     standard_services::{is_health_call, is_standard_call},
     write_buffer::run_connection,
 };
 
-/// All connections without a valid credential share the link as one further member.
+/// All connections without a valid credential share the link and the buffers as one further member.
 const UNAUTHENTICATED_MEMBER: u64 = u64::MAX;
 /// How long a connection may stay without a valid credential.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a revocation, how long the connection stays open for the answers that it is owed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// The request bytes that a stream has not read. [`crate::buffers`] bounds the others.
+/// The request bytes that a stream has not read. [`crate::retention`] charges their memory.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
 /// The HTTP/2 library closes a connection once its unread small frames, at up to 256 bytes each,
 /// exceed half of this window. It admits one on every stream, and a quarter more.
@@ -181,7 +182,7 @@ async fn authenticate_client(
     let readable_epoch = certificate
         .and_then(|der| find_readable_epoch(genesis, der))
         .map(|epoch| Arc::new(epoch.clone()));
-    let refuse_call = move |request: Request<Incoming>| {
+    let refuse_call = service_fn(move |request: Request<RequestBody>| {
         if is_health_call(&request) {
             return Either::Left(routes.clone().call(request).boxed());
         }
@@ -192,19 +193,33 @@ async fn authenticate_client(
         }
         metrics.count_call(find_method(&request), status.code());
         Either::Right(std::future::ready(Ok(status.clone().into_http::<Body>())))
+    });
+    let buffers = api
+        .buffer_budget
+        .register_connection(UNAUTHENTICATED_MEMBER);
+    let unread_input = UnreadInput::new(&buffers);
+    let stream = MeteredStream::new(stream, &buffers, unread_input.clone());
+    let call_service = |request: Request<Incoming>| {
+        let request = request.map(|body| TrackedBody::new(body, &unread_input));
+        buffers.call_service(&refuse_call, request, None)
     };
     let mut calls = pin!(
         http2::Builder::new(TokioExecutor::new())
             .initial_connection_window_size(u32::from(u16::MAX))
             .max_concurrent_streams(MAX_UNAUTHENTICATED_STREAMS)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(stream), service_fn(refuse_call))
+            .serve_connection(TokioIo::new(stream), service_fn(call_service))
     );
-    if let Ok(result) = timeout_at(goaway_time, &mut calls).await {
-        result?;
-    } else {
+    let wait_for_end = pin!(async {
+        if let Ok(result) = timeout_at(goaway_time, &mut calls).await {
+            return result;
+        }
         calls.as_mut().graceful_shutdown();
-        calls.await?;
+        calls.await
+    });
+    tokio::select! {
+        result = unread_input.track_polls(wait_for_end) => result?,
+        () = buffers.wait_for_eviction() => {}
     }
     bail!(reason)
 }
@@ -230,7 +245,7 @@ async fn serve_calls(
     let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
     let routes = api.standard_services.routes.clone();
     let epoch = api.context.committee.get_epoch();
-    let service = service_fn(move |request: Request<ChargedBody<Incoming>>| {
+    let service = service_fn(move |request: Request<RequestBody>| {
         let method = find_method(&request);
         let limit_bytes = if matches!(method, "Submit" | "SubmitBatches" | "GetSettlement") {
             MAX_SUBMIT_REQUEST_BYTES
@@ -266,13 +281,16 @@ async fn serve_calls(
     });
     let buffers = api
         .buffer_budget
-        .register_connection(connection.principal.member.index);
+        .register_connection(connection.principal.member.index.into());
     let read_backlog = stream.get_ref().0.get_read_backlog();
-    let call_service = |request| {
+    let unread_input = UnreadInput::new(&buffers);
+    let stream = MeteredStream::new(stream, &buffers, unread_input.clone());
+    let call_service = |request: Request<Incoming>| {
+        let request = request.map(|body| TrackedBody::new(body, &unread_input));
         let is_read = !matches!(find_method(&request), "Submit" | "SubmitBatches");
         buffers.call_service(&service, request, is_read.then(|| read_backlog.clone()))
     };
-    let mut calls = pin!(run_connection(stream, |stream| {
+    let calls = pin!(run_connection(stream, |stream| {
         http2::Builder::new(TokioExecutor::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -301,7 +319,7 @@ async fn serve_calls(
         }
     });
     tokio::select! {
-        result = &mut calls => {
+        result = unread_input.track_polls(calls) => {
             closure.abort();
             Ok(result?.map(|()| None)?)
         }

@@ -34,6 +34,7 @@ mod quota;
 mod read_pool;
 mod reads;
 mod replay;
+mod retention;
 mod screening;
 mod service;
 mod session;

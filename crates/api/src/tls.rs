@@ -39,6 +39,8 @@ const SERVER_NAME: &str = "vatrena";
 const ENDORSEMENT_DOMAIN: &str = "vatrena/1/api-certificate";
 /// The signature follows in hexadecimal, in a subject alternative name.
 const ENDORSEMENT_URI_PREFIX: &str = "vatrena:endorsement:";
+/// rustls keeps a client's certificates for as long as its connection.
+const MAX_CHAIN_BYTES: usize = 8 << 10;
 
 pub(crate) struct TlsAcceptor {
     raw_key_config: Arc<ServerConfig>,
@@ -103,7 +105,7 @@ impl TlsAcceptor {
     }
 }
 
-/// Accepts no certificate, or any whose key signs the handshake.
+/// Accepts no certificate, or any of a limited size whose key signs the handshake.
 #[derive(Debug)]
 struct KeyPossessionVerifier {
     algorithms: WebPkiSupportedAlgorithms,
@@ -125,10 +127,18 @@ impl ClientCertVerifier for KeyPossessionVerifier {
 
     fn verify_client_cert(
         &self,
-        _certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        let chain_bytes: usize = (intermediates.iter().chain([certificate]))
+            .map(|entry| size_of_val(entry) + entry.len())
+            .sum();
+        if chain_bytes > MAX_CHAIN_BYTES {
+            return Err(Error::General(format!(
+                "the client's certificates take {chain_bytes} bytes, expected at most {MAX_CHAIN_BYTES}"
+            )));
+        }
         Ok(ClientCertVerified::assertion())
     }
 
@@ -170,6 +180,20 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn oversized_certificate_chain_is_refused() {
+        let verifier = KeyPossessionVerifier {
+            algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
+            requests_credential: true,
+        };
+        let certificate = CertificateDer::from(vec![0; 1 << 10]);
+        for (intermediate_count, is_accepted) in [(2, true), (60, false)] {
+            let intermediates = vec![certificate.clone(); intermediate_count];
+            let result = verifier.verify_client_cert(&certificate, &intermediates, UnixTime::now());
+            assert_eq!(result.is_ok(), is_accepted);
+        }
+    }
 
     /// A validator sees the certificates of other members' clients, but not their keys.
     #[tokio::test]

@@ -12,35 +12,45 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
     #[error(
-        "invalid account name {0:?}: expected 1 to 34 ASCII letters, digits, '-', '_' or '.', starting with a letter or digit"
+        "invalid account name {}: expected 1 to 34 ASCII letters, digits, '-', '_' or '.', starting with a letter or digit", quote_input(.0)
     )]
     Account(String),
-    #[error("invalid currency code {0:?}: expected 3 uppercase ASCII letters")]
+    #[error("invalid currency code {}: expected 3 uppercase ASCII letters", quote_input(.0))]
     Currency(String),
     #[error(
-        "invalid IBAN {0:?}: expected the length and the format of its country, and valid check digits"
+        "invalid IBAN {}: expected the length and the format of its country, and valid check digits", quote_input(.0)
     )]
     Iban(String),
-    #[error("invalid BIC {0:?}: expected 8 or 11 letters and digits, such as BANKDEFF")]
+    #[error("invalid BIC {}: expected 8 or 11 letters and digits, such as BANKDEFF", quote_input(.0))]
     Bic(String),
-    #[error("invalid ABA routing number {0:?}: expected 9 digits with a valid check digit")]
+    #[error("invalid ABA routing number {}: expected 9 digits with a valid check digit", quote_input(.0))]
     RoutingNumber(String),
     #[error(
-        "invalid UETR {0:?}: expected a UUID of version 4, such as 8a562c67-ca16-48ba-b074-65581be6f011"
+        "invalid UETR {}: expected a UUID of version 4, such as 8a562c67-ca16-48ba-b074-65581be6f011", quote_input(.0)
     )]
     Uetr(String),
     #[error(
-        "invalid reference {0:?}: expected 1 to 140 bytes without control or invisible characters"
+        "invalid reference {}: expected 1 to 140 bytes without control or invisible characters", quote_input(.0)
     )]
     Reference(String),
-    #[error("{actual:?} is not in its normal form, expected {expected:?}")]
+    #[error("{} is not in its normal form, expected {}", quote_input(.actual), quote_input(.expected))]
     Spelling { actual: String, expected: String },
-    #[error("invalid routing id {0:?}: expected a BIC, or 1 to 35 ASCII letters and digits")]
+    #[error("invalid routing id {}: expected a BIC, or 1 to 35 ASCII letters and digits", quote_input(.0))]
     RoutingId(String),
     #[error(
-        "invalid account prefix {0:?}: expected the start of an account name, with '?' for any one character"
+        "invalid account prefix {}: expected the start of an account name, with '?' for any one character", quote_input(.0)
     )]
     AccountPrefix(String),
+}
+
+/// Longer than any valid name or reference.
+const MAX_QUOTED_BYTES: usize = 160;
+
+/// Quotes the start of `input`, so that the length of an error does not depend on it.
+fn quote_input(input: &str) -> String {
+    let start = &input[..input.floor_char_boundary(MAX_QUOTED_BYTES)];
+    let ellipsis = if start.len() < input.len() { "..." } else { "" };
+    format!("{start:?}{ellipsis}")
 }
 
 /// The case-sensitive name of an account. It is long enough for an IBAN.

@@ -10,6 +10,7 @@ mod limits;
 mod link_budget;
 mod quotas;
 mod reads;
+mod retention;
 mod revocation;
 mod standard_services;
 mod submissions;

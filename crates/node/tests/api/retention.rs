@@ -1,0 +1,170 @@
+//! What HTTP/2 retains for a client counts toward `api_buffer_mib`.
+
+use std::sync::Arc;
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tonic::Code;
+use vatrena_client::{proto::GetSettlementRequest, transport::HTTP2_PROTOCOL};
+use vatrena_network::tls;
+use vatrena_node::config::NodeConfig;
+
+use crate::cluster::{Cluster, VALIDATOR_COUNT};
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const WINDOW_UPDATE: u8 = 8;
+const END_STREAM: u8 = 0x1;
+const END_HEADERS: u8 = 0x4;
+const INITIAL_WINDOW_SIZE: u8 = 4;
+const BUFFER_MIB: usize = 1;
+/// With a read buffer of 8 KiB each, this many frames exceed `BUFFER_MIB`.
+const FRAME_COUNT: u32 = 200;
+
+fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [
+        &length[1..],
+        &[kind, flags],
+        &stream_id.to_be_bytes(),
+        payload,
+    ]
+    .concat()
+}
+
+/// Returns valid frames that fill one read buffer, and that the node does not keep.
+fn encode_filler() -> Vec<u8> {
+    encode_frame(WINDOW_UPDATE, 0, 0, &1_u32.to_be_bytes()).repeat(640)
+}
+
+async fn start_cluster(anonymous_access: bool) -> Cluster {
+    let config = NodeConfig {
+        api_buffer_mib: BUFFER_MIB,
+        anonymous_access,
+        ..NodeConfig::default()
+    };
+    let cluster = Cluster::start_with_config(config).await;
+    cluster.wait_for_validator(VALIDATOR_COUNT as u16 - 1).await;
+    cluster
+}
+
+/// An HTTP/2 connection without a credential.
+struct RawConnection(TlsStream<TcpStream>);
+
+impl RawConnection {
+    async fn connect(cluster: &Cluster, stream_window_bytes: u32) -> Self {
+        let validator = &cluster.network.genesis.validators[VALIDATOR_COUNT - 1];
+        let mut config = tls::build_client_config(&validator.key);
+        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec()];
+        let stream = TcpStream::connect(&validator.api_address).await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        let connector = TlsConnector::from(Arc::new(config));
+        let mut connection = Self(
+            connector
+                .connect(tls::get_server_name(), stream)
+                .await
+                .unwrap(),
+        );
+        let setting = [
+            &[0, INITIAL_WINDOW_SIZE][..],
+            &stream_window_bytes.to_be_bytes(),
+        ]
+        .concat();
+        let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+        let frames = [preface, encode_frame(SETTINGS, 0, 0, &setting)].concat();
+        connection.exchange_frames(&frames).await.unwrap();
+        connection
+    }
+
+    /// Sends `frames`, and waits until the node has parsed them.
+    async fn exchange_frames(&mut self, frames: &[u8]) -> std::io::Result<()> {
+        self.0
+            .write_all(&[frames, &encode_frame(PING, 0, 0, &[0; 8])].concat())
+            .await?;
+        self.0.flush().await?;
+        let mut header = [0; 9];
+        while header[3] != PING {
+            self.0.read_exact(&mut header).await?;
+            let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+            self.0.read_exact(&mut vec![0; length as usize]).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends `FRAME_COUNT` frames, each into a read buffer of its own. Returns whether the node keeps
+    /// the connection open.
+    async fn send_spaced_frames(&mut self, encode_next_frame: impl Fn(u32) -> Vec<u8>) -> bool {
+        for index in 0..FRAME_COUNT {
+            let frames = [encode_next_frame(index), encode_filler()].concat();
+            if self.exchange_frames(&frames).await.is_err() {
+                return false;
+            }
+        }
+        // Evictions are 20 ms apart.
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        self.exchange_frames(&[]).await.is_ok()
+    }
+}
+
+#[tokio::test]
+async fn unread_frames_are_charged_for_their_read_buffers() {
+    let cluster = start_cluster(true).await;
+    let path = b"/vatrena.v1.Ledger/Submit";
+    let headers = [
+        b"\x83\x87\x04",
+        &[path.len() as u8][..],
+        path,
+        b"\x0f\x10\x10application/grpc",
+    ]
+    .concat();
+    // With a window of 0, the stream cannot send its first response, and reads no request.
+    for (window_bytes, stays_open) in [(1 << 20, true), (0, false)] {
+        let mut connection = RawConnection::connect(&cluster, window_bytes).await;
+        let frame = encode_frame(HEADERS, END_HEADERS, 1, &headers);
+        connection.exchange_frames(&frame).await.unwrap();
+        let encode_request = |_| encode_frame(DATA, 0, 1, &[0; 5]);
+        let is_open = connection.send_spaced_frames(encode_request).await;
+        assert_eq!(is_open, stays_open, "window_bytes is {window_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn indexed_pseudo_headers_are_charged_with_and_without_access() {
+    for anonymous_access in [true, false] {
+        let cluster = start_cluster(anonymous_access).await;
+        // `:path` is a literal without indexing, or with it.
+        for (path_prefix, stays_open) in [(0x04, true), (0x44, false)] {
+            let mut connection = RawConnection::connect(&cluster, 1 << 20).await;
+            let padding = [&b"\x00\x01a\x7f\x81\x07"[..], &[b'a'; 1 << 10]].concat();
+            let headers = [&[0x83, 0x87, path_prefix, 1, b'/'][..], &padding].concat();
+            let encode_request =
+                |index| encode_frame(HEADERS, END_HEADERS | END_STREAM, 2 * index + 1, &headers);
+            let is_open = connection.send_spaced_frames(encode_request).await;
+            assert_eq!(
+                is_open, stays_open,
+                "anonymous_access is {anonymous_access}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn errors_quote_only_the_start_of_their_input() {
+    let cluster = Cluster::start().await;
+    let mut rpc_client = cluster.connect_directly(0).await;
+    let request = GetSettlementRequest {
+        payer: "\x7f".repeat(100_000),
+        ..GetSettlementRequest::default()
+    };
+    let status = rpc_client.get_settlement(request).await.unwrap_err();
+    assert_eq!(status.code(), Code::InvalidArgument, "{status}");
+    assert!(
+        status.message().len() < 2_000 && status.message().ends_with("letter or digit"),
+        "{status}"
+    );
+}
