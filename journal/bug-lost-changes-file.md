@@ -14,6 +14,6 @@ A change was also dropped if any thread failed while the node stopped for it. It
 The same calls were refused in epoch 0, where there is no change to give, and appeared as `clients_refused` during an outage. They worked in every later epoch. They are answered in epoch 0 too.
 
 **Tests.** In `crates/cli/tests/epoch_recovery/lost_files.rs`: `node_without_its_changes_waits_for_a_validator_that_has_them`, `current_keys_and_the_first_genesis_file_replace_a_lost_disk`, `scan_repairs_both_copies_of_the_changes`
-and `validators_that_ask_for_changes_are_not_counted_as_refused_clients`.
+and `transport_key_may_ask_for_changes_before_the_first_one`.
 
 **Cost.** A start that fails takes up to 2 s longer. A node that waits for a change has no status page, only its log.

@@ -2,10 +2,19 @@
 
 use std::fs;
 
+use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
+use vatrena_keys::file::read_secret_key;
+use vatrena_node::config::read_genesis;
+
 use super::harness::{cluster::overwrite_range, wait_until};
 use super::*;
 
 const CHANGES_FILES: [&str; 2] = ["data/changes", "known-changes"];
+
+fn remove_changes(directory: &Path) {
+    let paths = CHANGES_FILES.map(|name| directory.join(name));
+    (paths.iter().filter(|path| path.exists())).for_each(|path| fs::remove_file(path).unwrap());
+}
 
 #[test]
 fn results_that_every_node_has_lost_are_certified_again_by_new_keys() {
@@ -49,9 +58,7 @@ fn node_without_its_changes_waits_for_a_validator_that_has_them() {
         wait_for_voter(&cluster, &name, 1);
     }
     stop_nodes(&mut cluster);
-    for name in CHANGES_FILES {
-        fs::remove_file(cluster.get_path("validator-2").join(name)).unwrap();
-    }
+    remove_changes(&cluster.get_path("validator-2"));
     cluster.start_node("validator-2");
     wait_until("the node waits for the change", || {
         let process = cluster.processes.get_mut("validator-2").unwrap();
@@ -79,7 +86,7 @@ fn current_keys_and_the_first_genesis_file_replace_a_lost_disk() {
     for has_first_names in [false, true] {
         cluster.stop_node("validator-2", Signal::KILL);
         fs::remove_dir_all(directory.join("data")).unwrap();
-        fs::remove_file(directory.join("known-changes")).unwrap();
+        remove_changes(&directory);
         for stem in ["node", "transport"].iter().filter(|_| has_first_names) {
             let [old, new] = ["-2", ""].map(|suffix| directory.join(format!("{stem}{suffix}.key")));
             fs::rename(old, new).unwrap();
@@ -117,18 +124,20 @@ fn node_that_cannot_write_outside_its_data_directory_follows_a_change() {
     assert!(log.contains("cannot record the changes"), "{log}");
 }
 
+/// A refusal would appear as `clients_refused` whenever finality stalls.
 #[test]
-fn validators_that_ask_for_changes_are_not_counted_as_refused_clients() {
+fn transport_key_may_ask_for_changes_before_the_first_one() {
     let cluster = start_cluster(3);
-    // This start fails, after it has asked every validator for changes.
-    (cluster.run_command("node --dir validator-2").assert_exit(1)).assert_contains("is locked");
-    let address = cluster.read_config("validator-0").operator_listen;
-    let mut stream = std::net::TcpStream::connect(address).unwrap();
-    let request = b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n";
-    std::io::Write::write_all(&mut stream, request).unwrap();
-    let metrics = std::io::read_to_string(stream).unwrap();
-    assert!(metrics.contains("Submit"), "{metrics}");
-    let mut calls = metrics.lines().filter(|line| line.contains("GetChanges"));
-    let refusal = calls.find(|line| line.to_lowercase().contains("unauthenticated"));
-    assert_eq!(refusal, None);
+    cluster.wait_for_report("validator-0", "its start", |report| report.has_finalized);
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let key = read_secret_key(&cluster.get_path("validator-1/transport.key")).unwrap();
+    let grant = Grant::create_unrestricted(genesis.compute_chain_id(), genesis.validators[1].name);
+    let peer = &genesis.validators[0];
+    let mut endpoint = Endpoint::new(peer.get_transport_key(), &peer.api_address);
+    endpoint.set_credential(Credential::issue_in_memory(grant, &[key]));
+    let response = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut rpc_client = endpoint.connect().await.unwrap();
+        (rpc_client.get_changes(GetChangesRequest { after_epoch: 0 })).await
+    });
+    assert!(response.unwrap().get_ref().changes.is_empty());
 }
