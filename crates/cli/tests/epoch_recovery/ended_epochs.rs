@@ -2,6 +2,14 @@
 
 use std::fs;
 
+use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_keys::file::read_secret_key;
+use vatrena_node::config::read_genesis;
+use vatrena_types::{
+    Change, ChangeAction, MemberStatus, Operation, Transaction, TransactionBody, encode,
+    testing::parse_account,
+};
+
 use super::harness::{PORTS_PER_NODE, reserve_ports};
 use super::*;
 
@@ -129,4 +137,64 @@ fn replaced_node_hands_over_the_change_and_the_blocks_that_only_it_has() {
     // The client has seen blocks of epoch 1 that the restored nodes have lost.
     fs::remove_file(cluster.get_path("client.toml.state")).unwrap();
     assert_eq!(read_balance(&cluster), expected_balance);
+}
+
+/// Resumes `member-1` and `member-2` with the approval of `member-0`, as versions up to 0.4.0 do.
+fn resume_members_unchecked(cluster: &Cluster) {
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let key = read_secret_key(&cluster.get_path("keys/member-0.key")).unwrap();
+    let resume_member = |name| ChangeAction::SetStatus {
+        member: parse_account(name),
+        status: MemberStatus::Active,
+    };
+    let change = Change {
+        chain_id: genesis.compute_chain_id(),
+        epoch: 2,
+        expires_at_ms: u64::MAX,
+        actions: ["member-1", "member-2"].map(resume_member).to_vec(),
+    };
+    let body = TransactionBody {
+        chain_id: change.chain_id,
+        key: key.get_public_key(),
+        payer: parse_account("member-0"),
+        sequence: 1,
+        expires_at_ms: u64::MAX,
+        operation: Operation::ApproveChange,
+    };
+    let approval = Transaction::sign_body(body, &encode(&change), &key).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = ClientGroup::new(&genesis).create_client(ClientOptions {
+            timeout: std::time::Duration::from_secs(100),
+            ..ClientOptions::default()
+        });
+        client.submit(approval).wait_for_settlement().await.unwrap();
+    });
+}
+
+#[test]
+fn exposed_epoch_of_an_older_network_is_listed_until_its_key_is_replaced() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    apply_change(&cluster, "--suspend member-1 --suspend member-2");
+    resume_members_unchecked(&cluster);
+    for name in cluster.list_validators() {
+        wait_for_voter(&cluster, &name, 2);
+    }
+    (cluster.run_command("change list").assert_exit(0))
+        .assert_contains("epoch 1 is exposed")
+        .assert_contains("1 of member-0");
+
+    cluster.stop_node("validator-0", Signal::TERM);
+    let path = cluster.get_path("validator-0/known-changes");
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    (cluster.run_command("node --dir validator-0").assert_exit(1))
+        .assert_contains("could continue epoch 1");
+    (cluster.run_command("change export --output validator-0/genesis.toml")).assert_exit(0);
+    cluster.start_node("validator-0");
+
+    let key = generate_key(&cluster, "validator-0/node-2.key");
+    apply_change(&cluster, &format!("--validator-key member-0={key}"));
+    let list = cluster.run_command("change list").assert_exit(0);
+    assert!(!list.stdout.contains("exposed"), "{list:?}");
 }

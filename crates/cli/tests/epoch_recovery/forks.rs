@@ -4,6 +4,7 @@ use std::fs;
 
 use vatrena_node::evidence_file::{Evidence, EvidenceFile};
 use vatrena_node::setup::PortBlock;
+use vatrena_storage::BlockStore;
 use vatrena_types::{Batch, Digest, testing::TestNetwork};
 
 use super::harness::{run_command, wait_until};
@@ -127,6 +128,15 @@ fn fork_after_a_change_has_valid_evidence_and_the_minority_chain_continues() {
     }
     let balance = create_fork(&mut cluster, |_| ());
     detect_fork(&mut cluster);
+    // Which node halts first is a race, so give the survivor all that it can have adopted by then.
+    let [other, own] = [RESTORED[0], SURVIVOR].map(|name| cluster.get_path(name).join("data"));
+    copy_directory(&other.join("wal"), &own.join("wal"));
+    {
+        let [other, own] = [other, own].map(|data| BlockStore::open(&data.join("blocks")).unwrap());
+        let height = other.get_heights().get_highest_height();
+        own.put_block(&other.get_block(height).unwrap().unwrap())
+            .unwrap();
+    }
     recover_network(&mut cluster, 1, &balance);
 }
 
