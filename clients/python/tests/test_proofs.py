@@ -1,16 +1,31 @@
 """Only a proof or a quorum yields a final answer."""
 
 import contextlib
+import json
 import subprocess
 import time
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
 from conftest import run_devnet
 
-from vatrena import Client, SecretKey, Settlement, UnavailableError
+from vatrena import (
+    AccessDeniedError,
+    Client,
+    Issue,
+    Outcome,
+    OutcomeUnknownError,
+    PaymentDetails,
+    SecretKey,
+    Settlement,
+    UnavailableError,
+    VatrenaError,
+    encode_receipt_file,
+    verify_receipt_file,
+)
 from vatrena._connection import Connection
 
 
@@ -18,6 +33,15 @@ def pay_bob(client: Client, directory: Path, **arguments: Any) -> Settlement:
     key = SecretKey.load_file(directory / "keys/alice.key")
     arguments = {"amount": "1", **arguments}
     return client.send_payment(key, payer="alice", payee="bob", currency="EUR", **arguments)
+
+
+def shift_child_clocks(monkeypatch: pytest.MonkeyPatch, offset_s: int) -> None:
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    assert library, "install Debian's faketime"
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("FAKETIME", f"{offset_s:+}")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    monkeypatch.setenv("FAKETIME_DISABLE_SHM", "1")
 
 
 def apply_change(binary: str, directory: Path, options: str, members: list[str]) -> None:
@@ -80,3 +104,119 @@ def test_own_settlements_are_merged_from_a_quorum_of_the_current_committee(
             monkeypatch.setattr(Connection, "open_stream", omit_from_first_streams)
             block = next(client.follow_own_settlements(height))
     assert [transaction.body.payer for transaction, _ in block.results] == ["alice"]
+
+
+def test_deadline_is_not_final_while_an_earlier_attempt_is_valid(devnet: Path) -> None:
+    # A copy with the wrong key has no effect, and stays valid until it expires.
+    (devnet / "keys/alice.key").write_bytes((devnet / "keys/bob.key").read_bytes())
+    with Client(devnet / "genesis.toml") as client:
+        with pytest.raises(OutcomeUnknownError, match="wrong_key"):
+            pay_bob(client, devnet, sequence=1)
+        with pytest.raises(OutcomeUnknownError, match="an earlier attempt is valid"):
+            pay_bob(client, devnet, sequence=1, deadline=datetime.now(UTC))
+
+
+def test_command_without_a_deadline_reports_no_expiry(
+    binary: str, devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    shift_child_clocks(monkeypatch, -120)
+    arguments = "pay --from alice --to bob --amount 1 --sequence 1 --json"
+    command = [binary, *arguments.split()]
+    result = subprocess.run(command, cwd=devnet, stdout=subprocess.PIPE, check=False)
+    assert json.loads(result.stdout)["status"] in ("unknown", "settled")
+
+
+def test_repetition_may_omit_details_and_renew_its_approval(devnet: Path) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        details = PaymentDetails(0, creditor_agent="BANK BB BB", debtor_name="Alice")
+        assert pay_bob(client, devnet, sequence=1, details=details).is_settled
+        assert pay_bob(client, devnet, sequence=1).is_repeated
+        other = pay_bob(client, devnet, sequence=1, details=PaymentDetails(0, debtor_name="Eve"))
+        assert other.outcome is Outcome.SEQUENCE_USED
+
+        key = SecretKey.load_file(devnet / "keys/issuer-eur.key")
+        for expires_at_ms in (1, 2):
+            approval = f"approval:{expires_at_ms}:{'ab' * 64}".encode()
+            transaction = client.sign_operation(key, "issuer-eur", 1, Issue("bob", 1), approval)
+            assert client.submit_transactions([transaction])[0].is_settled
+
+
+def test_altered_copy_of_a_known_change_is_refused(binary: str, devnet: Path) -> None:
+    apply_change(binary, devnet, "--set delta_ms=100", ["member-0", "member-1"])
+    with Client(devnet / "genesis.toml") as client:
+        content = encode_receipt_file(pay_bob(client, devnet, sequence=1).receipt, client.genesis)
+    verify_receipt_file(content, client.genesis)
+    (proof,) = client.genesis.list_change_proofs()
+    for index in range(content.index(proof), len(content)):
+        altered = content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :]
+        with pytest.raises(VatrenaError):
+            verify_receipt_file(altered, client.genesis)
+
+
+def test_lookups_after_the_retention(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def run_command(arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [binary, *arguments.split()]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+
+    def pay_with_reference(client: Client, reference: str, amount: str) -> Settlement:
+        today = datetime.fromtimestamp(time.time(), UTC).date()
+        details = PaymentDetails(0, reference=reference)
+        return pay_bob(client, tmp_path, amount=amount, details=details, business_date=today)
+
+    genesis_path, call_method = tmp_path / "genesis.toml", Connection.call_method
+    old_answers = []
+
+    def record_answer(connection: Connection, method: str, *arguments: Any) -> Any:
+        old_answers.append(call_method(connection, method, *arguments))
+        return old_answers[-1]
+
+    def replay_answer(connection: Connection, method: str, *arguments: Any) -> Any:
+        if method == "GetSettlement" and old_answers:
+            return old_answers.pop()
+        return call_method(connection, method, *arguments)
+
+    with (
+        run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        assert pay_bob(client, tmp_path, sequence=1).is_settled
+        assert pay_with_reference(client, "REUSED", "1").is_settled
+        assert pay_with_reference(client, "SINGLE", "1").is_settled
+        monkeypatch.setattr(Connection, "call_method", record_answer)
+        client.find_payment("member-0", "REUSED")
+        monkeypatch.undo()
+    old_answers[:-1] = []
+
+    # Four days later, the ids are remembered and can be used again, and the sequence is forgotten.
+    offset_s, get_time = int(timedelta(days=4).total_seconds()), time.time
+    shift_child_clocks(monkeypatch, offset_s)
+    monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
+    for index in range(2):
+        run_command(f"member confirm-clock --dir validator-{index}").check_returncode()
+        path = tmp_path / f"validator-{index}/node.toml"
+        path.write_text(
+            path.read_text().replace("anonymous_access = true", "anonymous_access = false")
+        )
+    for name, index in (("payer", 0), ("payee", 1)):
+        options = f"--scope submit,read-own --member member-{index}"
+        run_command(f"credential issue {name} {options}").check_returncode()
+    with (
+        run_devnet(binary, tmp_path, 2),
+        Client(genesis_path, credential=tmp_path / "payer.pem") as client,
+        Client(genesis_path, credential=tmp_path / "payee.pem", timeout_s=10) as payee,
+    ):
+        newest = pay_with_reference(client, "REUSED", "5000000")
+        assert newest.outcome is Outcome.INSUFFICIENT_FUNDS
+        # The state is from the new day once it includes that payment.
+        client.get_balance("alice")
+        for sequence in (1, 2):
+            with pytest.raises(AccessDeniedError):
+                payee.find_receipt("alice", sequence)
+        assert payee.find_payment("member-0", "SINGLE")
+        result = run_command("lookup --payer alice --sequence 1 --timeout 100")
+        assert "older than id_retention_days" in result.stderr
+        assert "no verified answer within" not in result.stderr
+        monkeypatch.setattr(Connection, "call_method", replay_answer)
+        assert client.find_payment("member-0", "REUSED") == newest.receipt

@@ -10,12 +10,15 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
-use tonic::Status;
+use tonic::{Status, metadata::MetadataValue};
 use vatrena_client::{
     Scope,
     proto::{self, get_account_response, get_settlement_response},
 };
-use vatrena_types::{AccountId, Claim, Day, Height, NameError, Outcome, Transaction, encode};
+use vatrena_execution::LookupError;
+use vatrena_types::{
+    AccountId, Claim, Day, Height, NameError, Outcome, SettlementReceipt, Transaction, encode,
+};
 
 use crate::{ApiState, access::Principal, settlements::encode_settlement};
 
@@ -75,58 +78,50 @@ impl<'a> Read<'a> {
                 Day::MAX.0
             ))
         })?;
-        let known_certificates = request.known_certificates.unwrap_or_default();
         let look_up = |reports_absence: bool| {
-            let (claim, submitted_id) = (claim.clone(), request.transaction_id.clone());
-            let submitted_bytes = request.transaction.clone();
+            let (claim, request) = (claim.clone(), request.clone());
             self.api
                 .read_pool
                 .run_read(self.principal, move |api, principal| {
-                    let submitted = verify_submission(api, principal, submitted_bytes, &claim);
                     // The height is read first, so that the lookup covers at least the blocks up to it.
                     let height = api.settlements.get_certified_height();
-                    let receipt = api
-                        .settlements
-                        .find_dated_settlement(&claim, Some(business_date))
-                        .map_err(to_unavailable)?;
-                    let is_visible = api.settlements.read_ledger(|ledger| match &receipt {
-                        Some(receipt) => {
-                            let is_settled = receipt.proof.outcome == Outcome::Settled;
-                            principal.can_read_transaction(ledger, &receipt.transaction, is_settled)
-                                || (principal.has_scope(Scope::Submit)
-                                    && submitted_id == receipt.transaction.get_id().0[..])
-                                || submitted.as_ref().is_some_and(|submitted| {
-                                    principal.can_learn_conflict(
-                                        ledger,
-                                        submitted,
-                                        &receipt.transaction,
-                                    )
-                                })
-                        }
-                        None => can_read_absence(ledger, principal, &claim, submitted.as_ref()),
-                    });
-                    match receipt {
-                        Some(mut receipt) if is_visible => {
-                            known_certificates.omit_signatures(
+                    match find_visible_settlement(api, principal, &request, &claim, business_date) {
+                        Some(Ok(Some(mut receipt))) => {
+                            (request.known_certificates.unwrap_or_default()).omit_signatures(
                                 receipt.proof.header.height,
                                 &mut receipt.certificate,
                             );
                             Ok(Some(Settlement(encode_settlement(&receipt))))
                         }
+                        Some(Err(LookupError::Uncertified(_))) => Ok(None),
+                        Some(Err(error)) => Err(convert_lookup_error(error)),
                         _ if !reports_absence => Ok(None),
-                        None if is_visible => Ok(Some(Absence(build_absence(api, height)?))),
-                        _ => Err(principal.deny_read(claim)),
+                        Some(Ok(None)) => Ok(Some(Absence(build_absence(api, height)?))),
+                        None => Err(principal.deny_read(claim)),
                     }
                 })
         };
+        // A later block can supersede the receipt of an id that the network forgets.
+        let is_reusable = matches!(claim, Claim::Payment { .. })
+            && !self.api.settlements.get_id_retention().is_unlimited();
+        if is_reusable {
+            let heights = self.api.settlements.subscribe_height();
+            (self.wait_for_height(heights, Height(request.minimum_height), "settled")).await?;
+        }
         if let Some(result) = look_up(false).await? {
             return Ok(result);
         }
         self.wait_for_certification(Height(request.minimum_height))
             .await?;
-        Ok(look_up(true)
-            .await?
-            .expect("the second lookup has a result"))
+        let mut heights = self.api.settlements.subscribe_height();
+        loop {
+            if let Some(result) = look_up(true).await? {
+                return Ok(result);
+            }
+            let Ok(Ok(())) = timeout_at(self.deadline, heights.changed()).await else {
+                return Err(to_unavailable(LookupError::Uncertified(claim)));
+            };
+        }
     }
 
     pub async fn read_account(
@@ -219,6 +214,61 @@ impl<'a> Read<'a> {
         }
         Ok(height)
     }
+}
+
+/// Returns the result of the lookup, or `None` if it is outside the principal's scope. An error tells
+/// something about `claim`, so it needs the same scope as an absence.
+fn find_visible_settlement(
+    api: &ApiState,
+    principal: &Principal,
+    request: &proto::GetSettlementRequest,
+    claim: &Claim,
+    business_date: Day,
+) -> Option<Result<Option<SettlementReceipt>, LookupError>> {
+    let submitted = verify_submission(api, principal, request.transaction.clone(), claim);
+    let can_read_receipt = |receipt: &SettlementReceipt| {
+        let (transaction, is_settled) = (
+            &receipt.transaction,
+            receipt.proof.outcome == Outcome::Settled,
+        );
+        api.settlements.read_ledger(|ledger| {
+            principal.can_read_transaction(ledger, transaction, is_settled)
+                || (principal.has_scope(Scope::Submit)
+                    && request.transaction_id == transaction.get_id().0[..])
+                || (submitted.as_ref()).is_some_and(|submitted| {
+                    principal.can_learn_conflict(ledger, submitted, transaction)
+                })
+        })
+    };
+    let result = api
+        .settlements
+        .find_dated_settlement(claim, Some(business_date));
+    let is_visible = match &result {
+        Ok(Some(receipt)) => can_read_receipt(receipt),
+        _ if (api.settlements).read_ledger(|ledger| {
+            can_read_absence(ledger, principal, claim, submitted.as_ref())
+        }) =>
+        {
+            true
+        }
+        // Whoever may read the newest use of an id may have it proven that no later date has one.
+        Ok(None) if business_date > Day::MIN => {
+            matches!(api.settlements.find_settlement(claim), Ok(Some(newest)) if can_read_receipt(&newest))
+        }
+        _ => false,
+    };
+    is_visible.then_some(result)
+}
+
+fn convert_lookup_error(error: LookupError) -> Status {
+    let mut status = to_unavailable(&error);
+    if matches!(
+        error,
+        LookupError::Forgotten(_) | LookupError::ForgottenOrRetired(_)
+    ) {
+        (status.metadata_mut()).insert(proto::FORGOTTEN_KEY, MetadataValue::from_static("true"));
+    }
+    status
 }
 
 /// Returns the transaction in `bytes` if the principal may submit it, and it is validly signed and has `claim`.

@@ -64,9 +64,12 @@ async fn find_answers(
         let submitted = transaction.clone();
         let read_answers = move |api: &ApiState, principal: &Principal| {
             let first = api.settlements.find_first_settlement(&submitted);
-            // Screening has found the id used. A reservation that needs no more than that does not
-            // depend on an archive that may be unmounted.
-            if first.is_err() && submitted.get_body().operation == Operation::ReserveId {
+            // A reservation only needs its id to be used, so it does not depend on an archive that may
+            // be unmounted.
+            if first.is_err()
+                && submitted.get_body().operation == Operation::ReserveId
+                && api.settlements.has_consumed_claim(&submitted)
+            {
                 return Ok(Some(vec![Event::NonFinalOutcome(Outcome::IdUsed as u32)]));
             }
             let Some(first) = first.map_err(to_unavailable)? else {

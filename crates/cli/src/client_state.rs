@@ -1,6 +1,7 @@
 //! What a client remembers between commands, in a file beside `client.toml`.
 //!
-//! Losing the file never causes a double payment. It only lets one read be older than an earlier one.
+//! Losing the file lets one read be older than an earlier one, and hides the attempts that outlast the
+//! deadline of a repetition.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -17,6 +18,8 @@ use crate::client_config::write_file;
 const STATE_VERSION: u32 = 1;
 /// Enough for the next sequences of 300,000 payers.
 const MAX_STATE_BYTES: u64 = 16 << 20;
+/// An attempt is remembered for this long after its expiry, which allows for a wrong clock.
+const ATTEMPT_RETENTION_MS: u64 = 86_400_000;
 
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
@@ -34,6 +37,9 @@ struct State {
     chain_id: Digest,
     high_water_mark: u64,
     next_sequences: BTreeMap<AccountId, u64>,
+    /// By sequence or id, the expiries of the attempts that have no final outcome.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    attempts: BTreeMap<String, Vec<u64>>,
 }
 
 /// The state file. Concurrent commands serialize their updates on a lock file.
@@ -57,20 +63,55 @@ impl StateFile {
         self.update_state(|state| state.high_water_mark = state.high_water_mark.max(height))
     }
 
-    /// Returns a sequence that no other command of this client gets.
+    /// Returns a sequence that no other command of this client gets, or `None` if `payer` has no run.
     ///
     /// Each client counts up from its own random start, so clients that share an account need no
     /// coordination, and each adds one range to the account's state.
-    pub fn reserve_sequence(&self, payer: AccountId) -> Result<u64> {
+    pub fn reserve_sequence(&self, payer: AccountId) -> Result<Option<u64>> {
         self.update_state(|state| {
-            let next_sequence = state.next_sequences.entry(payer);
-            let next_sequence =
-                next_sequence.or_insert_with(|| derive_first_sequence(rand::random()));
-            std::mem::replace(next_sequence, *next_sequence + 1)
+            let next_sequence = state.next_sequences.get_mut(&payer)?;
+            Some(std::mem::replace(next_sequence, *next_sequence + 1))
         })
     }
 
-    /// Abandons the run of `payer`, which a copy of this state file is using too.
+    /// Replaces the run of `payer` by one with a random start, and reserves its first sequence.
+    pub fn start_sequences(&self, payer: AccountId) -> Result<u64> {
+        let sequence = derive_first_sequence(rand::random());
+        self.update_state(|state| state.next_sequences.insert(payer, sequence + 1))?;
+        Ok(sequence)
+    }
+
+    /// Records an attempt with `claims` that expires at `expires_at_ms`. Returns the latest expiry of all
+    /// attempts with one of them.
+    pub fn record_attempt(&self, claims: &[String], expires_at_ms: u64) -> Result<u64> {
+        self.update_state(|state| {
+            claims.iter().fold(expires_at_ms, |latest_ms, claim| {
+                let expiries_ms = state.attempts.entry(claim.clone()).or_default();
+                expiries_ms.push(expires_at_ms);
+                expiries_ms.iter().copied().fold(latest_ms, u64::max)
+            })
+        })
+    }
+
+    /// Forgets one attempt of [`Self::record_attempt`], whose outcome is final, and all that are long expired.
+    pub fn remove_attempt(&self, claims: &[String], expires_at_ms: u64) -> Result<()> {
+        let cutoff_ms = vatrena_node::get_unix_time_ms().saturating_sub(ATTEMPT_RETENTION_MS);
+        self.update_state(|state| {
+            state.attempts.retain(|claim, expiries_ms| {
+                if claims.contains(claim)
+                    && let Some(index) = expiries_ms
+                        .iter()
+                        .position(|&time_ms| time_ms == expires_at_ms)
+                {
+                    expiries_ms.swap_remove(index);
+                }
+                expiries_ms.retain(|&time_ms| time_ms > cutoff_ms);
+                !expiries_ms.is_empty()
+            })
+        })
+    }
+
+    /// Abandons the run of `payer`, which may be retired, or in use by a copy of this state file.
     pub fn reset_sequences(&self, payer: AccountId) -> Result<()> {
         self.update_state(|state| state.next_sequences.retain(|&account, _| account != payer))
     }
@@ -135,11 +176,15 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let config_path = directory.path().join("client.toml");
         let state_file = &StateFile::new(&config_path, Digest::ZERO);
+        state_file.start_sequences(parse_account("alice")).unwrap();
         let sequences: BTreeSet<u64> = std::thread::scope(|scope| {
             let update_state = |height| {
                 scope.spawn(move || {
                     state_file.raise_high_water_mark(height).unwrap();
-                    state_file.reserve_sequence(parse_account("alice")).unwrap()
+                    state_file
+                        .reserve_sequence(parse_account("alice"))
+                        .unwrap()
+                        .unwrap()
                 })
             };
             let threads: Vec<_> = (1..=16).rev().map(update_state).collect();

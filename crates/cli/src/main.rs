@@ -16,6 +16,7 @@ mod output;
 mod output_file;
 mod payment_file;
 mod payment_versions;
+mod sequences;
 mod session;
 mod supervisor;
 mod survey;

@@ -10,15 +10,15 @@ use vatrena_keys::SigningKey;
 use vatrena_ledger::AccountState;
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
-    Account, AccountId, AccountProof, BusinessDateError, Claim, Currency, CurrencyCode, Day,
-    Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId,
+    Account, AccountId, AccountProof, Approval, BusinessDateError, Claim, Currency, CurrencyCode,
+    Day, Digest, Directory, Genesis, Operation, Outcome, PaymentDetails, Role, RoutingId,
     SettlementReceipt, Transaction, TransactionBody, ValidatorIndex,
 };
 
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_TIMEOUT_S};
 use crate::client_state::StateFile;
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
-use crate::output::{UsageError, warn_on_error};
+use crate::output::{UsageError, format_timestamp, warn_on_error};
 
 /// A transaction stays valid for this long after its timeout, which allows for clock differences.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
@@ -74,8 +74,10 @@ impl Instruction<'_> {
             (&own.creditor_name, &other.creditor_name),
         ];
         let omits_remittance = self.remittance.is_empty() && own.iter_ids().next().is_some();
+        let [own_text, other_text] = [self.remittance, transaction.get_remittance()]
+            .map(|remittance| Approval::strip_remittance(self.operation, remittance));
         (body.payer, body.operation) == (self.payer, self.operation)
-            && (omits_remittance || transaction.get_remittance() == self.remittance)
+            && (omits_remittance || own_text == other_text)
             && (texts.iter()).all(|(own, other)| own.is_empty() || own == other)
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
@@ -97,6 +99,15 @@ impl Instruction<'_> {
     }
 }
 
+/// When a transaction expires, and whether that ends its instruction.
+#[derive(Clone, Copy)]
+pub struct Validity {
+    pub expires_at_ms: u64,
+    /// Set if that time is the user's deadline: the latest expiry of any known attempt. The wait then
+    /// lasts until the outcome is final.
+    pub final_after_ms: Option<u64>,
+}
+
 /// How a submission ended.
 pub enum Resolution {
     /// The submitted transaction consumed its sequence.
@@ -105,7 +116,8 @@ pub enum Resolution {
     Repeated(SettlementReceipt),
     /// A transaction with a different instruction consumed the sequence.
     SequenceUsed(SettlementReceipt),
-    /// The transaction expired without effect, so there is no receipt.
+    /// No attempt has had an effect or ever will, so there is no receipt. The reason is proven:
+    /// `expired` after a deadline, or `sequence_retired`.
     Expired(Outcome),
     /// A payment that the credential may not read has the id, so there is no receipt.
     IdUsed,
@@ -378,21 +390,24 @@ impl Session {
         sequence: u64,
         key: &SigningKey,
     ) -> Result<Resolution> {
-        self.submit_with_deadline(instruction, sequence, key, None)
+        let validity = Validity {
+            expires_at_ms: self.compute_default_expiry_ms()?,
+            final_after_ms: None,
+        };
+        self.submit_with_deadline(instruction, sequence, key, validity)
             .await
     }
 
-    /// With `deadline_ms`, a Unix time, the transaction expires then, and the wait lasts until its
-    /// outcome is final.
+    /// Like [`Self::submit_instruction`], with the expiry of `validity`.
     pub async fn submit_with_deadline(
         &self,
         instruction: Instruction<'_>,
         sequence: u64,
         key: &SigningKey,
-        deadline_ms: Option<u64>,
+        validity: Validity,
     ) -> Result<Resolution> {
         let body = TransactionBody {
-            expires_at_ms: deadline_ms.unwrap_or(self.compute_default_expiry_ms()?),
+            expires_at_ms: validity.expires_at_ms,
             ..instruction.create_body(self.chain_id, key, sequence)
         };
         let business_date = instruction
@@ -415,7 +430,7 @@ impl Session {
         let transaction =
             Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
         let mut submission = self.client.submit(transaction);
-        let result = match deadline_ms {
+        let result = match validity.final_after_ms {
             Some(_) => submission.wait_for_final_outcome().await,
             None => submission.wait_for_settlement().await,
         };
@@ -436,14 +451,46 @@ impl Session {
                 Err(error) => Resolution::Unknown(error.to_string()),
             },
             Err(SubmitError::Invalid(error)) => return Err(error.into()),
-            Err(SubmitError::NoEffect {
-                reported_outcome,
-                is_expired: true,
-            }) => Resolution::Expired(reported_outcome.unwrap_or(Outcome::Expired)),
+            Err(
+                error @ SubmitError::NoEffect {
+                    reported_outcome,
+                    is_expired,
+                },
+            ) => {
+                if reported_outcome == Some(Outcome::SequenceRetired)
+                    && instruction
+                        .details
+                        .is_none_or(|details| details.iter_ids().next().is_none())
+                    && let Ok(true) = self.is_sequence_retired(instruction.payer, sequence).await
+                {
+                    Resolution::Expired(Outcome::SequenceRetired)
+                } else if is_expired {
+                    resolve_expiry(validity, submission.get_absence_timestamp_ms())
+                } else {
+                    Resolution::Unknown(error.to_string())
+                }
+            }
             Err(SubmitError::IdUsed) => Resolution::IdUsed,
             Err(error @ SubmitError::NotSent { .. }) => Resolution::NotSent(error.to_string()),
             Err(error) => Resolution::Unknown(error.to_string()),
         })
+    }
+}
+
+/// Returns what the expiry of one signed copy, whose claim was unused at `absence_timestamp_ms`, shows
+/// about its instruction.
+fn resolve_expiry(validity: Validity, absence_timestamp_ms: u64) -> Resolution {
+    match validity.final_after_ms {
+        Some(time_ms) if absence_timestamp_ms > time_ms => Resolution::Expired(Outcome::Expired),
+        Some(time_ms) => Resolution::Unknown(format!(
+            "the deadline has passed, but an earlier attempt is valid until {}",
+            format_timestamp(time_ms)
+        )),
+        None => Resolution::Unknown(format!(
+            "this attempt expired at {}, but another may be valid; the log is at {}, so check this machine's clock",
+            format_timestamp(validity.expires_at_ms),
+            format_timestamp(absence_timestamp_ms)
+        )),
     }
 }
 

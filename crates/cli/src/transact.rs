@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use vatrena_keys::SigningKey;
@@ -10,10 +10,11 @@ use vatrena_node::signals::StopSignals;
 use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SettlementReceipt};
 
 use crate::added_ids::describe_unresolved_id;
+use crate::client_config::write_file;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
 use crate::payment_versions::may_reserve_ids;
-use crate::session::{ConnectionArguments, Instruction, Resolution, Session};
+use crate::session::{ConnectionArguments, Instruction, Resolution, Session, Validity};
 
 #[derive(clap::Args)]
 pub struct TransactionArguments {
@@ -131,21 +132,28 @@ pub async fn send_instruction(
     let (sequence, mut resolution) = loop {
         let sequence = match fixed_sequence {
             Some(sequence) => sequence,
-            None => session.state_file.reserve_sequence(instruction.payer)?,
+            None => tokio::select! {
+                sequence = session.generate_sequence(instruction, key) => sequence?,
+                () = signals.wait_for_signal() => bail!("interrupted; this command sent nothing"),
+            },
         };
         let resolution = tokio::select! {
-            resolution = session.submit_with_deadline(instruction, sequence, key, arguments.deadline.map(Deadline::get_unix_ms)) => resolution?,
+            resolution = submit_attempt(session, instruction, sequence, key, arguments.deadline) => resolution?,
             () = signals.wait_for_signal() => Resolution::Unknown("interrupted".to_owned()),
         };
-        // A generated sequence stands for a new transaction, even if an equal one has used it.
-        let is_taken = matches!(
-            resolution,
-            Resolution::Repeated(_) | Resolution::SequenceUsed(_)
-        );
-        if fixed_sequence.is_some() || !is_taken {
+        if fixed_sequence.is_some() || matches!(resolution, Resolution::Executed(_)) {
             break (sequence, resolution);
         }
-        session.state_file.reset_sequences(instruction.payer)?;
+        warn_on_error(session.state_file.reset_sequences(instruction.payer));
+        // A generated sequence stands for a new transaction, even if an equal one has used it.
+        if !matches!(
+            resolution,
+            Resolution::Repeated(_)
+                | Resolution::SequenceUsed(_)
+                | Resolution::Expired(Outcome::SequenceRetired)
+        ) {
+            break (sequence, resolution);
+        }
     };
     let mut possible_version = None;
     if !ids.is_empty() {
@@ -180,6 +188,41 @@ pub async fn send_instruction(
         print_line(text)
     });
     Ok(exit)
+}
+
+/// Submits `instruction`, and keeps its expiry in the state file until its outcome is final. A deadline
+/// binds only its own signed copy, so it is final only after the earlier attempts have expired too.
+async fn submit_attempt(
+    session: &Session,
+    instruction: Instruction<'_>,
+    sequence: u64,
+    key: &SigningKey,
+    deadline: Option<Deadline>,
+) -> Result<Resolution> {
+    let ids = instruction
+        .details
+        .iter()
+        .flat_map(|details| details.iter_ids());
+    let mut claims = Vec::from_iter(ids.map(|id| id.to_string()));
+    if claims.is_empty() {
+        claims.push(format!("sequence {sequence} of {}", instruction.payer));
+    }
+    let expires_at_ms =
+        deadline.map_or(session.compute_default_expiry_ms()?, Deadline::get_unix_ms);
+    let mut latest_ms = expires_at_ms;
+    let result = session.state_file.record_attempt(&claims, expires_at_ms);
+    warn_on_error(result.map(|time_ms| latest_ms = time_ms));
+    let validity = Validity {
+        expires_at_ms,
+        final_after_ms: deadline.map(|_| latest_ms),
+    };
+    let resolution = session
+        .submit_with_deadline(instruction, sequence, key, validity)
+        .await?;
+    if !matches!(resolution, Resolution::Unknown(_) | Resolution::NotSent(_)) {
+        warn_on_error(session.state_file.remove_attempt(&claims, expires_at_ms));
+    }
+    Ok(resolution)
 }
 
 /// Reserves the ids that `instruction` adds to a settled payment. Returns a receipt that may be that of a
@@ -276,7 +319,14 @@ fn describe_resolution(
         ),
         Resolution::Expired(reason) => (
             Exit::Rejected,
-            format!("rejected ({reason}): the transaction expired without using {description}"),
+            match reason {
+                Outcome::SequenceRetired => {
+                    format!("rejected ({reason}): {description} is unused, and can never be used")
+                }
+                _ => format!(
+                    "rejected ({reason}): the transaction expired without using {description}"
+                ),
+            },
             json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),
         ),
         Resolution::NotSent(cause) => (
@@ -312,9 +362,9 @@ pub fn check_writable(path: &Path) -> Result<()> {
 }
 
 pub fn write_receipt(path: &Path, receipt: &SettlementReceipt, genesis: &Genesis) -> Result<()> {
-    std::fs::write(
+    write_file(
         path,
-        Receipt::Settlement(receipt.clone()).encode_file_with_changes(genesis),
+        &Receipt::Settlement(receipt.clone()).encode_file_with_changes(genesis),
     )
     .with_context(|| format!("cannot write receipt {}", path.display()))
 }

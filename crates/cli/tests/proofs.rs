@@ -2,9 +2,23 @@
 
 mod harness;
 
+use futures_util::StreamExt;
 use harness::changes::{prepare_change, submit_change};
 use harness::cluster::Cluster;
-use harness::{Process, wait_until};
+use harness::{Devnet, Process, Signal, wait_until};
+use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_node::key_file::read_secret_key;
+use vatrena_types::testing::{get_euro, parse_account};
+use vatrena_types::{Genesis, MAX_SEQUENCE_RANGES, Operation, Transaction, TransactionBody};
+
+const PAYMENT: &str = "pay --from alice --to bob --amount 100 --json";
+
+/// Writes `gateway.toml`, whose commands send without reading the payer's account.
+fn write_gateway_config(devnet: &Devnet) {
+    (devnet.run_command("credential issue gateway --scope submit --member member-0"))
+        .assert_exit(0);
+    devnet.write_file("gateway.toml", "credential = 'gateway.pem'");
+}
 
 #[test]
 fn scoped_log_is_merged_from_a_quorum_of_the_current_committee() {
@@ -52,4 +66,135 @@ fn scoped_log_is_merged_from_a_quorum_of_the_current_committee() {
         let block: serde_json::Value = serde_json::from_str(line).unwrap();
         assert_eq!(block["height"], index + 1);
     }
+}
+
+#[test]
+fn deadline_is_not_final_while_an_earlier_attempt_is_valid() {
+    let devnet = Devnet::start(1);
+    write_gateway_config(&devnet);
+    let send_payment =
+        |options: &str| devnet.run_command(&format!("{PAYMENT} --config gateway.toml {options}"));
+    devnet.signal_validator(0, Signal::STOP);
+    send_payment("--sequence 1 --timeout 1");
+    devnet.signal_validator(0, Signal::CONT);
+
+    let deadline = "--deadline 2020-01-01T00:00:00Z";
+    (send_payment(&format!("--sequence 1 {deadline}")).assert_exit(4))
+        .assert_contains("an earlier attempt is valid until");
+}
+
+#[test]
+fn reason_of_an_expiry_is_not_the_report_of_one_validator() {
+    let devnet = Devnet::start(1);
+    write_gateway_config(&devnet);
+    // The validator reports `wrong_key`, of which there is no proof.
+    devnet.write_file("keys/alice.key", devnet.read_file("keys/bob.key"));
+    let options = "--config gateway.toml --sequence 1 --deadline";
+    let deadline = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    let output = devnet.run_command(&format!("{PAYMENT} {options} {deadline}"));
+    assert_eq!(output.assert_exit(3).parse_json()["reason"], "expired");
+}
+
+#[test]
+fn restored_state_file_never_offers_a_used_sequence_for_a_retry() {
+    let devnet = Devnet::start(1);
+    write_gateway_config(&devnet);
+    let send_payment =
+        |options| devnet.run_command(&format!("{PAYMENT} --config gateway.toml {options}"));
+    let read_sequence = |output: harness::Output| output.parse_json()["sequence"].as_u64().unwrap();
+    let first_sequence = read_sequence(send_payment("").assert_exit(0));
+    let saved_state = devnet.read_file("gateway.toml.state");
+    let used_sequence = read_sequence(send_payment("").assert_exit(0));
+    assert_eq!(used_sequence, first_sequence + 1);
+
+    devnet.write_file("gateway.toml.state", saved_state);
+    devnet.signal_validator(0, Signal::STOP);
+    let output = send_payment("--timeout 1");
+    devnet.signal_validator(0, Signal::CONT);
+    send_payment(&format!("--sequence {}", read_sequence(output))).assert_exit(0);
+    assert_eq!(devnet.read_balance("bob"), "1000300.00");
+}
+
+#[test]
+fn repetition_reports_the_first_outcome_whatever_its_approval() {
+    let devnet = Devnet::start(1);
+    let [first_key, second_key] = ["first.key", "second.key"].map(|name| {
+        let output = devnet
+            .run_command(&format!("key generate {name}"))
+            .assert_exit(0);
+        output.stdout.trim().to_owned()
+    });
+    let approve_command = |command: &str| {
+        let output = devnet.run_command(&format!("{command} --approve-with first.key --json"));
+        let approval = output.assert_exit(0).parse_json()["approval"].clone();
+        format!("{command} --json --approval {}", approval.as_str().unwrap())
+    };
+    let check_repetition = |command: &str, expected: bool| {
+        let output = devnet.run_command(command).assert_exit(0);
+        assert_eq!(output.parse_json()["repeated"], expected);
+    };
+    let format_change = |key, sequence| {
+        format!("account set-second-key issuer-eur --public-key {key} --sequence {sequence}")
+    };
+    check_repetition(&approve_command(&format_change(&first_key, 1)), false);
+    for expected in [false, true] {
+        check_repetition(
+            &approve_command("issue alice --amount 1000 --sequence 2"),
+            expected,
+        );
+    }
+    assert_eq!(devnet.read_balance("alice"), "1001000.00");
+    (devnet.run_command(&approve_command("issue alice --amount 1 --sequence 2"))).assert_exit(3);
+    // The first attempt replaces the key that has approved it.
+    let command = approve_command(&format_change(&second_key, 3));
+    for expected in [false, true] {
+        check_repetition(&command, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retired_sequence_has_a_final_outcome() {
+    let devnet = Devnet::start(1);
+    let output = devnet.run_command(PAYMENT).assert_exit(0);
+    let retired_sequence = output.parse_json()["sequence"].as_u64().unwrap() + 100;
+    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let key = read_secret_key(&devnet.get_directory().join("keys/alice.key")).unwrap();
+    let options = ClientOptions {
+        timeout: std::time::Duration::from_secs(120),
+        ..ClientOptions::default()
+    };
+    let (client, chain_id) = (
+        ClientGroup::new(&genesis).create_client(options),
+        genesis.compute_chain_id(),
+    );
+    let send_payment = async |index| {
+        let body = TransactionBody {
+            chain_id,
+            key: key.get_public_key(),
+            payer: parse_account("alice"),
+            sequence: 10_u64.pow(15) + 10 * u64::from(index),
+            expires_at_ms: u64::MAX,
+            operation: Operation::Pay {
+                payee: parse_account("bob"),
+                currency: get_euro(),
+                amount: 1,
+            },
+        };
+        let mut submission = client.submit(Transaction::sign_body(body, &[], &key).unwrap());
+        submission.wait_for_settlement().await.unwrap();
+    };
+    (futures_util::stream::iter(0..MAX_SEQUENCE_RANGES).for_each_concurrent(4_000, send_payment))
+        .await;
+
+    (devnet.run_command(&format!(
+        "lookup --payer alice --sequence {retired_sequence}"
+    )))
+    .assert_exit(4)
+    .assert_contains("no transaction of alice");
+    let output = devnet.run_command(&format!("{PAYMENT} --sequence {retired_sequence}"));
+    assert_eq!(
+        output.assert_exit(3).parse_json()["reason"],
+        "sequence_retired"
+    );
+    devnet.run_command(PAYMENT).assert_exit(0);
 }

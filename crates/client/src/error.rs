@@ -6,7 +6,7 @@ use vatrena_types::{
     BatchError, CertificateError, DecodeError, Outcome, ProofError, TransactionError,
 };
 
-use crate::proto::{Refusal, RefusalCause};
+use crate::proto::{FORGOTTEN_KEY, Refusal, RefusalCause};
 use crate::{ClientGroup, NodeIndex, witnesses::Witnesses};
 
 /// Why one validator did not deliver a verified answer. It says nothing about the others.
@@ -45,6 +45,12 @@ pub enum NodeError {
     /// the network may have forgotten.
     #[error("{0}")]
     Inconclusive(String),
+    /// The node reports that the sequence is unusable, and that it has forgotten the receipt.
+    #[error("{0}")]
+    ReceiptUnavailable(String),
+    /// A quorum reports [`Self::ReceiptUnavailable`]. It holds the message of the last one.
+    #[error("{0}")]
+    Forgotten(String),
 }
 
 impl NodeError {
@@ -88,6 +94,9 @@ impl Denials {
 
 impl From<tonic::Status> for NodeError {
     fn from(status: tonic::Status) -> Self {
+        if status.metadata().contains_key(FORGOTTEN_KEY) {
+            return Self::ReceiptUnavailable(status.message().to_owned());
+        }
         Self::Call {
             code: status.code(),
             message: status.message().to_owned(),
@@ -166,7 +175,7 @@ pub enum SubmitError {
 /// No validator delivered a verified answer in time, access is denied, or too many reads are queued.
 #[derive(Debug, Clone, thiserror::Error)]
 #[error("{}", match last_error {
-    NodeError::AccessDenied(_) | NodeError::TooManyReads { .. } => last_error.to_string(),
+    NodeError::AccessDenied(_) | NodeError::Forgotten(_) | NodeError::TooManyReads { .. } => last_error.to_string(),
     _ => format!("no verified answer within {timeout:.1?}; last from validator {validator_index}: {last_error}"),
 })]
 pub struct ReadError {
@@ -176,6 +185,12 @@ pub struct ReadError {
 }
 
 impl ReadError {
+    /// Whether the sequence is used or retired, and older than `id_retention_days`. Only the statement
+    /// has its outcome, so a retry cannot succeed.
+    pub fn is_forgotten(&self) -> bool {
+        matches!(self.last_error, NodeError::Forgotten(_))
+    }
+
     /// Whether the credential is missing, invalid or insufficient, so that a retry cannot succeed.
     pub fn is_access_denied(&self) -> bool {
         matches!(self.last_error, NodeError::AccessDenied(_))

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
-use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey};
+use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 use crate::{
     Client, ClientOptions, Credential, Grant, NodeIndex, Scope, ValidatorHealth,
@@ -126,6 +126,16 @@ impl ClientGroup {
     /// A node that serves a group without a credential gives it every scope.
     pub fn has_scope(&self, scope: Scope) -> bool {
         self.get_grant().is_none_or(|grant| grant.has_scope(scope))
+    }
+
+    /// Returns whether the credential may read every claim of `member`, so that no correct node denies
+    /// such a lookup while the credential is valid.
+    pub fn can_read_member(&self, member: ValidatorIndex) -> bool {
+        let granted = self
+            .get_grant()
+            .and_then(|grant| self.get_genesis().find_member(&grant.member));
+        self.has_scope(Scope::ReadAll)
+            || (self.has_scope(Scope::ReadOwn) && granted == Some(member))
     }
 
     /// Creates a client, which connects on first use.

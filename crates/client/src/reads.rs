@@ -16,6 +16,7 @@ use vatrena_types::{
 
 use crate::{
     Client, NodeError, NodeIndex, ReadError, Scope, Settled,
+    clock::get_unix_time_ms,
     connection::Connection,
     error::Denials,
     proto::{
@@ -24,6 +25,7 @@ use crate::{
     },
     receipts::check_settlement,
     transport::RpcClient,
+    witnesses::Witnesses,
 };
 
 /// The handshakes of many clients that start together may take this long.
@@ -31,6 +33,8 @@ const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// The pause after as many failures as the committee has validators.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MAX_FAN_OUT: usize = 8;
+/// A receipt needs the proof that it is current from this long before its id can be used again.
+const REUSE_MARGIN_MS: u64 = 3_600_000;
 
 pub(crate) enum Answer<T> {
     Proven(T),
@@ -59,7 +63,8 @@ pub(crate) enum Purpose<'a> {
     },
 }
 
-/// The oldest block that an answer may rest on. A settlement receipt is final, so it is exempt.
+/// The oldest block that an answer may rest on. A settlement receipt is final, so it is exempt;
+/// [`Client::find_current_settlement`] proves that no later one has its id.
 #[derive(Clone, Copy)]
 pub(crate) struct Freshness {
     pub minimum_height: u64,
@@ -146,7 +151,8 @@ impl Client {
             .await
     }
 
-    /// Like [`Self::get_settlement`], also for a UETR or a reference.
+    /// Like [`Self::get_settlement`], also for a UETR or a reference. On a network that forgets ids, it
+    /// returns the newest use of the id.
     pub async fn get_settlement_by_claim(
         &self,
         claim: Claim,
@@ -161,15 +167,8 @@ impl Client {
         claim: Claim,
         business_date: Option<Day>,
     ) -> Result<Option<Settled>, ReadError> {
-        Ok(self
-            .find_settlement(
-                &claim,
-                business_date,
-                self.get_freshness(self.get_high_water_mark()),
-                Purpose::Query,
-            )
-            .await?
-            .into_option())
+        self.find_current_settlement(&claim, business_date, Purpose::Query)
+            .await
     }
 
     /// Like [`Self::get_dated_settlement`], with `transaction`, which has `claim`, as proof of the payer's key.
@@ -184,9 +183,46 @@ impl Client {
             transaction,
             late_validator: None,
         };
-        let freshness = self.get_freshness(self.get_high_water_mark());
-        let answer = self.find_settlement(&claim, business_date, freshness, purpose);
-        Ok(answer.await?.into_option())
+        self.find_current_settlement(&claim, business_date, purpose)
+            .await
+    }
+
+    /// An id that the network forgets can have several receipts. Without a `business_date`, one is the
+    /// answer only if the id cannot have been used again, or is proven unused for all later dates.
+    async fn find_current_settlement(
+        &self,
+        claim: &Claim,
+        business_date: Option<Day>,
+        purpose: Purpose<'_>,
+    ) -> Result<Option<Settled>, ReadError> {
+        let retention = self.get_group().context.id_retention;
+        let look_up = |date| {
+            let freshness = self.get_freshness(self.get_high_water_mark());
+            self.find_settlement(claim, date, freshness, purpose)
+        };
+        let Answer::Proven(mut settled) = look_up(business_date).await? else {
+            return Ok(None);
+        };
+        let today = Day::from_timestamp_ms(get_unix_time_ms() + REUSE_MARGIN_MS);
+        while business_date.is_none()
+            && matches!(claim, Claim::Payment { .. })
+            && let SettlementReceipt {
+                transaction, proof, ..
+            } = &settled.receipt
+            && let last_day = retention.compute_last_day(transaction, proof.header.timestamp_ms)
+            && let Some(date) = retention.find_reuse_date(last_day, today)
+        {
+            match look_up(Some(date)).await? {
+                Answer::Proven(later) => settled = later,
+                // Once this use is forgotten, a later one may be too.
+                Answer::Absent { timestamp_ms } => {
+                    return Ok(
+                        (Day::from_timestamp_ms(timestamp_ms) <= last_day).then_some(settled)
+                    );
+                }
+            }
+        }
+        Ok(Some(settled))
     }
 
     /// Returns the verified state of an account, or `None` if it does not exist.
@@ -466,7 +502,7 @@ impl Client {
             asked.insert(ValidatorIndex(connection.validator_index));
             calls.push(start_call(connection));
         }
-        let mut denials = Denials::default();
+        let (mut denials, mut forgetting_nodes) = (Denials::default(), Witnesses::default());
         let (mut hedge_count, mut hedge_at) = (0, Instant::now() + hedge_delay);
         let mut call_count = calls.len();
         loop {
@@ -500,6 +536,12 @@ impl Client {
                     Err(error) => {
                         if let Some(last_error) = denials.record_error(group, validator_index, &error) {
                             return Err(create_error((validator_index, last_error)));
+                        }
+                        if let NodeError::ReceiptUnavailable(message) = &error {
+                            forgetting_nodes.add_node(group, validator_index);
+                            if forgetting_nodes.has_quorum(group) {
+                                return Err(create_error((validator_index, NodeError::Forgotten(message.clone()))));
+                            }
                         }
                         group.context.record_error(validator_index, &error);
                         asked.remove(ValidatorIndex(validator_index));

@@ -152,7 +152,8 @@ impl Settlements {
                 ..
             } => {
                 let day = Day::from_timestamp_ms(assertion.timestamp_ms);
-                self.is_claim_unused(claim, *business_date, day)?
+                self.find_position(claim, Some(*business_date), day)?
+                    .is_none()
             }
             &Predicate::FeedRange {
                 subject,

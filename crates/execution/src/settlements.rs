@@ -30,6 +30,13 @@ pub enum LookupError {
     Unavailable(&'static str),
     #[error("{0} is used, and its receipt is older than id_retention_days; it is in the statement")]
     Forgotten(Claim),
+    #[error(
+        "{0} is retired, or used with a receipt older than id_retention_days; the statement shows which"
+    )]
+    ForgottenOrRetired(Claim),
+    /// The answer follows once the executed blocks are certified.
+    #[error("the outcome of {0} is not certified yet")]
+    Uncertified(Claim),
     #[error("{0:#}")]
     Internal(anyhow::Error),
 }
@@ -54,6 +61,10 @@ impl Settlements {
             shared,
             provers: Arc::default(),
         }
+    }
+
+    pub fn get_id_retention(&self) -> IdRetention {
+        self.id_retention
     }
 
     /// For the background scan.
@@ -97,15 +108,25 @@ impl Settlements {
             .map(Some)
     }
 
-    /// Returns the receipt of the transaction that consumed `claim`, or `None` if no certified block has
-    /// one. Blocks.
+    /// Returns the receipt of the newest transaction that consumed `claim`, or `None` if no executed block
+    /// has one. Blocks.
     pub fn find_settlement(&self, claim: &Claim) -> Result<Option<SettlementReceipt>, LookupError> {
-        let Some(Position { height, ordinal }) = self.find_position(claim)? else {
+        self.find_dated_settlement(claim, None)
+    }
+
+    /// Like [`Self::find_settlement`], but only if that makes `claim` used for a payment of `business_date`.
+    pub fn find_dated_settlement(
+        &self,
+        claim: &Claim,
+        business_date: Option<Day>,
+    ) -> Result<Option<SettlementReceipt>, LookupError> {
+        let Some(Position { height, ordinal }) =
+            self.find_position(claim, business_date, self.get_state_day())?
+        else {
             return Ok(None);
         };
-        let Some(block) = self.get_block(height)? else {
-            return Ok(None);
-        };
+        let block =
+            (self.get_block(height)?).ok_or_else(|| LookupError::Uncertified(claim.clone()))?;
         let report_mismatch = || {
             LookupError::Internal(anyhow::anyhow!(
                 "the index, the results and the log disagree on {claim} at height {height}"
@@ -128,50 +149,26 @@ impl Settlements {
         }))
     }
 
-    /// Like [`Self::find_settlement`], but only if that makes `claim` used for a payment of `business_date`.
-    pub fn find_dated_settlement(
-        &self,
-        claim: &Claim,
-        business_date: Option<Day>,
-    ) -> Result<Option<SettlementReceipt>, LookupError> {
-        let receipt = self.find_settlement(claim)?;
-        Ok(receipt.filter(|receipt| {
-            self.id_retention
-                .is_receipt_in_force(receipt, business_date)
-        }))
-    }
-
-    /// Returns whether no executed block has consumed `claim` for a payment of `business_date`, among
-    /// the ids that are remembered on `day`. It reads no batch. Blocks.
-    pub(crate) fn is_claim_unused(
-        &self,
-        claim: &Claim,
-        business_date: Day,
-        day: Day,
-    ) -> Result<bool, LookupError> {
-        let key = match *claim {
-            Claim::Payment { member, ref id } => Key::from_id(id.compute_digest(member)),
-            Claim::Sequence { payer, sequence } => {
-                return Ok(self.read_ledger(|ledger| {
-                    (ledger.find_account(&payer))
-                        .is_none_or(|(_, account)| !account.sequences.contains_sequence(sequence))
-                }));
-            }
-        };
-        // An uncertified entry counts too: if the id was reused, it hides the certified one.
-        let required_day = self.id_retention.compute_required_day(business_date, day);
-        Ok(self.find_indexed_position(key, required_day)?.is_none())
-    }
-
-    /// Returns the receipt of a transaction that consumed one of the claims of `submitted`. Blocks.
+    /// Returns the certified receipt of a transaction that consumed one of the claims of `submitted`.
+    /// `None` is no absence, since such a transaction may be uncertified. Blocks.
     pub fn find_first_settlement(
         &self,
         submitted: &Transaction,
     ) -> Result<Option<SettlementReceipt>, LookupError> {
         let (mut claims, date) = (submitted.get_claims(), submitted.get_business_date());
         claims
-            .find_map(|claim| self.find_dated_settlement(&claim, date).transpose())
+            .find_map(|claim| match self.find_dated_settlement(&claim, date) {
+                Err(LookupError::Uncertified(_)) => None,
+                result => result.transpose(),
+            })
             .transpose()
+    }
+
+    /// Returns whether the index shows that a claim of `submitted` is consumed. It reads no batch. Blocks.
+    pub fn has_consumed_claim(&self, submitted: &Transaction) -> bool {
+        let (date, day) = (submitted.get_business_date(), self.get_state_day());
+        (submitted.get_claims())
+            .any(|claim| matches!(self.find_position(&claim, date, day), Ok(Some(_))))
     }
 
     /// The height of the state from which [`Self::prove_account`] proves.
@@ -254,26 +251,45 @@ impl Settlements {
             })
     }
 
-    fn find_position(&self, claim: &Claim) -> Result<Option<Position>, LookupError> {
-        let mut is_consumed = false;
-        let key = match *claim {
-            Claim::Payment { member, ref id } => Key::from_id(id.compute_digest(member)),
-            // The ledger filters out unused sequences, so a miss does not have to read every run.
-            Claim::Sequence { payer, sequence } => {
-                let index = match self.shared.ledger.read().find_account(&payer) {
-                    Some((index, account)) if account.sequences.contains_sequence(sequence) => {
-                        index
-                    }
-                    _ => return Ok(None),
-                };
-                is_consumed =
-                    (self.shared.certified_state.read()).is_sequence_consumed(index, sequence);
-                Key::from_sequence(index, sequence)
+    fn get_state_day(&self) -> Day {
+        self.shared.certified_state.read().get_day()
+    }
+
+    /// Returns where an executed block has consumed `claim` for a payment of `business_date`, among the
+    /// claims that are remembered on `day`. `None` is an absence, both for the node that reports it and
+    /// for the validators that sign it. It reads no batch. Blocks.
+    pub(crate) fn find_position(
+        &self,
+        claim: &Claim,
+        business_date: Option<Day>,
+        day: Day,
+    ) -> Result<Option<Position>, LookupError> {
+        let (payer, sequence) = match *claim {
+            Claim::Payment { member, ref id } => {
+                let day = business_date.map_or(day, |date| {
+                    self.id_retention.compute_required_day(date, day)
+                });
+                return self.find_indexed_position(Key::from_id(id.compute_digest(member)), day);
             }
+            Claim::Sequence { payer, sequence } => (payer, sequence),
         };
-        let day = self.shared.certified_state.read().get_day();
-        match self.find_indexed_position(key, day)? {
+        // The ledger filters out unused sequences, so a miss does not have to read every run.
+        let index = match self.shared.ledger.read().find_account(&payer) {
+            Some((index, account)) if account.sequences.contains_sequence(sequence) => index,
+            _ => return Ok(None),
+        };
+        // The state is read first: the index has every block of a certified state.
+        let (is_certified, is_consumed) = (self.shared.certified_state.read().get_sequences(index))
+            .map_or((false, false), |set| {
+                (set.contains_sequence(sequence), set.is_consumed(sequence))
+            });
+        match self.find_indexed_position(Key::from_sequence(index, sequence), day)? {
+            None if !is_certified => Err(LookupError::Uncertified(claim.clone())),
             None if is_consumed => Err(LookupError::Forgotten(claim.clone())),
+            None if !self.id_retention.is_unlimited() => {
+                Err(LookupError::ForgottenOrRetired(claim.clone()))
+            }
+            // Without a position, the sequence is retired, and no transaction has consumed it.
             position => Ok(position),
         }
     }

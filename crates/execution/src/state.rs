@@ -9,7 +9,7 @@ use anyhow::Result;
 use vatrena_ledger::{AccountIndex, AccountState, StateTree, TreeUpdate, create_state_header};
 use vatrena_replica::certification::Input;
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_types::{AccountProof, BlockHeader, Day, StateCertificate};
+use vatrena_types::{AccountProof, BlockHeader, Day, SequenceSet, StateCertificate};
 
 use super::{ExecutionContext, Shared, snapshot::SnapshotScheduler};
 
@@ -57,9 +57,9 @@ impl CertifiedState {
         })
     }
 
-    pub fn is_sequence_consumed(&self, index: AccountIndex, sequence: u64) -> bool {
-        (self.accounts.get(index as usize))
-            .is_some_and(|account| account.sequences.is_consumed(sequence))
+    /// Returns `None` if the account did not exist at the checkpoint.
+    pub fn get_sequences(&self, index: AccountIndex) -> Option<&SequenceSet> {
+        Some(&self.accounts.get(index as usize)?.sequences)
     }
 
     /// Returns `None` if the account did not exist at the checkpoint, or no checkpoint is complete.

@@ -32,10 +32,21 @@ impl Approval {
 
     /// Returns the approval that `transaction` carries, unverified.
     pub fn read_transaction(transaction: &Transaction) -> Option<Self> {
-        str::from_utf8(transaction.get_remittance())
-            .ok()?
-            .parse()
-            .ok()
+        Self::parse_remittance(transaction.get_remittance())
+    }
+
+    /// Returns `remittance`, or no bytes if it is an approval of `operation`. That authorizes an
+    /// instruction and is no part of it, so a repetition may have another.
+    pub fn strip_remittance(operation: Operation, remittance: &[u8]) -> &[u8] {
+        let is_payment = matches!(operation, Operation::Pay { .. });
+        match !is_payment && Self::parse_remittance(remittance).is_some() {
+            true => &[],
+            false => remittance,
+        }
+    }
+
+    fn parse_remittance(remittance: &[u8]) -> Option<Self> {
+        str::from_utf8(remittance).ok()?.parse().ok()
     }
 
     /// Returns whether `second_key` has approved `body`.

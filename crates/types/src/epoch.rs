@@ -364,7 +364,18 @@ impl Genesis {
             let index = usize::try_from(epoch.wrapping_sub(1)).unwrap_or(usize::MAX);
             match known_changes.get(index) {
                 None => *self = self.create_successor(certified)?,
-                Some(known) if known.boundary == certified.boundary => {}
+                Some(known) if known == certified => {}
+                // Another quorum may have signed it.
+                Some(known) if known.boundary == certified.boundary => {
+                    if known.change != certified.change
+                        || known.certificate.statement != certified.certificate.statement
+                    {
+                        return Err(ChangeError::WrongBoundary(epoch));
+                    }
+                    let committee = self.find_epoch(certified.boundary.height).build_committee();
+                    (certified.certificate.verify_quorum(&committee))
+                        .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
+                }
                 Some(_) => return Err(ChangeError::Conflict(epoch)),
             }
         }

@@ -101,6 +101,13 @@ impl IdRetention {
         }
     }
 
+    /// Returns the first business date for which an id that is remembered until `last_day` is unused, if a
+    /// payment of that date can have taken effect by `day`.
+    pub fn find_reuse_date(self, last_day: Day, day: Day) -> Option<Day> {
+        let date = Day(last_day.0.saturating_sub(self.0?));
+        (!self.covers_date(last_day, Some(day.add_days(MAX_FUTURE_DAYS)))).then_some(date)
+    }
+
     /// Returns whether the claims that `receipt` consumed are used for a payment of `business_date`.
     pub fn is_receipt_in_force(
         self,

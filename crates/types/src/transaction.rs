@@ -429,11 +429,13 @@ impl Transaction {
         self.get_claims().any(|claim| other.has_claim(&claim))
     }
 
-    /// Returns whether both transactions ask for the same. Their keys, sequences, dates and expiry times may differ.
+    /// Returns whether both transactions ask for the same. Their keys, sequences, dates, expiry times and
+    /// approvals may differ.
     pub fn has_same_instruction(&self, other: &Self) -> bool {
         (self.body.payer, self.body.operation) == (other.body.payer, other.body.operation)
             && self.get_encoded_details() == other.get_encoded_details()
-            && self.get_remittance() == other.get_remittance()
+            && crate::Approval::strip_remittance(self.body.operation, self.get_remittance())
+                == crate::Approval::strip_remittance(other.body.operation, other.get_remittance())
     }
 
     /// Returns the nonce of version 3 or 4, or no bytes.

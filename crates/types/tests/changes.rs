@@ -197,3 +197,20 @@ fn a_later_committee_certifies_lost_results_but_no_commit() {
     let commit = certify_statement(&signers, CommitVote(block));
     assert!(commit.verify_quorum(&second.build_committee()).is_err());
 }
+
+#[test]
+fn an_altered_copy_of_a_known_change_is_refused() {
+    let first = TestNetwork::new(3).genesis;
+    let certify = |labels| certify_change(&first, replace_first_key(), labels);
+    let certified = certify(["validator-0", "validator-1"]);
+    let second = apply_change(&first, certified.clone()).unwrap();
+    apply_change(&second, certify(["validator-1", "validator-2"])).unwrap();
+    let bytes = vatrena_types::encode(&certified);
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        if let Ok(altered) = vatrena_types::decode(&altered) {
+            assert!(apply_change(&second, altered).is_err(), "byte {index}");
+        }
+    }
+}

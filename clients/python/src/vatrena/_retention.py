@@ -15,6 +15,27 @@ def convert_to_day(timestamp_ms: float) -> date:
     return EPOCH + timedelta(days=min(timestamp_ms // _MILLISECONDS_PER_DAY, _MAX_DAY_NUMBER))
 
 
+def is_future_date(business_date: date, timestamp_ms: float) -> bool:
+    """Return whether a payment of `business_date` cannot take effect by `timestamp_ms`."""
+    return business_date > convert_to_day(timestamp_ms) + _MAX_FUTURE
+
+
+def compute_reuse_date(retention_days: int, receipt: SettlementReceipt) -> date:
+    """Return the first business date for which the ids of `receipt` are unused."""
+    day = convert_to_day(receipt.proof.header.timestamp_ms)
+    last_date = max(receipt.transaction.business_date or day, day) + timedelta(days=retention_days)
+    return last_date + _GRACE + timedelta(days=1)
+
+
+def covers_date(
+    retention_days: int | None, receipt: SettlementReceipt, business_date: date | None
+) -> bool:
+    """Return whether the claims of `receipt` are used for a payment of `business_date`."""
+    if retention_days is None or business_date is None or not receipt.transaction.has_payment_id():
+        return True
+    return business_date < compute_reuse_date(retention_days, receipt)
+
+
 def find_date_error(
     retention_days: int | None, transaction: Transaction, timestamp_ms: float
 ) -> str | None:
@@ -27,7 +48,7 @@ def find_date_error(
             f"the network forgets ids after {retention_days} days, "
             "so a payment with an id needs a business_date"
         )
-    if business_date > day + _MAX_FUTURE:
+    if is_future_date(business_date, timestamp_ms):
         return f"business date {business_date} is in the future"
     if business_date + timedelta(days=retention_days) < day:
         return (
@@ -47,4 +68,4 @@ def is_receipt_final(
     period = timedelta(days=retention_days) + _GRACE
     day = convert_to_day(receipt.proof.header.timestamp_ms)
     other_date = other_date or day
-    return own_date <= max(other_date, day) + period and other_date <= own_date + period
+    return covers_date(retention_days, receipt, own_date) and other_date <= own_date + period

@@ -144,8 +144,13 @@ def apply_changes(genesis: Genesis, proofs: Iterable[bytes]) -> Genesis:
         epoch, known_proofs = certified.change.epoch, genesis.list_change_proofs()
         if not 0 < epoch <= genesis.epoch:
             genesis = _create_successor(genesis, certified)
-        elif decode_value(CertifiedChange, known_proofs[epoch - 1]).boundary != certified.boundary:
+            continue
+        known = decode_value(CertifiedChange, known_proofs[epoch - 1])
+        if known.boundary != certified.boundary:
             raise VerificationError(f"two different changes begin epoch {epoch}")
+        if known != certified:
+            # Another quorum may have signed it.
+            _create_successor(genesis.find_epoch(certified.boundary.height), certified)
     return genesis
 
 

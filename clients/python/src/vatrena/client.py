@@ -36,7 +36,14 @@ from ._input import (
     normalize_operation,
     normalize_reference,
 )
-from ._retention import find_date_error, is_receipt_final
+from ._retention import (
+    compute_reuse_date,
+    convert_to_day,
+    covers_date,
+    find_date_error,
+    is_future_date,
+    is_receipt_final,
+)
 from .account import Account, AccountProof, Member
 from .assertion import AccountAbsent, AccountSubject, ClaimUnused, FeedCursor, MemberSubject
 from .certificate import (
@@ -94,6 +101,8 @@ _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
 _REQUEST_BATCH_BYTES = 60_000
 _REQUEST_OVERHEAD_BYTES = 64
 _NONCE_BYTES = 16
+# A receipt needs the proof that it is current from this long before its id can be used again.
+_REUSE_MARGIN_S = 3_600
 # A feed stays at its validator only while the pages reach a block of at most this age.
 _MAX_PAGE_AGE_MS = 2_000
 _FORGOTTEN_ID_MESSAGE = "another payment has the id, and the network may have forgotten this one"
@@ -152,9 +161,13 @@ def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Se
     own, first = submitted.details, receipt.transaction.details
     # A detail that the repetition omits is not compared, as on the command line.
     repetition = submitted
-    if own and first and own.list_claims() and first.covers_details(own):
-        remittance = submitted.remittance or receipt.transaction.remittance
-        repetition = replace(submitted, details=first, remittance=remittance)
+    if not first:
+        if own and PaymentDetails(own.member).covers_details(own):
+            repetition = replace(submitted, details=None)
+    elif not own or first.covers_details(own):
+        repetition = replace(submitted, details=first)
+        if submitted.has_payment_id() and not submitted.remittance:
+            repetition = replace(repetition, remittance=receipt.transaction.remittance)
     if not repetition.has_same_instruction(receipt.transaction):
         outcome = Outcome.ID_USED if submitted.has_payment_id() else Outcome.SEQUENCE_USED
         return Settlement(outcome, False, receipt)
@@ -227,6 +240,10 @@ class Client:
         self._denials: set[int] = set()
         self._connections: dict[int, Connection] = {}
         self._last_error = "no validator was asked"
+        # That of the block up to which the last absence of a claim was proven.
+        self._absence_timestamp_ms = 0
+        # The expiry of each submitted transaction that has no final outcome, by claim and id.
+        self._attempts: dict[Claim, dict[bytes, int]] = {}
         # Whether the current attempt follows a failed one, and has only the rest of the timeout.
         self._is_partial_retry = False
         self._enter_epoch()
@@ -419,6 +436,7 @@ class Client:
 
     def _find_date_error(self, transaction: Transaction) -> str | None:
         latest_ms = time.time() * 1000 + self.genesis.parameters.max_clock_skew_ms
+        latest_ms = max(latest_ms, self._absence_timestamp_ms)
         return find_date_error(self.genesis.id_retention_days, transaction, latest_ms)
 
     def _normalize_details(self, details: PaymentDetails) -> PaymentDetails:
@@ -461,7 +479,8 @@ class Client:
         """Submit `transaction` and return its outcome, or raise `ExpiredError` after its expiry.
 
         It raises `OutcomeUnknownError` only if the network finalizes no block within the timeout
-        after the expiry.
+        after the expiry, if it may have forgotten the claim, or if this client has submitted
+        another transaction with the claim that has not expired.
         """
         body, claim = transaction.body, transaction.list_claims()[0]
         while (started_at_s := time.time()) * 1000 < body.expires_at_ms:
@@ -487,12 +506,33 @@ class Client:
         if receipt is None:
             if date_error := self._find_date_error(transaction):
                 raise OutcomeUnknownError(date_error)
+            self._remove_attempt(transaction)
+            attempts = (self._attempts.get(own, {}) for own in transaction.list_claims())
+            latest_ms = max((value for entry in attempts for value in entry.values()), default=0)
+            if self._absence_timestamp_ms <= latest_ms:
+                raise OutcomeUnknownError(
+                    f"the transaction for {claim} has expired, but an earlier attempt is valid "
+                    f"until Unix time {latest_ms} ms"
+                )
             raise ExpiredError(f"the transaction for {claim} expired without effect")
         if not is_receipt_final(self.genesis.id_retention_days, transaction, receipt):
             raise OutcomeUnknownError(_FORGOTTEN_ID_MESSAGE)
         settlement = _create_settlement(transaction, receipt)
         self._wait_for_revocations([settlement])
         return settlement
+
+    def _record_attempts(self, transactions: Sequence[Transaction]) -> None:
+        for transaction in transactions:
+            expires_at_ms = transaction.body.expires_at_ms
+            for claim in transaction.list_claims():
+                self._attempts.setdefault(claim, {})[transaction.id] = expires_at_ms
+
+    def _remove_attempt(self, transaction: Transaction) -> None:
+        for claim in transaction.list_claims():
+            attempts = self._attempts.pop(claim, {})
+            attempts.pop(transaction.id, None)
+            if attempts:
+                self._attempts[claim] = attempts
 
     def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
         """Wait until every correct node refuses the credentials that `results` have ended."""
@@ -524,7 +564,21 @@ class Client:
             unicodedata.category(character) == "Cc" for character in payment_id
         ):
             return None
-        return self._find_claim(PaymentClaim(member, payment_id), self._get_minimum_timestamp_ms())
+        claim, retention_days = PaymentClaim(member, payment_id), self.genesis.id_retention_days
+        receipt = self._find_claim(claim, self._get_minimum_timestamp_ms())
+        # An id that the network forgets can have several receipts. One is the answer only if the id
+        # cannot have been used again, or is proven unused for all later dates.
+        while receipt and retention_days is not None:
+            reuse_date = compute_reuse_date(retention_days, receipt)
+            if is_future_date(reuse_date, (time.time() + _REUSE_MARGIN_S) * 1000):
+                break
+            later = self._find_claim(claim, self._get_minimum_timestamp_ms(), None, reuse_date)
+            if later is None:
+                # Once this use is forgotten, a later one may be too.
+                age = convert_to_day(self._absence_timestamp_ms) - reuse_date
+                return receipt if age.days <= retention_days else None
+            receipt = later
+        return receipt
 
     def get_directory(self) -> Directory | None:
         """Return the verified directory of members, or `None` if the network has adopted none."""
@@ -532,13 +586,18 @@ class Client:
         return status.directory if isinstance(status, MemberRecord) else None
 
     def _find_claim(
-        self, claim: Claim, minimum_timestamp_ms: int, submitted: Transaction | None = None
+        self,
+        claim: Claim,
+        minimum_timestamp_ms: int,
+        submitted: Transaction | None = None,
+        business_date: date | None = None,
     ) -> SettlementReceipt | None:
         request = _create_lookup_request(claim)
         if submitted is not None:
             request.transaction_id = submitted.id
             request.transaction = submitted.encode_bytes()
-            request.business_date = ((submitted.business_date or EPOCH) - EPOCH).days
+            business_date = submitted.business_date
+        request.business_date = ((business_date or EPOCH) - EPOCH).days
         request.minimum_height = self.high_water_mark
         request.nonce = secrets.token_bytes(_NONCE_BYTES)
 
@@ -549,8 +608,12 @@ class Client:
                 self._check_freshness(response.absence, minimum_timestamp_ms)
                 predicate = ClaimUnused.from_claim(request.nonce, claim, request.business_date)
                 verify_assertion(response.absence, predicate, self.genesis)
+                self._absence_timestamp_ms = response.absence.timestamp_ms
                 return None
-            return self._verify_settlement(response.settlement, [claim], {})
+            receipt = self._verify_settlement(response.settlement, [claim], {})
+            if not covers_date(self.genesis.id_retention_days, receipt, business_date):
+                raise VerificationError(f"the receipt of {claim} does not cover {business_date}")
+            return receipt
 
         return self._read_value(ask_validator)
 
@@ -713,6 +776,7 @@ class Client:
         # By epoch, tag and kind of report. The fault limit holds for each epoch alone.
         reporters: dict[tuple[int, int, type], set[int]] = collections.defaultdict(set)
         error_type: type[OutcomeUnknownError] = NotSentError
+        self._record_attempts(transactions)
         try:
             for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
                 with self._absorb_failure(index):
@@ -736,6 +800,9 @@ class Client:
             error: VatrenaError = error_type(self._describe_timeout("outcome"))
         except AccessDeniedError as denial:
             error = denial
+        for tag, answer in results.items():
+            if isinstance(answer, Settlement | IdUsedError):
+                self._remove_attempt(transactions[tag])
         self._wait_for_revocations(results.values())
         return [results.get(tag, error) for tag in range(len(transactions))]
 

@@ -8,8 +8,8 @@ DEFAULT_MAX_ACCOUNTS = 100_000
 
 
 def normalize_routing_id(text: str) -> str:
-    """Return the canonical form: uppercase, and a head office's BIC without `XXX`."""
-    text = text.upper()
+    """Return the canonical form: uppercase, no spaces, and a head office's BIC without `XXX`."""
+    text = text.strip().replace(" ", "").upper()
     is_bic = len(text) == 11 and text[4:6].isalpha()
     return text.removesuffix("XXX") if is_bic else text
 

@@ -1,6 +1,7 @@
 """Signed transactions. Amounts are integers in minor units."""
 
 import functools
+import re
 import secrets
 from dataclasses import dataclass, replace
 from datetime import date, timedelta
@@ -23,6 +24,7 @@ from .merkle import hash_leaf
 from .payment import Claim, PaymentDetails, SequenceClaim
 
 MAX_TRANSACTION_BYTES = 65_536
+_APPROVAL_PATTERN = re.compile(rb"approval:[0-9]+:[0-9a-fA-F]{128}")
 EPOCH = date(1970, 1, 1)
 
 _DATED_VERSION = 5
@@ -235,7 +237,7 @@ class Transaction:
         return id_claims or [SequenceClaim(self.body.payer, self.body.sequence)]
 
     def has_same_instruction(self, other: "Transaction") -> bool:
-        """Return whether `other` is a repetition: equal but for the expiry time and the key."""
+        """Return whether `other` is a repetition: equal but for expiry, key and approval."""
         return self._get_instruction() == other._get_instruction()
 
     def verify_signature(self, chain_id: bytes) -> None:
@@ -247,12 +249,15 @@ class Transaction:
             raise VerificationError("transaction signature is not valid")
 
     def _get_instruction(self) -> tuple[str, int, Operation, PaymentDetails | None, bytes]:
+        is_approval = not isinstance(self.body.operation, Pay) and _APPROVAL_PATTERN.fullmatch(
+            self.remittance
+        )
         return (
             self.body.payer,
             0 if self.has_payment_id() else self.body.sequence,
             self.body.operation,
             self.details,
-            self.remittance,
+            b"" if is_approval else self.remittance,
         )
 
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vatrena_keys::SigningKey;
-use vatrena_types::{AccountId, Approval, Operation, Role, TransactionBody};
+use vatrena_types::{AccountId, Approval, Operation, PublicKey, Role, TransactionBody};
 
 use crate::describe::describe_operation;
 use crate::output::{Exit, UsageError, format_timestamp, print_line};
@@ -56,51 +56,82 @@ pub async fn send_or_approve(
         expires_at_ms: deadline_ms.unwrap_or(session.compute_default_expiry_ms()?),
         operation,
     };
-    match (operation.find_approver(&account.status), approval) {
-        (None, None) if approve_with.is_none() => {}
-        (None, _) => bail!(UsageError(format!(
-            "{signer} has no second key, so it needs no approval"
-        ))),
-        (Some(second_key), _) if approve_with.is_some() => {
+    let mut instruction = Instruction {
+        details: None,
+        payer: signer,
+        operation,
+        remittance: &[],
+    };
+    match operation.find_approver(&account.status) {
+        Some(second_key) if approve_with.is_some() => {
             ensure!(
                 key.get_public_key() == second_key,
                 "--approve-with has the key {}, expected {second_key}",
                 key.get_public_key()
             );
             if arguments.sequence.is_none() {
-                body.sequence = session.state_file.reserve_sequence(signer)?;
+                body.sequence = session.generate_sequence(instruction, &key).await?;
             }
             body.expires_at_ms =
                 deadline_ms.unwrap_or(vatrena_node::get_unix_time_ms() + DEFAULT_VALIDITY_MS);
             return print_approval(session, &body, &key, arguments.json);
         }
-        (Some(second_key), _) => {
-            let approval = approval.with_context(|| format!(
-                "{signer} needs an approval by the key {second_key}; its holder runs this command with --approve-with"
-            ))?;
-            ensure!(
-                body.expires_at_ms <= approval.expires_at_ms,
-                "the approval expires at {}, before the transaction would; check with `vatrena lookup` that its sequence is unused, and pass an earlier --deadline or a new approval",
-                format_timestamp(approval.expires_at_ms)
-            );
-            ensure!(
-                approval.verify_body(&body, second_key),
-                "the approval is not a signature by {second_key} of: {} (sequence {})",
-                describe_operation(&session.genesis, &body),
-                body.sequence
-            );
+        None if approve_with.is_some() => bail!(create_needless_approval_error(signer)),
+        second_key => {
+            // The first attempt may have replaced the second key, and its approval may have expired.
+            // With a consumed sequence, the transaction only fetches the outcome of that attempt.
+            if let Err(error) = check_approval(session, &body, second_key, *approval)
+                && (arguments.sequence.is_none()
+                    || (session
+                        .get_reader()
+                        .get_settlement(signer, body.sequence)
+                        .await?)
+                        .is_none())
+            {
+                return Err(error);
+            }
         }
     }
     let remittance = approval
         .map(|approval| approval.to_string())
         .unwrap_or_default();
-    let instruction = Instruction {
-        details: None,
-        payer: signer,
-        operation,
-        remittance: remittance.as_bytes(),
-    };
+    instruction.remittance = remittance.as_bytes();
     send_instruction(session, arguments, instruction, &key).await
+}
+
+fn create_needless_approval_error(signer: AccountId) -> UsageError {
+    UsageError(format!(
+        "{signer} has no second key, so it needs no approval"
+    ))
+}
+
+/// Fails unless `approval` is what the ledger requires of `body`, whose signer has `second_key`.
+fn check_approval(
+    session: &Session,
+    body: &TransactionBody,
+    second_key: Option<PublicKey>,
+    approval: Option<Approval>,
+) -> Result<()> {
+    let signer = body.payer;
+    let Some(second_key) = second_key else {
+        ensure!(approval.is_none(), create_needless_approval_error(signer));
+        return Ok(());
+    };
+    let approval = approval.with_context(|| format!(
+        "{signer} needs an approval by the key {second_key}; its holder runs this command with --approve-with"
+    ))?;
+    ensure!(
+        body.expires_at_ms <= approval.expires_at_ms,
+        "the approval expires at {}, before the transaction would; pass an earlier --deadline, or a new approval of the same sequence",
+        format_timestamp(approval.expires_at_ms)
+    );
+    ensure!(
+        approval.verify_body(body, second_key),
+        "the approval is not a signature by {second_key} of: {} (sequence {})",
+        describe_operation(&session.genesis, body),
+        body.sequence
+    );
+    Ok(())
 }
 
 fn print_approval(

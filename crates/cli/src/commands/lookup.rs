@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use serde_json::json;
-use vatrena_client::ReadError;
+use vatrena_client::{ClientGroup, ReadError};
 use vatrena_types::{
     AccountId, Claim, PaymentId, Reference, Role, SettlementReceipt, Uetr, ValidatorIndex,
 };
@@ -54,9 +54,10 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
     let (reference, mut receipt) = (arguments.reference.as_ref(), None);
+    let mut is_partial = false;
     if let Some(verbatim) = reference.and_then(|reference| reference.verbatim.as_ref()) {
         let claims = list_claims(&session, &arguments, Some(verbatim)).await?;
-        receipt = find_receipt(&session, &claims).await?;
+        receipt = find_receipt(&session, &claims, &mut is_partial).await?;
     }
     let claims = list_claims(
         &session,
@@ -65,7 +66,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     )
     .await?;
     if receipt.is_none() {
-        receipt = find_receipt(&session, &claims).await?;
+        receipt = find_receipt(&session, &claims, &mut is_partial).await?;
     }
     session.save_high_water_mark();
     let (exit, text, object) = match (receipt.as_ref().and_then(describe_unresolved_id), receipt) {
@@ -98,9 +99,14 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                         Some(day_count) => format!("in the last {day_count} days"),
                         None => "so far".to_owned(),
                     };
-                    format!(
-                        "unknown: no payment that this client may read has used {claim} {period}"
-                    )
+                    match is_partial {
+                        true => format!(
+                            "unknown: no payment of this credential's member has used {claim} {period}; access to other members' payments is denied"
+                        ),
+                        false => format!(
+                            "unknown: no payment that this client may read has used {claim} {period}"
+                        ),
+                    }
                 }
             },
             json!({ "status": "unknown", "height": null, "sequence": arguments.sequence }),
@@ -143,20 +149,18 @@ async fn list_claims(
     Ok(members.into_iter().map(create_claim).collect())
 }
 
-/// Returns the receipt of the one claim that is consumed. Claims that the credential may not read
-/// are left out, unless all are.
-async fn find_receipt(session: &Session, claims: &[Claim]) -> Result<Option<SettlementReceipt>> {
+/// Returns the receipt of the one claim that is consumed. Sets `is_partial` if a claim is left out.
+async fn find_receipt(
+    session: &Session,
+    claims: &[Claim],
+    is_partial: &mut bool,
+) -> Result<Option<SettlementReceipt>> {
     let client = session.get_reader();
-    let results =
+    let mut results =
         join_all((claims.iter().cloned()).map(|claim| client.get_settlement_by_claim(claim))).await;
-    let is_denied =
-        |result: &Result<_, ReadError>| result.as_ref().is_err_and(ReadError::is_access_denied);
-    let are_all_denied = results.iter().all(is_denied);
+    *is_partial |= remove_expected_denials(client.get_group(), claims, &mut results);
     let mut receipts = Vec::new();
-    for result in results
-        .into_iter()
-        .filter(|result| are_all_denied || !is_denied(result))
-    {
+    for result in results {
         if let Some(settled) = result? {
             receipts.push(session.resolve_added_id(settled.receipt).await?);
         }
@@ -172,4 +176,53 @@ async fn find_receipt(session: &Session, claims: &[Claim]) -> Result<Option<Sett
         );
     }
     Ok(receipts.pop())
+}
+
+/// Removes the denials of the claims that are outside the credential's scope, unless all are denied, and
+/// returns whether there was one. Any other denial is an error, and none is an absence.
+fn remove_expected_denials<T>(
+    group: &ClientGroup,
+    claims: &[Claim],
+    results: &mut Vec<Result<T, ReadError>>,
+) -> bool {
+    let is_denied =
+        |result: &Result<T, ReadError>| result.as_ref().is_err_and(ReadError::is_access_denied);
+    if results.iter().all(is_denied) {
+        return false;
+    }
+    let mut remaining_claims = claims.iter();
+    results.retain(|result| match remaining_claims.next() {
+        Some(&Claim::Payment { member, .. }) => group.can_read_member(member) || !is_denied(result),
+        _ => true,
+    });
+    results.len() < claims.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use vatrena_client::NodeError;
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn denial_within_the_scope_remains_an_error() {
+        let id = PaymentId::Reference("INV-17".parse().unwrap());
+        let claims = [0, 1].map(|index| Claim::Payment {
+            member: ValidatorIndex(index),
+            id: id.clone(),
+        });
+        let denial = ReadError {
+            timeout: Duration::ZERO,
+            validator_index: 0,
+            last_error: NodeError::AccessDenied("refused".to_owned()),
+        };
+        // A group without a credential has every scope.
+        let group = ClientGroup::new(&TestNetwork::new(2).genesis);
+        let mut results = vec![Err(denial), Ok(())];
+        assert!(!remove_expected_denials(&group, &claims, &mut results));
+        assert!(results[0].is_err());
+    }
 }

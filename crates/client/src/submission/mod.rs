@@ -61,6 +61,8 @@ pub struct Submission {
     /// When every correct node refuses the credentials that the settlement has ended.
     revocation_effective_at: Option<Instant>,
     reported_outcome: Option<Outcome>,
+    /// That of the block up to which the last lookup has proven the claim unused, or 0.
+    absence_timestamp_ms: u64,
     /// Whether an absence ends the wait only after the expiry.
     needs_final_outcome: bool,
     /// Set once such an absence was found before the expiry.
@@ -121,6 +123,7 @@ impl Submission {
             settled: None,
             revocation_effective_at: None,
             reported_outcome: None,
+            absence_timestamp_ms: 0,
             needs_final_outcome: false,
             is_waiting_for_expiry: false,
             client,
@@ -137,6 +140,13 @@ impl Submission {
 
     pub fn get_history(&self) -> SubmissionHistory {
         self.history
+    }
+
+    /// Returns the timestamp of the block up to which the claim is proven unused, or 0 if there is none.
+    /// After [`SubmitError::NoEffect`], another signed copy of the payment can take effect only if it
+    /// expires later than that.
+    pub fn get_absence_timestamp_ms(&self) -> u64 {
+        self.absence_timestamp_ms
     }
 
     /// Replaces the time at which the waits end with [`SubmitError::Unknown`]. If nothing can be sent
@@ -192,7 +202,10 @@ impl Submission {
     /// Like [`Self::wait_for_settlement`], but waits until the outcome is final either way: there is
     /// a receipt, or the transaction's `expires_at_ms` has passed without one, which is reported as
     /// [`SubmitError::NoEffect`] with `is_expired`. The result is [`SubmitError::Unknown`] only if the
-    /// network finalizes nothing within the client's timeout after that time.
+    /// network finalizes nothing within the client's timeout after that time, if it may have forgotten
+    /// the claim, or if the credential may not read the claim's absence.
+    ///
+    /// The expiry binds this signed copy. See [`Self::get_absence_timestamp_ms`] if there are others.
     pub async fn wait_for_final_outcome(&mut self) -> Result<&Settled, SubmitError> {
         let timeout = self.client.get_timeout();
         if let Some(deadline) = self.expires_at.and_then(|time| time.checked_add(timeout)) {
@@ -211,6 +224,7 @@ impl Submission {
             return Ok(());
         }
         let latest_ms = get_unix_time_ms() + context.get_genesis().parameters.max_clock_skew_ms;
+        let latest_ms = latest_ms.max(self.absence_timestamp_ms);
         let result =
             (result.as_ref()).map(|()| self.settled.as_deref().expect("the wait has ended"));
         let cause = retention::explain_inconclusive_result(
@@ -402,6 +416,7 @@ impl Submission {
                 self.accept_settlement(Box::new(settled));
             }
             Ok(Answer::Absent { timestamp_ms }) => {
+                self.absence_timestamp_ms = timestamp_ms;
                 let is_expired = timestamp_ms > self.get_transaction().get_body().expires_at_ms;
                 if is_expired || !self.needs_final_outcome {
                     return Err(SubmitError::NoEffect {
@@ -416,10 +431,14 @@ impl Submission {
             Err(error)
                 if error.is_access_denied() && self.reported_outcome == Some(Outcome::WrongKey) =>
             {
-                return Err(SubmitError::NoEffect {
-                    reported_outcome: self.reported_outcome,
-                    is_expired: false,
-                });
+                let message = "a validator reports wrong_key, which the credential may not verify";
+                return Err(self.create_unknown_error(
+                    error.validator_index,
+                    NodeError::Inconclusive(message.to_owned()),
+                ));
+            }
+            Err(error) if error.is_forgotten() => {
+                return Err(self.create_unknown_error(error.validator_index, error.last_error));
             }
             Err(error) if error.is_access_denied() => {
                 return Err(SubmitError::AccessDenied(error.last_error));
@@ -427,6 +446,18 @@ impl Submission {
             Err(error) => self.last_error = (error.validator_index, error.last_error),
         }
         Ok(())
+    }
+
+    fn create_unknown_error(
+        &self,
+        validator_index: NodeIndex,
+        last_error: NodeError,
+    ) -> SubmitError {
+        SubmitError::Unknown {
+            elapsed: self.history.started_at.elapsed(),
+            validator_index,
+            last_error,
+        }
     }
 
     fn accept_settlement(&mut self, settled: Box<Settled>) {

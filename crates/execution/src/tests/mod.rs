@@ -219,14 +219,13 @@ fn nothing_is_answered_without_a_quorum_and_missed_signatures_are_fetched() {
     cluster.run_until(|cluster| cluster.get_node(0).executed_height.get() == 40);
     let settlements = &cluster.get_node(0).settlements;
     assert_eq!(settlements.get_certified_height(), 0);
+    let result = settlements.find_settlement(&vatrena_types::Claim::Sequence {
+        payer: parse_account("bob"),
+        sequence: 10,
+    });
     assert!(
-        settlements
-            .find_settlement(&vatrena_types::Claim::Sequence {
-                payer: parse_account("bob"),
-                sequence: 10
-            })
-            .unwrap()
-            .is_none()
+        matches!(result, Err(LookupError::Uncertified(_))),
+        "{result:?}"
     );
 
     cluster.stop_nodes().unwrap();

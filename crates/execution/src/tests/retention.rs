@@ -3,7 +3,8 @@
 use std::{fs, num::NonZeroUsize};
 
 use vatrena_types::{
-    Assertion, Day, Height, IdRetention, Outcome, PaymentDetails, Predicate, Transaction,
+    Assertion, Day, Height, IdRetention, MAX_SEQUENCE_RANGES, Outcome, PaymentDetails, Predicate,
+    Transaction,
 };
 
 use super::cluster::Cluster;
@@ -217,6 +218,14 @@ fn uncertified_reuse_of_an_id_does_not_hide_its_first_payment() {
     cluster.start_nodes([0]);
     cluster.run_until(|cluster| cluster.get_node(0).executed_height.get() == 3);
     assert_eq!(list_verdicts(&cluster), [false; 4]);
+    let result = cluster
+        .get_node(0)
+        .settlements
+        .find_settlement(&first.get_claim());
+    assert!(
+        matches!(result, Err(LookupError::Uncertified(_))),
+        "{result:?}"
+    );
 }
 
 #[test]
@@ -228,6 +237,39 @@ fn consumed_sequence_is_used_for_every_business_date() {
     run_and_check(&mut cluster, &[vec![Outcome::Settled]]);
     let verdicts = [0, 1, 2].map(|date| signs_absence(&cluster, 1, &payment, date));
     assert_eq!(verdicts, [false; 3]);
+    for date in [0, 1, 2].map(Day) {
+        let receipt = (cluster.get_node(0).settlements)
+            .find_dated_settlement(&payment.get_claim(), Some(date));
+        assert!(receipt.unwrap().is_some(), "{date}");
+    }
+}
+
+#[test]
+fn paid_sequence_below_a_retired_gap_is_never_absent() {
+    let mut cluster = Cluster::with_retention(1, IdRetention(Some(RETENTION_DAYS)));
+    cluster.time_ms = Day(1).get_start_ms();
+    let sequences =
+        Vec::from_iter((0..=u64::from(MAX_SEQUENCE_RANGES)).map(|index| 10 * index + 1));
+    for chunk in sequences.chunks(2_000) {
+        let payments = (chunk.iter())
+            .map(|&sequence| cluster.network.sign_payment("alice", sequence, "bob", 1));
+        cluster.append_block(vec![(0, payments.collect())]);
+    }
+    cluster.time_ms = Day(10).get_start_ms();
+    cluster.append_block(Vec::new());
+    cluster.start_nodes([0]);
+    cluster.run_until(|cluster| {
+        *(cluster.get_node(0).settlements.subscribe_state_height()).borrow() == cluster.get_height()
+    });
+    let claim = cluster
+        .network
+        .sign_payment("alice", 1, "bob", 1)
+        .get_claim();
+    let result = cluster.get_node(0).settlements.find_settlement(&claim);
+    assert!(
+        matches!(result, Err(LookupError::ForgottenOrRetired(_))),
+        "{result:?}"
+    );
 }
 
 #[test]

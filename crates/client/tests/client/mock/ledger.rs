@@ -10,8 +10,8 @@ use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
     Account, AccountId, AccountProof, Batch, BlockFields, BlockHeader, CommitProof, CommitVote,
     Digest, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
-    SettlementProof, StateHeader, Transaction, ValidatorIndex, VoteSetting, encode,
-    hash_batch_results, hash_result,
+    SettlementProof, SettlementReceipt, StateHeader, Transaction, ValidatorIndex, VoteSetting,
+    encode, hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
@@ -40,6 +40,8 @@ pub struct MockLedger {
     pub clock_lag_ms: u64,
     consumed_sequences: HashSet<u64>,
     settlements: HashMap<(AccountId, u64), Settlement>,
+    /// The receipts of the payments with ids, oldest first. Each of those settles.
+    pub id_receipts: Vec<SettlementReceipt>,
 }
 
 impl MockLedger {
@@ -50,6 +52,7 @@ impl MockLedger {
             clock_lag_ms: 0,
             consumed_sequences: HashSet::new(),
             settlements: HashMap::new(),
+            id_receipts: Vec::new(),
         }
     }
 
@@ -156,7 +159,9 @@ impl MockLedger {
                 let body = transaction.get_body();
                 outcomes.push(if body.payer.as_str() != ACCOUNT_NAME {
                     Outcome::UnknownPayer
-                } else if self.consumed_sequences.insert(body.sequence) {
+                } else if !transaction.get_id_digests().is_empty()
+                    || self.consumed_sequences.insert(body.sequence)
+                {
                     Outcome::Settled
                 } else {
                     Outcome::SequenceUsed
@@ -198,6 +203,14 @@ impl MockLedger {
                 certificate: encoded_certificate.clone(),
                 transaction: transaction.get_bytes().clone(),
             };
+            if !transaction.get_id_digests().is_empty() {
+                self.id_receipts.push(SettlementReceipt {
+                    transaction: transaction.clone(),
+                    proof,
+                    certificate: Arc::new(result_certificate.clone()),
+                });
+                continue;
+            }
             self.settlements.insert(
                 (
                     transaction.get_body().payer,

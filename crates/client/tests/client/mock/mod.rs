@@ -95,7 +95,11 @@ pub struct MockNetwork {
 impl MockNetwork {
     /// Starts `validator_count` validators, of which the first ones have `behaviors`.
     pub async fn start(validator_count: usize, behaviors: &[Behavior]) -> Self {
-        let mut network = TestNetwork::new(validator_count);
+        Self::start_network(TestNetwork::new(validator_count), behaviors).await
+    }
+
+    pub async fn start_network(mut network: TestNetwork, behaviors: &[Behavior]) -> Self {
+        let validator_count = network.signers.len();
         let ledger = Arc::new(Mutex::new(MockLedger::new(network.clone())));
         let behaviors: Vec<_> = (0..validator_count)
             .map(|index| {

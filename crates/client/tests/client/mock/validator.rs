@@ -41,6 +41,32 @@ fn create_refusal(cause: RefusalCause) -> Event {
     })
 }
 
+/// Returns the newest receipt that is remembered and covers the date, or the first with `ServeFirstBlock`.
+fn find_id_settlement(
+    ledger: &MockLedger,
+    request: &GetSettlementRequest,
+    behavior: Behavior,
+) -> Option<Settlement> {
+    let retention = ledger.network.genesis.parameters.id_retention_days;
+    let today = Day::from_timestamp_ms(get_unix_time_ms());
+    let required_day = retention.compute_required_day(Day(request.business_date as u16), today);
+    let claim = request.parse_claim().unwrap();
+    let mut receipts =
+        (ledger.id_receipts.iter()).filter(|receipt| receipt.transaction.has_claim(&claim));
+    let receipt = match behavior {
+        Behavior::ServeFirstBlock => receipts.next(),
+        _ => receipts.rfind(|receipt| {
+            retention.compute_last_day(&receipt.transaction, receipt.proof.header.timestamp_ms)
+                >= required_day
+        }),
+    }?;
+    Some(Settlement {
+        proof: encode(&receipt.proof).into(),
+        certificate: encode(&receipt.certificate).into(),
+        transaction: receipt.transaction.get_bytes().clone(),
+    })
+}
+
 impl MockValidator {
     fn get_behavior(&self) -> Behavior {
         *self.behavior.lock()
@@ -249,6 +275,7 @@ impl Ledger for MockValidator {
         let ledger = self.ledger.lock();
         let settlement = match self.get_behavior() {
             Behavior::ClaimAbsence => None,
+            behavior if request.payer.is_empty() => find_id_settlement(&ledger, &request, behavior),
             Behavior::CutOff if request.sequence > 1 => None,
             Behavior::ServeFirstBlock => ledger.find_settlement(ACCOUNT_NAME, 1),
             _ => ledger.find_settlement(&request.payer, request.sequence),

@@ -1,0 +1,13 @@
+# One validator chose the reason of a final rejection
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** An expired payment was reported as `id_used`, although its reference was unused.
+
+**Cause.** The command printed the last unproven report of any node as the reason.
+
+**Fix.** The reason is what is proven: `expired`, or `sequence_retired`. The Rust library also derived `NoEffect` from a denial and one `wrong_key` report; that is `Unknown`.
+
+**Tests.** `reason_of_an_expiry_is_not_the_report_of_one_validator`.
+
+**Cost.** A payment with a deadline that failed for another cause, such as `wrong_key`, has the reason `expired`.
