@@ -191,3 +191,25 @@ fn scan_keeps_its_rate_and_resumes_after_a_restart() {
     let height: u64 = suffix.split_whitespace().next().unwrap().parse().unwrap();
     assert!(height >= report.scan.height);
 }
+
+/// `archive` frees the space of a segment only once the node has closed it.
+#[test]
+fn idle_descriptors_of_segments_are_closed() {
+    let mut cluster = start_cluster(1, 10);
+    cluster.stop_node(NODE, Signal::TERM);
+    cluster.edit_config(NODE, |config| config.scan_interval_s = 3_600);
+    cluster.start_node(NODE);
+    cluster.assert_serves_payments(NODE);
+    // The writer of each store keeps one descriptor.
+    let directory = format!("/proc/{}/fd", cluster.processes[NODE].get_pid());
+    harness::wait_until("the readers have closed their segments", || {
+        let entries = fs::read_dir(&directory).unwrap().flatten();
+        let paths: Vec<_> = entries
+            .filter_map(|entry| fs::read_link(entry.path()).ok())
+            .collect();
+        ["blocks", "results"].iter().all(|store| {
+            let suffix = format!("{store}/segments/0000000000.segment");
+            paths.iter().filter(|path| path.ends_with(&suffix)).count() == 1
+        })
+    });
+}

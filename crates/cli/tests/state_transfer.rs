@@ -7,6 +7,7 @@ use std::fs;
 use harness::cluster::Cluster;
 use harness::{PORTS_PER_NODE, Signal, reserve_ports, wait_until};
 use vatrena_node::operator::{FindingCode, StatusReport};
+use vatrena_storage::{BlockStore, LogCursor, LogGap, write_checksummed};
 use vatrena_types::Height;
 
 const WIPED: &str = "validator-0";
@@ -230,6 +231,73 @@ fn an_id_stays_used_after_a_quorum_has_started_by_transfer() {
         .assert_exit(3)
         .assert_contains("id_used");
     cluster.send_payments(5);
+    cluster.assert_serves_payments(WIPED);
+    cluster.assert_passes_audit(WIPED);
+}
+
+/// Returns a network whose validator [`WIPED`] is stopped, and has no data directory.
+fn create_wiped_cluster() -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    start_with_history(&mut cluster);
+    cluster.stop_node(WIPED, Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("validator-0/data")).unwrap();
+    cluster
+}
+
+#[test]
+fn empty_directories_do_not_prevent_a_transfer() {
+    let mut cluster = create_wiped_cluster();
+    let data_directory = cluster.get_path("validator-0/data");
+    // Mount points, or what a kill during the first start has left.
+    for name in ["batches", "blocks", "results", "wal"] {
+        fs::create_dir_all(data_directory.join(name)).unwrap();
+    }
+    (cluster.run_command(&format!("member confirm-clock --dir {WIPED}"))).assert_exit(0);
+    set_backfill_paused(&cluster, WIPED, true);
+    cluster.start_node(WIPED);
+    let report = wait_for_execution(&cluster, WIPED);
+    assert!(report.missing_heights.is_some(), "the node replays the log");
+}
+
+#[test]
+fn results_that_are_deleted_during_a_backfill_are_fetched_again() {
+    let mut cluster = create_wiped_cluster();
+    let data_directory = cluster.get_path("validator-0/data");
+    cluster.edit_config(WIPED, |config| config.snapshot_interval_blocks = 1 << 20);
+    set_backfill_paused(&cluster, WIPED, true);
+    cluster.start_node(WIPED);
+    let missing_heights = wait_for_execution(&cluster, WIPED).missing_heights;
+    let base_height = *missing_heights
+        .expect("the node starts from a snapshot")
+        .end();
+    cluster.stop_node(WIPED, Signal::TERM);
+    set_backfill_paused(&cluster, WIPED, false);
+    cluster.start_node(WIPED);
+    cluster.wait_for_report(WIPED, "the log is complete", |report| {
+        report.certified_height > 0 && report.missing_heights.is_none()
+    });
+    cluster.stop_node(WIPED, Signal::TERM);
+
+    // The gap is that of a node that stopped one block before the end of its backfill.
+    let blocks = BlockStore::open_read_only(&data_directory.join("blocks")).unwrap();
+    let [filled, base] = [base_height - 1, base_height]
+        .map(|height| LogCursor::from(&blocks.get_block(height).unwrap().unwrap().header));
+    drop(blocks);
+    write_checksummed(
+        &data_directory.join("batches/gap"),
+        1,
+        &LogGap::Open { filled, base },
+    )
+    .unwrap();
+    for name in ["results", "sequence-index", "feed-index"] {
+        fs::remove_dir_all(data_directory.join(name)).unwrap();
+    }
+    cluster.start_node(WIPED);
+    cluster.wait_for_report(WIPED, "the log and the index are complete", |report| {
+        report.certified_height > 0
+            && report.missing_heights.is_none()
+            && report.index.missing_block_count == 0
+    });
     cluster.assert_serves_payments(WIPED);
     cluster.assert_passes_audit(WIPED);
 }

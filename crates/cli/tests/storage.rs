@@ -194,6 +194,33 @@ fn lone_validator_restarts_without_its_archive() {
 }
 
 #[test]
+fn rebuild_of_an_index_waits_for_the_archive() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.send_payments(300);
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    fs::remove_file(cluster.get_path("validator-0/data/batches/0000000000.index")).unwrap();
+    fs::rename(cluster.get_path("archive"), cluster.get_path("unmounted")).unwrap();
+    let start_waiting = |cluster: &mut Cluster| {
+        cluster.start_node(DAMAGED);
+        harness::wait_until("the node waits for the archive", || {
+            (cluster.processes[DAMAGED].read_output()).contains("waits for the archive")
+        });
+    };
+    start_waiting(&mut cluster);
+    let mut process = cluster.processes.remove(DAMAGED).unwrap();
+    assert_eq!(process.stop_with(Signal::TERM).code(), Some(0));
+
+    start_waiting(&mut cluster);
+    fs::rename(cluster.get_path("unmounted"), cluster.get_path("archive")).unwrap();
+    cluster.send_payments(10);
+    cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+#[test]
 fn validator_that_needs_its_unmounted_archive_fetches_from_peers() {
     let mut cluster = start_loaded_cluster();
     cluster.cover_payments(DAMAGED);

@@ -20,7 +20,7 @@ use vatrena_types::{Batch, BlockHeader, Outcome};
 use super::{
     ExecutionContext, Shared,
     boundary::EpochEnd,
-    reader::{Chunk, IdCheck},
+    reader::{Chunk, IdCheck, read_certified_outcomes, request_records_if_needed},
     receive_item,
     state::StateInput,
 };
@@ -95,8 +95,8 @@ pub fn start_thread(
         transaction_count: 0,
     };
     context.spawn_thread("executor", move |context| {
-        while let Some(chunk) = receive_item(context, &chunks) {
-            if !executor.load_used_ids(&chunk)? {
+        while let Some(mut chunk) = receive_item(context, &chunks) {
+            if !executor.load_used_ids(&mut chunk)? {
                 break;
             }
             let mut certified_outcomes = match &chunk.id_check {
@@ -124,8 +124,9 @@ pub fn start_thread(
 }
 
 impl Executor {
-    /// Waits while the index is being rebuilt, if `chunk` has ids. Returns false when the node stops.
-    fn load_used_ids(&mut self, chunk: &Chunk) -> Result<bool> {
+    /// Finishes the search for the ids of `chunk`. If the index has got a gap since the search began, it
+    /// waits for the rebuild or the certified outcomes, whichever is first. Returns false when the node stops.
+    fn load_used_ids(&mut self, chunk: &mut Chunk) -> Result<bool> {
         let Some(IdCheck::Search(reply)) = &chunk.id_check else {
             return Ok(true);
         };
@@ -137,6 +138,19 @@ impl Executor {
                 self.used_ids.add_ids(used_ids);
                 return Ok(true);
             }
+            let sizes = chunk
+                .batches
+                .iter()
+                .map(|batch| batch.get_transactions().len());
+            let first_ordinal = self.transaction_count as usize;
+            if let Some(outcomes) = read_certified_outcomes(&self.shared, &chunk.block)?
+                && let Some(outcomes) =
+                    outcomes.get(first_ordinal..first_ordinal + sizes.sum::<usize>())
+            {
+                chunk.id_check = Some(IdCheck::Certified(outcomes.to_vec()));
+                return Ok(true);
+            }
+            request_records_if_needed(&self.shared);
             std::thread::sleep(BACKPRESSURE_INTERVAL);
         }
         Ok(false)

@@ -166,23 +166,37 @@ fn wait_for_outcomes(
     header: &BlockHeader,
 ) -> Result<Option<Vec<Outcome>>> {
     let read_outcomes = || {
-        let record = (shared.results.read_record(header.height)?)
-            .filter(|record| record.certificates.results.statement.block_hash == header.get_hash());
-        if let Some(record) = record {
-            let batches = record.batches.into_iter();
-            return Ok(Some(Some(
-                batches.flat_map(|results| results.outcomes).collect(),
-            )));
-        }
-        // A gap above the certified height closes only if the executor reaches it.
-        let has_gap = (shared.index.find_gap())
-            .is_some_and(|gap| *gap.end() <= shared.results.get_certified_height());
-        shared
-            .needs_result_records
-            .store(has_gap, Ordering::Relaxed);
-        Ok((!has_gap).then_some(None))
+        let outcomes = read_certified_outcomes(shared, header)?;
+        Ok((outcomes.is_some() || !request_records_if_needed(shared)).then_some(outcomes))
     };
     Ok(wait_for_data(context, read_outcomes)?.flatten())
+}
+
+/// Returns the outcome of each transaction of the block, if its record is stored.
+pub fn read_certified_outcomes(
+    shared: &Shared,
+    header: &BlockHeader,
+) -> Result<Option<Vec<Outcome>>> {
+    let record = (shared.results.read_record(header.height)?)
+        .filter(|record| record.certificates.results.statement.block_hash == header.get_hash());
+    Ok(record.map(|record| {
+        record
+            .batches
+            .into_iter()
+            .flat_map(|results| results.outcomes)
+            .collect()
+    }))
+}
+
+/// Has the records of the next blocks fetched if the index has a gap below them, and returns whether it has.
+pub fn request_records_if_needed(shared: &Shared) -> bool {
+    // A gap above the certified height closes only if the executor reaches it.
+    let has_gap = (shared.index.find_gap())
+        .is_some_and(|gap| *gap.end() <= shared.results.get_certified_height());
+    shared
+        .needs_result_records
+        .store(has_gap, Ordering::Relaxed);
+    has_gap
 }
 
 /// Repeats `read_data` until it returns a value. Returns `None` when the node stops.

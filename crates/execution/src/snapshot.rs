@@ -8,7 +8,7 @@ use std::sync::{
 use anyhow::Result;
 use crossbeam_channel::Sender;
 use vatrena_ledger::{AccountState, StateTree};
-use vatrena_storage::snapshot_store::{encode_snapshot, write_snapshot};
+use vatrena_storage::snapshot_store::{encode_snapshot, free_snapshot_space, write_snapshot};
 use vatrena_types::{Day, Height, StateCertificate, StateHeader};
 
 use crate::{ExecutionContext, Shared, receive_item};
@@ -78,6 +78,16 @@ pub fn start_thread(
     context.spawn_thread("snapshot-writer", move |context| {
         let mut previous_day = shared.certified_state.read().get_day();
         while let Some((header, contents)) = receive_item(context, &snapshots) {
+            if !free_snapshot_space(&directory, contents.len() as u64)? {
+                let (height, size_bytes) = (header.height.0, contents.len());
+                tracing::warn!(
+                    height,
+                    size_bytes,
+                    "skipping a snapshot that does not fit the disk"
+                );
+                is_writing.store(false, Ordering::Relaxed);
+                continue;
+            }
             // The snapshot is the cursor, so the records up to its height become durable first.
             shared.results.sync_records()?;
             write_snapshot(&directory, &contents, || context.is_stopping())?;

@@ -13,13 +13,12 @@ use tokio::{
 };
 use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{
-    BatchStore, BlockStore, FinalizedLog, LogGap, read_checksummed, write_checksummed,
-};
+use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, read_checksummed, write_checksummed};
 use vatrena_types::{Digest, Genesis};
 
 use crate::{
     Hooks,
+    archive_wait::start_with_archive,
     change_poller::fetch_later_epoch,
     config::{NodeConfig, NodeDirectory},
     epochs::{
@@ -30,6 +29,7 @@ use crate::{
     identity::Identity,
     signals::StopSignals,
     status::Status,
+    transfer::mark_empty_log,
     wiring::{Stores, start_subsystems},
 };
 
@@ -140,7 +140,7 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         committee,
         ..
     } = identity;
-    LogGap::mark_if_empty(directory, committee.get_epoch())?;
+    mark_empty_log(directory, committee.get_epoch())?;
     let blocks = BlockStore::open_with_segment_bytes(
         &directory.get_blocks_directory(),
         config.segment_mib << 20,
@@ -156,8 +156,10 @@ fn open_stores(identity: &Identity) -> Result<Stores> {
         }
         store_boundary_blocks(&blocks, committee)?;
     }
+    let batches_directory = directory.get_batches_directory();
+    BatchStore::rebuild_lost_index(&batches_directory, committee.get_size(), &blocks)?;
     let (batch_writer, batch_reader, recovered) = BatchStore::open_with_segment_bytes(
-        &directory.get_batches_directory(),
+        &batches_directory,
         committee.get_size(),
         config.segment_mib << 20,
     )?;
@@ -205,16 +207,17 @@ fn start_node(
     runtime: &Runtime,
     signals: &mut StopSignals,
 ) -> Result<Option<Node>> {
-    // No change repairs this file.
-    NodeConfig::read_file(&directory.get_config_path())?;
     let (mut fetched_changes, mut has_warned) = (Vec::new(), false);
     loop {
         let mut genesis = read_known_genesis(directory)?;
         genesis.apply_changes(&fetched_changes)?;
-        let error = match Node::start_in_epoch(directory, genesis.clone(), create_hooks()) {
+        let start_in_epoch = || Node::start_in_epoch(directory, genesis.clone(), create_hooks());
+        let error = match start_with_archive(runtime, signals, start_in_epoch) {
             Err(error) if !error.is::<ChainForked>() => error,
-            result => return result.map(Some),
+            result => return result,
         };
+        // No change repairs this file.
+        NodeConfig::read_file(&directory.get_config_path())?;
         if let Some(next) = runtime.block_on(fetch_later_epoch(directory, &genesis)) {
             tracing::info!(epoch = next.get_epoch(), "a validator has supplied changes");
             fetched_changes = next.list_changes(0);

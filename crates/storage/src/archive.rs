@@ -13,11 +13,17 @@ use std::time::SystemTime;
 use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{create_directory, evict_pages, replace_file};
+use crate::files::{
+    create_directory, evict_pages, replace_file, replace_shared_file, sync_directory,
+};
 use crate::record_log::RecordReader;
 use crate::restart_set::RestartSet;
 use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 
+/// A file in each store's directory, whose blocks a link takes if the disk is full.
+const RESERVE_FILE: &str = "reserve";
+/// For the link's target, and for the growth of its directory.
+const RESERVE_BYTES: u64 = 64 << 10;
 const COMPARISON_BUFFER_BYTES: u64 = 1 << 20;
 /// Opening all segments in one check could take hours on a network file system.
 const MAX_SAMPLED_SEGMENTS: usize = 256;
@@ -180,6 +186,25 @@ fn resolve_existing_prefix(path: &Path) -> Result<PathBuf> {
     Ok(resolved.unwrap_or(path))
 }
 
+/// Archives `segments` in order, and returns those that stay because they cannot be read, each with the
+/// error. A copy without the unreadable bytes could lose records that a later read would get.
+pub fn archive_readable_segments<'a>(
+    segments: impl IntoIterator<Item = &'a SealedSegment>,
+    archive_directory: &Path,
+) -> Result<Vec<(&'a SealedSegment, StorageError)>> {
+    let mut failures = Vec::new();
+    for segment in segments {
+        match archive_segment(segment, archive_directory) {
+            Err(error) if matches!(&error, StorageError::Corrupt { path, .. } if *path == segment.path) =>
+            {
+                failures.push((segment, error));
+            }
+            result => result?,
+        }
+    }
+    Ok(failures)
+}
+
 /// Copies `segment` into `archive_directory`, compares the copy, and replaces the segment with a
 /// link to it. It can be repeated after a crash or a full disk.
 ///
@@ -190,23 +215,78 @@ pub fn archive_segment(segment: &SealedSegment, archive_directory: &Path) -> Res
     let archive_directory = archive_directory
         .canonicalize()
         .with_path("resolve", archive_directory)?;
-    let checksum = compute_checksum(&segment.path).with_path("read", &segment.path)?;
+    let checksum = compute_checksum(&segment.path)
+        .map_err(|cause| StorageError::from_failed_read(&segment.path, cause))?;
     let target = archive_directory.join(format!("{:010}-{checksum:016x}.segment", segment.number));
-    replace_file(&target, |temporary_path| {
-        fs::copy(&segment.path, temporary_path).with_path("copy a segment to", temporary_path)?;
-        let copy = File::open(temporary_path).with_path("open", temporary_path)?;
+    replace_shared_file(&target, |temporary_path| {
+        let mut source = File::open(&segment.path).with_path("open", &segment.path)?;
+        let mut copy = File::create_new(temporary_path).with_path("create", temporary_path)?;
+        // The lock only keeps `remove_abandoned_copies` away. Without it, the rename may fail.
+        _ = copy.try_lock();
+        (source.metadata())
+            .and_then(|metadata| copy.set_permissions(metadata.permissions()))
+            .and_then(|()| io::copy(&mut source, &mut copy))
+            .with_path("copy a segment to", temporary_path)?;
         copy.sync_all().with_path("sync", temporary_path)?;
         // The comparison must read the archive's disk, and must not leave the copy in the cache.
         evict_pages(&copy);
         let is_equal = compare_files(&segment.path, temporary_path)?;
         evict_pages(&copy);
-        is_equal.then_some(()).ok_or_else(|| {
+        is_equal.then_some(copy).ok_or_else(|| {
             StorageError::new_corrupt(temporary_path, "the copy differs from the segment")
         })
     })?;
-    replace_file(&segment.path, |link_path| {
-        symlink(&target, link_path).with_path("create link", link_path)
-    })
+    let create_link = || {
+        replace_file(&segment.path, |link_path| {
+            symlink(&target, link_path).with_path("create link", link_path)
+        })
+    };
+    match segment.path.ancestors().nth(2) {
+        Some(store_directory) => write_with_reserve(store_directory, create_link),
+        None => create_link(),
+    }
+}
+
+/// Runs `write`, which frees more space than it needs. On a full disk it lends it the store's reserve.
+fn write_with_reserve(store_directory: &Path, write: impl Fn() -> Result<()>) -> Result<()> {
+    match write() {
+        Err(StorageError::DiskFull { .. })
+            if fs::remove_file(store_directory.join(RESERVE_FILE)).is_ok() =>
+        {
+            let result = sync_directory(store_directory).and_then(|()| write());
+            create_reserve(store_directory);
+            result
+        }
+        result => result,
+    }
+}
+
+/// Allocates the space that [`archive_segment`] needs on a full disk. Nothing else depends on it, and a
+/// failure is retried when the store is next opened.
+pub(crate) fn create_reserve(store_directory: &Path) {
+    let path = store_directory.join(RESERVE_FILE);
+    if !path
+        .metadata()
+        .is_ok_and(|metadata| metadata.len() == RESERVE_BYTES)
+    {
+        // A file system that compresses would allocate nothing for zeros.
+        let contents: Vec<u8> = rand::random_iter().take(RESERVE_BYTES as usize).collect();
+        _ = fs::write(path, contents);
+    }
+}
+
+/// Deletes the partial copies that killed runs have left in `archive_directory`, as far as it can.
+pub fn remove_abandoned_copies(archive_directory: &Path) {
+    for entry in archive_directory.read_dir().into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with(|first: char| first.is_ascii_digit())
+            && name.contains(".segment.")
+            && name.ends_with(".tmp")
+            && File::open(entry.path()).is_ok_and(|file| file.try_lock_shared().is_ok())
+        {
+            _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 fn compute_checksum(path: &Path) -> io::Result<u64> {
@@ -234,6 +314,35 @@ fn compare_files(left_path: &Path, right_path: &Path) -> Result<bool> {
         }
         if chunk.is_empty() {
             return Ok(true);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BatchStore, HeightStore};
+
+    #[test]
+    fn a_link_on_a_full_disk_takes_the_space_of_the_reserve() {
+        let open_stores: [fn(&Path); 2] = [
+            |directory| drop(BatchStore::open(directory, 1).unwrap()),
+            |directory| drop(HeightStore::open(directory).unwrap()),
+        ];
+        for open_store in open_stores {
+            let directory = tempfile::tempdir().unwrap();
+            open_store(directory.path());
+            let measure_used_bytes = || -> u64 {
+                let entries = directory.path().read_dir().unwrap();
+                (entries.map(|entry| entry.unwrap().metadata().unwrap().len())).sum()
+            };
+            let capacity_bytes = measure_used_bytes();
+            let create_link = || match measure_used_bytes() + 4096 <= capacity_bytes {
+                true => Ok(()),
+                false => Err(io::ErrorKind::StorageFull.into()).with_path("link", directory.path()),
+            };
+            write_with_reserve(directory.path(), create_link).unwrap();
+            assert_eq!(measure_used_bytes(), capacity_bytes);
         }
     }
 }

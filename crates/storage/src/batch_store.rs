@@ -4,6 +4,8 @@
 //! covers its lane height it is *pending*. A checkpoint records the assembled height, the pending
 //! batches and the end of the log, so a restart reads only those and the records appended since.
 
+mod rebuild;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,14 +17,18 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use vatrena_types::{Batch, Height, SignedBatchHeader, ValidatorIndex};
 
+use crate::archive::create_reserve;
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::files::{DirectoryLock, read_checkpoint, write_checksummed};
 use crate::index::LocationIndex;
-use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
+use crate::record_log::{
+    DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
+};
 use crate::restart_set::RestartSet;
 use crate::{CHECKPOINT_FILE, DirectReader, LogGap, SEGMENT_DIRECTORY};
 
-const CHECKPOINT_VERSION: u32 = 1;
+/// Version 2 puts the index's number of interleaved lanes before the [`Checkpoint`].
+const CHECKPOINT_VERSION: u32 = 2;
 
 /// Sealed segments that stay in the page cache for slightly lagging readers.
 const CACHED_SEGMENT_COUNT: u32 = 2;
@@ -42,11 +48,62 @@ struct Checkpoint {
     pending: BTreeSet<PendingBatch>,
 }
 
+/// Returns the checkpoint of the store in `directory`, and the index that it describes.
+fn read_indexed_checkpoint(directory: &Path) -> Result<Option<(LocationIndex, Checkpoint)>> {
+    let path = directory.join(CHECKPOINT_FILE);
+    let contents: Option<(u32, Checkpoint)> = match read_checkpoint(&path, CHECKPOINT_VERSION) {
+        // With version 1, all lanes of the checkpoint are interleaved.
+        Err(StorageError::UnsupportedVersion { found: 1, .. }) => read_checkpoint(&path, 1)?
+            .map(|checkpoint: Checkpoint| (checkpoint.lane_heights.len() as u32, checkpoint)),
+        result => result?,
+    };
+    Ok(contents.map(|(interleaved_count, checkpoint)| {
+        let index = LocationIndex::new(directory, interleaved_count as usize);
+        (index, checkpoint)
+    }))
+}
+
+/// Like [`read_indexed_checkpoint`], for `lane_count` lanes. Returns `None` if the index is lost.
+fn read_plausible_checkpoint(
+    directory: &Path,
+    lane_count: usize,
+    gap: &LogGap,
+) -> Result<Option<(LocationIndex, Checkpoint)>> {
+    let Some((index, mut checkpoint)) = read_indexed_checkpoint(directory)? else {
+        return Ok(None);
+    };
+    let found = checkpoint.lane_heights.len();
+    // A change can add lanes.
+    if found > lane_count {
+        return Err(StorageError::LaneCountMismatch {
+            path: directory.join(CHECKPOINT_FILE),
+            found,
+            expected: lane_count,
+        });
+    }
+    checkpoint.lane_heights.resize(lane_count, 0);
+    let index = index.with_stream_count(lane_count);
+    for (lane, &lane_height) in checkpoint.lane_heights.iter().enumerate() {
+        if !index.is_plausible(lane, lane_height, |height| gap.contains_batch(lane, height))? {
+            return Ok(None);
+        }
+    }
+    Ok(Some((index, checkpoint)))
+}
+
+/// Durably writes the entries of `index` that `checkpoint` covers, and then the checkpoint.
+fn write_checkpoint(index: &LocationIndex, checkpoint: &Checkpoint) -> Result<()> {
+    index.flush_entries(checkpoint.replay_from)?;
+    let path = index.files.get_directory().join(CHECKPOINT_FILE);
+    let contents = (index.get_interleaved_count() as u32, checkpoint);
+    write_checksummed(&path, CHECKPOINT_VERSION, &contents)
+}
+
 /// The state of a batch store when it was opened.
 #[derive(Debug)]
 pub struct Recovered {
     /// Every batch of the blocks up to this height is in the ordered index. It is 0 after the
-    /// index or the checkpoint was lost; then every stored batch is pending.
+    /// index or the checkpoint was lost, unless [`BatchStore::rebuild_lost_index`] has run; then every stored batch is pending.
     pub assembled_height: Height,
     /// Each lane's height in the block at `assembled_height`.
     pub lane_heights: Vec<u64>,
@@ -68,21 +125,30 @@ impl BatchStore {
         Self::open_with_segment_bytes(directory, lane_count, DEFAULT_SEGMENT_BYTES)
     }
 
-    /// Opens or creates the store. Segments are sealed once they reach `segment_bytes`.
+    /// Opens or creates the store. Segments are sealed once they reach `segment_bytes`. A rebuild of the
+    /// index fails with [`StorageError::ArchiveUnavailable`] until it can read every archived segment.
     pub fn open_with_segment_bytes(
         directory: &Path,
         lane_count: usize,
         segment_bytes: u32,
     ) -> Result<(BatchWriter, BatchReader, Recovered)> {
         let lock = DirectoryLock::acquire_exclusive(directory)?;
-        let (shared, mut recovered, replay_from) =
-            Shared::load_checkpoint(directory, lane_count, true)?;
+        let (shared, mut recovered, replay_from) = Shared::load_checkpoint(directory, lane_count)?;
+        // Assembly skips the blocks up to the gap's base, so only the backfill can index their batches.
+        if recovered.assembled_height == 0 {
+            let mut gap = shared.gap.lock();
+            if let LogGap::Open { base, .. } = &*gap {
+                *gap = LogGap::create_unfilled(base.clone());
+                gap.write_file(directory)?;
+            }
+        }
         let (log, _) = RecordLog::open(
             &directory.join(SEGMENT_DIRECTORY),
             segment_bytes,
             replay_from,
             |location, record| shared.recover_batch(&mut recovered, location, record),
         )?;
+        create_reserve(directory);
         let shared = Arc::new(shared);
         let pending = recovered
             .pending
@@ -116,7 +182,7 @@ impl BatchStore {
 
     /// Opens the ordered batches of a possibly running node, up to the returned height of its last checkpoint.
     pub fn open_checkpointed(directory: &Path, lane_count: usize) -> Result<(BatchReader, Height)> {
-        let (shared, recovered, _) = Shared::load_checkpoint(directory, lane_count, false)?;
+        let (shared, recovered, _) = Shared::load_checkpoint(directory, lane_count)?;
         let reader = BatchReader {
             shared: Arc::new(shared),
             _lock: None,
@@ -127,13 +193,14 @@ impl BatchStore {
     /// Opens the store of a stopped node without modifying any file.
     pub fn open_read_only(directory: &Path, lane_count: usize) -> Result<(BatchReader, Recovered)> {
         let lock = Arc::new(DirectoryLock::acquire_shared(directory)?);
-        let (shared, mut recovered, replay_from) =
-            Shared::load_checkpoint(directory, lane_count, false)?;
-        shared
+        let (mut shared, mut recovered, replay_from) =
+            Shared::load_checkpoint(directory, lane_count)?;
+        let damage = shared
             .records
             .scan_records(replay_from, |location, record| {
                 shared.recover_batch(&mut recovered, location, record)
             })?;
+        shared.first_damage = shared.first_damage.or(damage.first().map(Damage::to_error));
         Ok((
             BatchReader {
                 shared: Arc::new(shared),
@@ -150,11 +217,9 @@ pub(crate) fn read_restart_set(
     directory: &Path,
     executed_lane_heights: &[u64],
 ) -> Result<RestartSet> {
-    let path = directory.join(CHECKPOINT_FILE);
-    let Some(checkpoint) = read_checkpoint::<Checkpoint>(&path, CHECKPOINT_VERSION)? else {
+    let Some((index, checkpoint)) = read_indexed_checkpoint(directory)? else {
         return Ok(RestartSet::ALL);
     };
-    let index = LocationIndex::new(directory, checkpoint.lane_heights.len());
     let pending = checkpoint.pending.iter();
     let mut numbers: BTreeSet<_> = pending
         .map(|batch| batch.location.position.segment)
@@ -184,52 +249,33 @@ struct Shared {
     /// The lane heights of the last checkpoint: up to them, a missing index entry is corruption.
     assembled_lane_heights: Mutex<Vec<u64>>,
     gap: Mutex<LogGap>,
+    first_damage: Option<StorageError>,
 }
 
 impl Shared {
-    /// If `skips_unavailable`, a pending batch in an unavailable archive counts as lost.
-    fn load_checkpoint(
-        directory: &Path,
-        lane_count: usize,
-        skips_unavailable: bool,
-    ) -> Result<(Self, Recovered, Position)> {
-        let path = directory.join(CHECKPOINT_FILE);
-        let index = LocationIndex::new(directory, lane_count);
-        let create_empty = || Checkpoint {
-            lane_heights: vec![0; lane_count],
-            ..Checkpoint::default()
-        };
-        let mut checkpoint =
-            read_checkpoint(&path, CHECKPOINT_VERSION)?.unwrap_or_else(create_empty);
-        let found = checkpoint.lane_heights.len();
-        // A change can add lanes.
-        if found > lane_count {
-            return Err(StorageError::LaneCountMismatch {
-                path,
-                found,
-                expected: lane_count,
-            });
-        }
+    fn load_checkpoint(directory: &Path, lane_count: usize) -> Result<(Self, Recovered, Position)> {
         let gap = LogGap::read_file(directory)?;
-        checkpoint.lane_heights.resize(lane_count, 0);
-        for lane in 0..lane_count {
-            let is_in_gap = |height| gap.contains_batch(lane, height);
-            if !index.is_plausible(lane, checkpoint.lane_heights[lane], is_in_gap)? {
-                checkpoint = create_empty();
-            }
-        }
+        let (index, checkpoint) = read_plausible_checkpoint(directory, lane_count, &gap)?
+            .unwrap_or_else(|| {
+                let checkpoint = Checkpoint {
+                    lane_heights: vec![0; lane_count],
+                    ..Checkpoint::default()
+                };
+                (LocationIndex::new(directory, lane_count), checkpoint)
+            });
         let Checkpoint {
             replay_from,
             assembled_height,
             lane_heights,
             pending,
         } = checkpoint;
-        let shared = Self {
+        let mut shared = Self {
             directory: directory.to_owned(),
             records: RecordReader::new(&directory.join(SEGMENT_DIRECTORY)),
             index,
             assembled_lane_heights: Mutex::new(lane_heights.clone()),
             gap: Mutex::new(gap),
+            first_damage: None,
         };
         let mut recovered = Recovered {
             assembled_height,
@@ -244,11 +290,9 @@ impl Shared {
         {
             match shared.records.read_record(location) {
                 Ok(record) => shared.recover_batch(&mut recovered, location, &record)?,
-                Err(error)
-                    if error.is_corruption()
-                        || skips_unavailable && error.is_archive_unavailable() =>
-                {
-                    tracing::warn!(lane = lane.0, height, %error, "dropping an unreadable pending batch");
+                Err(error) if error.is_corruption() => {
+                    tracing::warn!(lane = lane.0, height, %error, "dropping a corrupt pending batch");
+                    shared.first_damage.get_or_insert(error);
                 }
                 Err(error) => return Err(error),
             }
@@ -368,7 +412,7 @@ impl Checkpointer {
         let latest = Arc::new(Mutex::new(None::<Checkpoint>));
         let (wake_sender, wake_receiver) = mpsc::sync_channel(1);
         let path = shared.directory.join(CHECKPOINT_FILE);
-        let (thread_latest, thread_path) = (latest.clone(), path.clone());
+        let thread_latest = latest.clone();
         let write_checkpoints = move || {
             let mut first_cached_segment = log_end.segment.saturating_sub(CACHED_SEGMENT_COUNT);
             for () in wake_receiver {
@@ -376,10 +420,7 @@ impl Checkpointer {
                     continue;
                 };
                 // The latch hands a failure to the writer's next call.
-                let _ = latch.guard_write(|| {
-                    shared.index.flush_entries(checkpoint.replay_from)?;
-                    write_checksummed(&thread_path, CHECKPOINT_VERSION, &checkpoint)
-                });
+                let _ = latch.guard_write(|| write_checkpoint(&shared.index, &checkpoint));
                 while first_cached_segment + CACHED_SEGMENT_COUNT < checkpoint.replay_from.segment {
                     shared.records.evict_segment(first_cached_segment);
                     first_cached_segment += 1;
@@ -491,6 +532,11 @@ impl BatchReader {
     pub fn is_index_durable(&self, lane_heights: &[u64]) -> bool {
         let mut lanes = lane_heights.iter().enumerate();
         !lanes.any(|(lane, &height)| self.shared.index.has_unflushed(lane, height))
+    }
+
+    /// Returns the first damage that the opening of a read-only store met. It may be why a batch is not pending.
+    pub fn get_first_damage(&self) -> Option<&StorageError> {
+        self.shared.first_damage.as_ref()
     }
 
     pub(crate) fn get_gap(&self) -> LogGap {

@@ -132,6 +132,16 @@ impl BlockStore {
         self.0.store.is_archive_unavailable(height)
     }
 
+    /// See [`HeightStore::check_completeness`].
+    pub fn check_completeness(&self) -> Result<()> {
+        self.0.store.check_completeness()
+    }
+
+    /// See [`HeightStore::close_expired_files`].
+    pub fn close_expired_files(&self) {
+        self.0.store.close_expired_files();
+    }
+
     /// See [`HeightStore::request_repair`].
     pub fn request_repair(&self, height: Height) {
         self.0.store.request_repair(height);

@@ -3,11 +3,13 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crc_fast::crc32_iscsi;
 
+use crate::error::is_bad_sector;
 use crate::files::{evict_file, evict_pages};
 use crate::index::{ENTRY_BYTES, Key, LocationIndex, decode_entry};
 use crate::record_log::{Location, RecordReader};
@@ -26,7 +28,7 @@ const MAX_CACHED_BYTES: usize = 4 << 20;
 struct Window {
     path: PathBuf,
     offset: u64,
-    /// Shorter than requested at the end of the file, and empty if the read failed.
+    /// Shorter than requested at the end of the file, and empty if the file or a sector is lost.
     bytes: Vec<u8>,
 }
 
@@ -53,13 +55,14 @@ impl DirectReader {
         self.cached_bytes = 0;
     }
 
-    /// Returns `length` bytes at `offset` of an immutable file, or `None` if they cannot be read.
+    /// Returns `length` bytes at `offset` of an immutable file, or `None` if the disk has lost them.
+    /// An error says nothing about the file.
     pub(crate) fn read_range(
         &mut self,
         path: &Path,
         offset: u64,
         length: usize,
-    ) -> Option<Vec<u8>> {
+    ) -> io::Result<Option<Vec<u8>>> {
         self.read_windows(path, offset, length, WINDOW_BYTES, || true)
     }
 
@@ -96,7 +99,9 @@ impl DirectReader {
     fn read_entry(&mut self, index: &LocationIndex, key: Key) -> Option<Location> {
         let (number, offset) = index.get_address(key);
         let path = index.files.get_path(number);
-        let entry = self.read_windows(&path, offset, ENTRY_BYTES, ALIGNMENT_BYTES, || true)?;
+        let entry = self
+            .read_windows(&path, offset, ENTRY_BYTES, ALIGNMENT_BYTES, || true)
+            .ok()??;
         decode_entry(key, &entry)
     }
 
@@ -113,6 +118,7 @@ impl DirectReader {
             WINDOW_BYTES,
             is_sealed,
         )
+        .ok()?
         .filter(|payload| crc32_iscsi(payload) == location.checksum)
     }
 
@@ -123,16 +129,20 @@ impl DirectReader {
         length: usize,
         window_bytes: usize,
         is_direct: impl Fn() -> bool,
-    ) -> Option<Vec<u8>> {
+    ) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = Vec::new();
         while bytes.len() < length {
             let position = offset + bytes.len() as u64;
             let start = (position % window_bytes as u64) as usize;
             let end = window_bytes.min(start + length - bytes.len());
-            let window = self.load_window(path, position - start as u64, window_bytes, &is_direct);
-            bytes.extend_from_slice(window.get(start..end)?);
+            let window =
+                self.load_window(path, position - start as u64, window_bytes, &is_direct)?;
+            let Some(part) = window.get(start..end) else {
+                return Ok(None);
+            };
+            bytes.extend_from_slice(part);
         }
-        Some(bytes)
+        Ok(Some(bytes))
     }
 
     fn load_window(
@@ -141,36 +151,41 @@ impl DirectReader {
         offset: u64,
         window_bytes: usize,
         is_direct: impl Fn() -> bool,
-    ) -> &[u8] {
+    ) -> io::Result<&[u8]> {
         let is_match = |window: &Window| window.offset == offset && window.path.as_os_str() == path;
         let cached_index = self.windows.iter().position(is_match);
         let cached = cached_index.and_then(|index| self.windows.remove(index));
-        let window = cached.unwrap_or_else(|| {
-            let bytes = read_window(path, offset, window_bytes, is_direct()).unwrap_or_default();
-            (self.charge_bytes)(bytes.len().max(MIN_CHARGED_BYTES) as u64);
-            self.cached_bytes += bytes.len();
-            Window {
-                path: path.to_owned(),
-                offset,
-                bytes,
+        let window = match cached {
+            Some(window) => window,
+            None => {
+                let result = read_window(path, offset, window_bytes, is_direct());
+                let read_bytes = result.as_ref().map_or(0, Vec::len);
+                (self.charge_bytes)(read_bytes.max(MIN_CHARGED_BYTES) as u64);
+                self.cached_bytes += read_bytes;
+                let bytes = match result {
+                    Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => {
+                        Vec::new()
+                    }
+                    result => result?,
+                };
+                Window {
+                    path: path.to_owned(),
+                    offset,
+                    bytes,
+                }
             }
-        });
+        };
         while (self.cached_bytes > MAX_CACHED_BYTES || self.windows.len() >= MAX_WINDOW_COUNT)
             && let Some(oldest) = self.windows.pop_back()
         {
             self.cached_bytes -= oldest.bytes.len();
         }
         self.windows.push_front(window);
-        &self.windows[0].bytes
+        Ok(&self.windows[0].bytes)
     }
 }
 
-fn read_window(
-    path: &Path,
-    offset: u64,
-    length: usize,
-    is_direct: bool,
-) -> std::io::Result<Vec<u8>> {
+fn read_window(path: &Path, offset: u64, length: usize, is_direct: bool) -> io::Result<Vec<u8>> {
     let mut allocation = vec![0; length + ALIGNMENT_BYTES];
     let padding = allocation.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
     let buffer = &mut allocation[padding..padding + length];

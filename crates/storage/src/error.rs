@@ -97,9 +97,7 @@ impl StorageError {
                 }
             }
             _ if is_missing => Self::new_corrupt(&path, "the file is missing"),
-            _ if cause.raw_os_error() == Some(libc::EIO) => {
-                Self::new_corrupt(&path, cause.to_string())
-            }
+            _ if is_bad_sector(&cause) => Self::new_corrupt(&path, cause.to_string()),
             _ => Self::Io {
                 operation: "read",
                 path,
@@ -114,6 +112,12 @@ impl StorageError {
             reason: reason.into(),
         }
     }
+}
+
+/// Returns whether a failed read shows that the disk has lost the bytes. Other failures, such as a lack
+/// of descriptors, say nothing about the file.
+pub(crate) fn is_bad_sector(cause: &io::Error) -> bool {
+    cause.raw_os_error() == Some(libc::EIO)
 }
 
 /// Distinguishes a file that a mounted archive has lost from an archive that is not mounted.

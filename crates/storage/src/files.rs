@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 
 /// Creates `directory` and its missing ancestors, and syncs each new directory entry.
 pub fn create_directory(directory: &Path) -> Result<()> {
@@ -55,21 +55,43 @@ pub(crate) fn evict_pages(file: &File) {
     }
 }
 
-/// Replaces the file at `path`. After a crash it has either the old or the new `contents`.
+/// Replaces the file at `path`. After a crash it has either the old or the new `contents`. Of concurrent
+/// writers, the last one wins.
 pub fn write_atomically(path: &Path, contents: &[u8]) -> Result<()> {
-    replace_file(path, |temporary_path| {
-        let mut file = File::create(temporary_path).with_path("create", temporary_path)?;
-        file.write_all(contents)
-            .with_path("write", temporary_path)?;
-        file.sync_data().with_path("sync", temporary_path)
+    replace_shared_file(path, |temporary_path| {
+        write_synced(temporary_path, contents)
     })
 }
 
-/// Has `create` write and sync a temporary file, then durably renames that file to `path`.
+fn write_synced(path: &Path, contents: &[u8]) -> Result<()> {
+    let mut file = File::create(path).with_path("create", path)?;
+    file.write_all(contents).with_path("write", path)?;
+    file.sync_data().with_path("sync", path)
+}
+
+/// Has `create` write and sync a temporary file, then durably renames that file to `path`. The caller must
+/// be the only writer of `path`, so that the temporary file of a crash is replaced by the next one.
 pub(crate) fn replace_file<T>(path: &Path, create: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
     let temporary_path = path.with_added_extension("tmp");
-    // A crash may have left one behind. If removal fails for another reason, so does `create`.
+    // If removal fails for another reason than absence, so does `create`.
     let _ = fs::remove_file(&temporary_path);
+    create_and_rename(temporary_path, path, create)
+}
+
+/// Like [`replace_file`], for a `path` that other processes may write: the temporary name is unique.
+pub(crate) fn replace_shared_file<T>(
+    path: &Path,
+    create: impl FnOnce(&Path) -> Result<T>,
+) -> Result<T> {
+    let extension = format!("{:016x}.tmp", rand::random::<u64>());
+    create_and_rename(path.with_added_extension(extension), path, create)
+}
+
+fn create_and_rename<T>(
+    temporary_path: PathBuf,
+    path: &Path,
+    create: impl FnOnce(&Path) -> Result<T>,
+) -> Result<T> {
     let created = create(&temporary_path).inspect_err(|_| {
         let _ = fs::remove_file(&temporary_path);
     })?;
@@ -78,11 +100,14 @@ pub(crate) fn replace_file<T>(path: &Path, create: impl FnOnce(&Path) -> Result<
     Ok(created)
 }
 
-/// Atomically writes `version: u32`, the Borsh encoding of `value`, and their CRC-32C.
+/// Atomically writes `version: u32`, the Borsh encoding of `value`, and their CRC-32C. The caller
+/// must be the only writer of `path`.
 pub fn write_checksummed(path: &Path, version: u32, value: &impl BorshSerialize) -> Result<()> {
     let mut contents = borsh::to_vec(&(version, value)).with_path("encode", path)?;
     contents.extend(crc32_iscsi(&contents).to_le_bytes());
-    write_atomically(path, &contents)
+    replace_file(path, |temporary_path| {
+        write_synced(temporary_path, &contents)
+    })
 }
 
 /// Far above any file that a node writes. It bounds the read of a file that a user names.
@@ -92,6 +117,9 @@ const MAX_CHECKSUMMED_BYTES: u64 = 256 << 20;
 pub fn read_checksummed<T: BorshDeserialize>(path: &Path, version: u32) -> Result<Option<T>> {
     let contents = match crate::read_bounded(path, MAX_CHECKSUMMED_BYTES) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if is_bad_sector(&error) => {
+            return Err(StorageError::new_corrupt(path, error.to_string()));
+        }
         contents => contents.with_path("read", path)?,
     };
     let (found, encoding) = contents
@@ -114,6 +142,18 @@ pub(crate) fn read_checkpoint<T: BorshDeserialize>(path: &Path, version: u32) ->
         }
         result => result,
     }
+}
+
+/// Returns the bytes that the file system of `directory` has free for an ordinary user.
+pub(crate) fn measure_free_bytes(directory: &Path) -> std::io::Result<u64> {
+    let disk = rustix::fs::statvfs(directory)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// Returns the size up to which a merge in `directory` may write. All validators merge at about the same
+/// time, so a merge must not be what fills their disks.
+pub(crate) fn measure_merge_limit(directory: &Path) -> std::io::Result<u64> {
+    Ok(measure_free_bytes(directory)? / 2)
 }
 
 pub(crate) fn check_version(path: &Path, found: u32, expected: u32) -> Result<()> {

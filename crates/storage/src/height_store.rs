@@ -8,12 +8,15 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use vatrena_types::{Height, HeightSet};
 
+use crate::archive::create_reserve;
 use crate::error::{Result, StorageError};
 use crate::files::{
     DirectoryLock, evict_file, read_checkpoint, read_checksummed, write_checksummed,
 };
 use crate::index::LocationIndex;
-use crate::record_log::{DEFAULT_SEGMENT_BYTES, Location, Position, RecordLog, RecordReader};
+use crate::record_log::{
+    DEFAULT_SEGMENT_BYTES, Damage, Location, Position, RecordLog, RecordReader,
+};
 use crate::restart_set::RestartSet;
 use crate::{CHECKPOINT_FILE, DirectReader, SEGMENT_DIRECTORY};
 
@@ -51,6 +54,8 @@ pub struct HeightStore {
     /// See [`LogGap::get_base_height`](crate::LogGap::get_base_height).
     base_height: Mutex<Option<Height>>,
     corrupt_heights: Mutex<BTreeSet<Height>>,
+    /// The regions that the opening of a read-only store skipped, in the order of the log.
+    damage: Vec<Damage>,
     checkpoint_mutex: Mutex<()>,
     _lock: Option<DirectoryLock>,
 }
@@ -70,6 +75,7 @@ impl HeightStore {
             replay_from,
             |location, record| store.replay_record(location, record),
         )?;
+        create_reserve(directory);
         store.log = Some(Mutex::new(log));
         Ok(store)
     }
@@ -85,11 +91,50 @@ impl HeightStore {
     }
 
     fn scan_tail(directory: &Path, lock: Option<DirectoryLock>) -> Result<Self> {
-        let (store, replay_from) = Self::load_checkpoint(directory, lock)?;
-        store.reader.scan_records(replay_from, |location, record| {
+        let (mut store, replay_from) = Self::load_checkpoint(directory, lock)?;
+        store.damage = store.reader.scan_records(replay_from, |location, record| {
             store.replay_record(location, record)
         })?;
         Ok(store)
+    }
+
+    /// Fails if a read-only store lacks a height below its highest one, or if damage may hide a higher one.
+    /// Other damage is what a repair has left behind.
+    pub fn check_completeness(&self) -> Result<()> {
+        let heights = self.get_heights();
+        let highest_height = heights.get_highest_height();
+        if let Some(gap) = heights.iter_gaps(highest_height).next() {
+            let cause = self
+                .damage
+                .first()
+                .map(|damage| format!("; {}", damage.to_error()));
+            let reason = format!(
+                "it has height {highest_height}, but lacks the heights {} to {}{}",
+                gap.start(),
+                gap.end(),
+                cause.unwrap_or_default()
+            );
+            return Err(StorageError::new_corrupt(&self.directory, reason));
+        }
+        let Some(damage) = self.damage.last() else {
+            return Ok(());
+        };
+        let is_before_highest = self
+            .index
+            .get_entry(0, highest_height.0)
+            .is_ok_and(|location| {
+                let Position { segment, offset } = location.position;
+                (&damage.path, damage.byte_range.start)
+                    < (&self.reader.files.get_path(segment), offset.into())
+            });
+        is_before_highest
+            .then_some(())
+            .ok_or_else(|| damage.to_error())
+    }
+
+    /// Closes the cached descriptors that may keep the space of an archived segment allocated.
+    pub fn close_expired_files(&self) {
+        self.reader.files.close_expired();
     }
 
     /// Stores `value`. It is readable at once, and durable after the next [`Self::sync_records`].
@@ -102,8 +147,8 @@ impl HeightStore {
     }
 
     /// Returns the value at `height`. A corrupt one is an error, and is listed by
-    /// [`Self::get_corrupt_heights`] until it is stored again. One in an unavailable archive is `None`,
-    /// unless the store is read-only.
+    /// [`Self::get_corrupt_heights`] until it is stored again or read intact. One in an unavailable
+    /// archive is `None`, unless the store is read-only.
     pub fn get_record(&self, height: Height) -> Result<Option<Bytes>> {
         if !self.contains_height(height) {
             return Ok(None);
@@ -113,7 +158,11 @@ impl HeightStore {
             .get_entry(0, u64::from(height))
             .and_then(|location| self.reader.read_record(location))
         {
-            Ok(record) => Ok(Some(record.slice(HEIGHT_BYTES..))),
+            Ok(record) => {
+                // A failed read may have listed the height after its repair, or an archive is back.
+                self.corrupt_heights.lock().remove(&height);
+                Ok(Some(record.slice(HEIGHT_BYTES..)))
+            }
             Err(error) if error.is_archive_unavailable() && self.log.is_some() => Ok(None),
             Err(error) => {
                 let mut corrupt_heights = self.corrupt_heights.lock();
@@ -171,7 +220,10 @@ impl HeightStore {
     /// Returns whether the disk has the value at `height` and its index entry intact, or no value is
     /// stored. A corrupt one is listed by [`Self::get_corrupt_heights`].
     pub fn verify_record(&self, reader: &mut DirectReader, height: Height) -> bool {
-        self.read_direct(reader, height).is_some() || self.get_record(height).is_ok()
+        self.read_direct(reader, height).is_some()
+            || !self
+                .get_record(height)
+                .is_err_and(|error| error.is_corruption())
     }
 
     pub(crate) fn read_direct(&self, reader: &mut DirectReader, height: Height) -> Option<Bytes> {
@@ -183,7 +235,8 @@ impl HeightStore {
     pub fn repair_checkpoint(&self) -> Result<bool> {
         let path = self.directory.join(CHECKPOINT_FILE);
         evict_file(&path);
-        let is_corrupt = read_checksummed::<Checkpoint>(&path, CHECKPOINT_VERSION).is_err();
+        let is_corrupt = read_checksummed::<Checkpoint>(&path, CHECKPOINT_VERSION)
+            .is_err_and(|error| error.is_corruption());
         if is_corrupt {
             self.sync_log(0)?;
         }
@@ -257,11 +310,15 @@ impl HeightStore {
         let mut checkpoint: Checkpoint =
             read_checkpoint(&directory.join(CHECKPOINT_FILE), CHECKPOINT_VERSION)?
                 .unwrap_or_default();
-        if !index.is_plausible(
-            0,
-            u64::from(checkpoint.heights.get_contiguous_height()),
-            |_| false,
-        )? {
+        let heights = &checkpoint.heights;
+        let is_plausible = |last_height: Height| {
+            index.is_plausible(0, last_height.0, |height| {
+                !heights.contains_height(Height(height))
+            })
+        };
+        if !is_plausible(heights.get_contiguous_height())?
+            || !is_plausible(heights.get_highest_height())?
+        {
             checkpoint = Checkpoint::default();
         }
         let store = Self {
@@ -272,6 +329,7 @@ impl HeightStore {
             heights: Mutex::new(checkpoint.heights),
             base_height: Mutex::new(Some(Height(0))),
             corrupt_heights: Mutex::default(),
+            damage: Vec::new(),
             checkpoint_mutex: Mutex::default(),
             _lock: lock,
         };

@@ -1,10 +1,12 @@
 //! A derived index from (stream, height) to a record's location.
 //!
 //! Heights are dense within a stream, so an entry's address is computed and nothing is searched.
-//! The streams' pages are interleaved in one sparse file, which one `fdatasync` covers:
+//! All streams share one sparse file, which one `fdatasync` covers. The pages of the streams with
+//! which the index was created are interleaved. Each later stream has a region of its own after them,
+//! so adding a stream moves no entry:
 //!
 //! ```text
-//! file  = page 0 of every stream | page 1 of every stream | ...     (4,096 pages per stream)
+//! file  = page 0 of every interleaved stream | page 1 of each | ... | pages of an added stream | ...
 //! page  = 204 entries, padded to 4,096 bytes
 //! entry = location: 16 bytes | CRC-32C of (format version, stream, height, location)
 //! ```
@@ -29,7 +31,9 @@ const FORMAT_VERSION: u32 = 1;
 pub(crate) const ENTRY_BYTES: usize = 20;
 const PAGE_BYTES: u64 = 4096;
 const ENTRIES_PER_PAGE: u64 = PAGE_BYTES / ENTRY_BYTES as u64;
-const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * 4096;
+/// Per stream and file.
+const STREAM_PAGE_COUNT: u64 = 4096;
+const HEIGHTS_PER_FILE: u64 = ENTRIES_PER_PAGE * STREAM_PAGE_COUNT;
 
 /// (stream, height)
 pub(crate) type Key = (usize, u64);
@@ -44,6 +48,7 @@ struct Run {
 pub(crate) struct LocationIndex {
     pub(crate) files: FileCache,
     stream_count: usize,
+    interleaved_count: usize,
     unflushed: Mutex<BTreeMap<Key, Location>>,
 }
 
@@ -52,8 +57,22 @@ impl LocationIndex {
         Self {
             files: FileCache::new(directory, "index"),
             stream_count,
+            interleaved_count: stream_count,
             unflushed: Mutex::default(),
         }
+    }
+
+    /// Adds streams up to `stream_count` to the interleaved ones of [`Self::new`].
+    pub(crate) fn with_stream_count(self, stream_count: usize) -> Self {
+        Self {
+            stream_count,
+            ..self
+        }
+    }
+
+    /// Returns the `stream_count` of [`Self::new`], which the owner stores since it defines the layout.
+    pub(crate) fn get_interleaved_count(&self) -> usize {
+        self.interleaved_count
     }
 
     pub(crate) fn insert_entry(&self, stream: usize, height: u64, location: Location) {
@@ -110,7 +129,8 @@ impl LocationIndex {
     }
 
     /// Returns false if a file that holds heights `1..=last_height` of `stream` is missing,
-    /// truncated or overwritten. It reads one entry per file, unless that `may_be_absent`.
+    /// truncated or overwritten. It reads the last entry of each file, unless that `may_be_absent`.
+    /// If only that entry is damaged, its record is fetched again like any other.
     pub(crate) fn is_plausible(
         &self,
         stream: usize,
@@ -122,6 +142,10 @@ impl LocationIndex {
             match self.get_entry(stream, height) {
                 Ok(_) => {}
                 Err(error) if error.is_corruption() && may_be_absent(height) => {}
+                Err(error)
+                    if error.is_corruption()
+                        && !height.is_multiple_of(HEIGHTS_PER_FILE)
+                        && self.get_entry(stream, height - 1).is_ok() => {}
                 Err(error) if error.is_corruption() => {
                     tracing::warn!(%error, "rebuilding the index from the segments");
                     return Ok(false);
@@ -180,8 +204,12 @@ impl LocationIndex {
     /// Returns the number of the entry's file and its offset there.
     pub(crate) fn get_address(&self, (stream, height): Key) -> (u32, u64) {
         let number = u32::try_from(height / HEIGHTS_PER_FILE).unwrap_or(u32::MAX);
-        let page =
-            height % HEIGHTS_PER_FILE / ENTRIES_PER_PAGE * self.stream_count as u64 + stream as u64;
+        let stream_page = height % HEIGHTS_PER_FILE / ENTRIES_PER_PAGE;
+        let page = if stream < self.interleaved_count {
+            stream_page * self.interleaved_count as u64 + stream as u64
+        } else {
+            stream as u64 * STREAM_PAGE_COUNT + stream_page
+        };
         (
             number,
             page * PAGE_BYTES + height % ENTRIES_PER_PAGE * ENTRY_BYTES as u64,

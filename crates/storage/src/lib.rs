@@ -47,8 +47,9 @@ pub mod snapshot_store;
 mod wal;
 
 pub use archive::{
-    ArchivePlan, LocalSegmentMeter, SealedSegment, archive_segment, check_archive_mounted,
-    list_sealed_segments, list_unavailable_archives, plan_archive,
+    ArchivePlan, LocalSegmentMeter, SealedSegment, archive_readable_segments, archive_segment,
+    check_archive_mounted, list_sealed_segments, list_unavailable_archives, plan_archive,
+    remove_abandoned_copies,
 };
 pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;

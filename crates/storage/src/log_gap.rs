@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{BlockHeader, Height};
 
 use crate::{
-    NodeDirectory, Result, create_directory,
+    NodeDirectory, RecordReader, Result, SEGMENT_DIRECTORY, create_directory,
     error::IoContext,
     files::{read_checkpoint, sync_directory, write_checksummed},
 };
@@ -47,13 +47,28 @@ pub enum LogGap {
 }
 
 impl LogGap {
-    /// Marks the data directory as [`Self::Undecided`] if it has no log, except at the first start of a
-    /// network: then it has a write-ahead log, and `epoch` is 0.
-    pub fn mark_if_empty(node: &NodeDirectory, epoch: u64) -> Result<()> {
-        let wal_directory = (epoch == 0).then(|| node.get_wal_directory());
-        let mut directories = (node.list_log_directories().into_iter()).chain(wal_directory);
-        if directories.any(|directory| directory.exists()) {
-            return Ok(());
+    /// Returns the gap of a node that has nothing up to `base`.
+    pub fn create_unfilled(base: LogCursor) -> Self {
+        let filled = LogCursor {
+            height: Height(0),
+            lane_heights: vec![0; base.lane_heights.len()],
+        };
+        Self::Open { filled, base }
+    }
+
+    /// Marks the data directory as [`Self::Undecided`] if no store of its log has a segment. An empty
+    /// directory proves nothing: it may be a mount point, or left by an interrupted call.
+    pub fn mark_if_empty(node: &NodeDirectory) -> Result<()> {
+        for directory in node.list_log_directories() {
+            let directory = directory.join(SEGMENT_DIRECTORY);
+            if directory.try_exists().with_path("inspect", &directory)?
+                && !RecordReader::new(&directory)
+                    .files
+                    .list_numbers()?
+                    .is_empty()
+            {
+                return Ok(());
+            }
         }
         create_directory(&node.get_batches_directory())?;
         Self::Undecided.write_file(&node.get_batches_directory())
@@ -69,7 +84,7 @@ impl LogGap {
         if *self != Self::Absent {
             return write_checksummed(&path, FORMAT_VERSION, self);
         }
-        if path.exists() {
+        if path.try_exists().with_path("inspect", &path)? {
             std::fs::remove_file(&path).with_path("delete", &path)?;
         }
         sync_directory(directory)

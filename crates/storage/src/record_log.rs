@@ -89,6 +89,7 @@ impl Location {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Damage {
     pub path: PathBuf,
+    /// Empty if the whole file is missing.
     pub byte_range: Range<u64>,
 }
 
@@ -100,6 +101,15 @@ impl Damage {
             path: path.to_owned(),
             byte_range,
         }
+    }
+
+    pub(crate) fn to_error(&self) -> StorageError {
+        if self.byte_range.is_empty() {
+            return StorageError::new_corrupt(&self.path, "the file is missing");
+        }
+        let Range { start, end } = self.byte_range;
+        let reason = format!("bytes {start} to {end} hold no intact record");
+        StorageError::new_corrupt(&self.path, reason)
     }
 }
 
@@ -118,7 +128,8 @@ pub struct RecordLog {
 
 impl RecordLog {
     /// Opens or creates the log in `directory`, and passes the records from `replay_from` on to
-    /// `visit`. A torn tail is truncated; other damage is skipped and returned.
+    /// `visit`. A torn tail is truncated; other damage is skipped and returned. An unavailable
+    /// archive is an error, since the caller's next checkpoint would omit its records for good.
     ///
     /// `replay_from` is [`Position::START`] or a saved result of [`Self::get_end`] that was synced.
     /// Every visited record is durable when this returns.
@@ -142,7 +153,7 @@ impl RecordLog {
         let LogScan {
             damage,
             last_segment,
-        } = reader.scan_segments(replay_from, true, visit)?;
+        } = reader.scan_segments(replay_from, visit)?;
         let last_segment = last_segment.filter(|(number, _)| Some(*number) == writable_number);
         let (segment_number, resumed) = match last_segment {
             Some((number, scan)) => {
@@ -162,7 +173,8 @@ impl RecordLog {
         // A process killed during a roll may have left the last directory entry unsynced.
         sync_directory(directory)?;
         let log = Self {
-            reader,
+            // Nothing would close the scan's descriptors, which keep archived segments allocated.
+            reader: RecordReader::new(directory),
             segment,
             segment_number,
             segment_bytes: segment_bytes.min(MAX_SEGMENT_BYTES),
@@ -298,24 +310,33 @@ impl RecordReader {
         Err(StorageError::new_corrupt(&path, reason))
     }
 
-    /// Passes the intact records from `start` on to `visit`, and returns the damaged regions.
+    /// Passes the intact records from `start` on to `visit`, and returns the damaged regions. Those
+    /// include the tail, unless it is the beginning of a record, which a killed process may leave.
     pub fn scan_records(
         &self,
         start: Position,
         visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<Vec<Damage>> {
-        Ok(self.scan_segments(start, false, visit)?.damage)
+        let mut log_scan = self.scan_segments(start, visit)?;
+        if let Some((number, scan)) = log_scan.last_segment
+            && scan.has_damaged_tail
+        {
+            let (path, range) = (
+                self.files.get_path(number),
+                scan.end_offset..scan.file_bytes,
+            );
+            log_scan.damage.push(Damage::report_range(&path, range));
+        }
+        Ok(log_scan.damage)
     }
 
     fn is_archived(&self, number: u32) -> bool {
         self.files.get_path(number).is_symlink()
     }
 
-    /// If `skips_unavailable`, an archived segment that cannot be opened counts as lost.
     fn scan_segments(
         &self,
         start: Position,
-        skips_unavailable: bool,
         mut visit: impl FnMut(Location, &[u8]) -> Result<()>,
     ) -> Result<LogScan> {
         let mut numbers = self.files.list_numbers()?;
@@ -324,13 +345,20 @@ impl RecordReader {
             damage: Vec::new(),
             last_segment: None,
         };
+        let mut expected_number = start.segment;
         for (index, &number) in numbers.iter().enumerate() {
-            let (file, path) = match self.files.open_file(number) {
-                Err(error) if skips_unavailable && self.is_archived(number) => {
-                    tracing::warn!(%error, "skipping a segment; its batches are fetched from peers");
+            let path = self.files.get_path(number);
+            if number > expected_number {
+                let missing_path = self.files.get_path(expected_number);
+                (log_scan.damage).push(Damage::report_range(&missing_path, 0..0));
+            }
+            expected_number = number.saturating_add(1);
+            let file = match self.files.open_file(number) {
+                Err(error) if error.is_corruption() => {
+                    log_scan.damage.push(Damage::report_range(&path, 0..0));
                     continue;
                 }
-                file => (file?, self.files.get_path(number)),
+                file => file?,
             };
             let start_offset = if number == start.segment {
                 start.offset.into()

@@ -10,6 +10,7 @@
 //! record, and neither can recycled disk blocks. The record size includes the 16 header bytes, so
 //! zeroed bytes are never a valid record either.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -20,8 +21,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
-use crate::error::{IoContext, Result, StorageError};
-use crate::files::{check_version, replace_file};
+use crate::error::{IoContext, Result, StorageError, is_bad_sector};
+use crate::files::{check_version, evict_file, replace_file};
 
 /// The largest payload of one record.
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
@@ -31,6 +32,8 @@ pub(crate) const RECORD_HEADER_BYTES: u64 = 16;
 const MAGIC: [u8; 4] = *b"VTRS";
 const FORMAT_VERSION: u32 = 1;
 const SCAN_BUFFER_BYTES: u64 = 1 << 20;
+/// The unit in which a bad sector makes a file unreadable.
+const PAGE_BYTES: u64 = 4096;
 
 type Marker = [u8; 8];
 
@@ -86,7 +89,9 @@ impl SegmentWriter {
             .write(true)
             .open(path)
             .with_path("open", path)?;
-        let marker = scan.marker.filter(|_| scan.end_offset <= scan.file_bytes);
+        // An unreadable page may hold intact records, and a write into it may fail.
+        let marker = (scan.marker)
+            .filter(|_| scan.end_offset <= scan.file_bytes && !scan.has_unreadable_page);
         if marker.is_some() {
             file.set_len(scan.end_offset).with_path("truncate", path)?;
             file.seek(SeekFrom::End(0)).with_path("seek in", path)?;
@@ -159,7 +164,7 @@ pub(crate) fn read_payload(file: &File, extent: Extent) -> io::Result<Option<Byt
     match file.read_exact_at(&mut payload, extent.offset + RECORD_HEADER_BYTES) {
         Ok(()) => Ok((crc32_iscsi(&payload) == extent.checksum).then(|| payload.into())),
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-        Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(None),
+        Err(error) if is_bad_sector(&error) => Ok(None),
         Err(error) => Err(error),
     }
 }
@@ -174,6 +179,9 @@ pub(crate) struct SegmentScan {
     pub(crate) file_bytes: u64,
     /// The skipped regions, except a torn tail.
     pub(crate) damaged: Vec<Range<u64>>,
+    /// Whether the bytes after `end_offset` are anything but the beginning of a record.
+    pub(crate) has_damaged_tail: bool,
+    has_unreadable_page: bool,
 }
 
 /// Passes every intact record of `file` at or after `start_offset` to `visit`.
@@ -181,15 +189,30 @@ pub(crate) fn scan_segment(
     file: &File,
     path: &Path,
     start_offset: u64,
+    visit: impl FnMut(Extent, &[u8]) -> Result<()>,
+) -> Result<SegmentScan> {
+    let metadata = file.metadata();
+    let metadata = metadata.map_err(|cause| StorageError::from_failed_read(path, cause))?;
+    let read_exact_at = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
+    scan_contents(&read_exact_at, metadata.len(), path, start_offset, visit)
+}
+
+type ReadExactAt<'a> = dyn Fn(&mut [u8], u64) -> io::Result<()> + 'a;
+
+fn scan_contents(
+    read_exact_at: &ReadExactAt<'_>,
+    file_bytes: u64,
+    path: &Path,
+    start_offset: u64,
     mut visit: impl FnMut(Extent, &[u8]) -> Result<()>,
 ) -> Result<SegmentScan> {
-    let file_bytes = file.metadata().with_path("inspect", path)?.len();
     let mut scanner = Scanner {
-        file,
+        read_exact_at,
         path,
         file_bytes,
         buffer: Vec::new(),
         buffer_offset: 0,
+        unreadable_pages: BTreeSet::new(),
     };
     let mut offset = start_offset.max(SEGMENT_HEADER_BYTES);
     let mut scan = SegmentScan {
@@ -197,6 +220,8 @@ pub(crate) fn scan_segment(
         end_offset: offset,
         file_bytes,
         damaged: Vec::new(),
+        has_damaged_tail: false,
+        has_unreadable_page: false,
     };
     let Some(marker) = scan.marker else {
         if offset < file_bytes {
@@ -217,15 +242,19 @@ pub(crate) fn scan_segment(
         offset += RECORD_HEADER_BYTES + u64::from(extent.length);
         scan.end_offset = offset;
     }
+    scan.has_damaged_tail = !scanner.is_partial_record(marker, scan.end_offset)?;
+    scan.has_unreadable_page = !scanner.unreadable_pages.is_empty();
     Ok(scan)
 }
 
 struct Scanner<'a> {
-    file: &'a File,
+    read_exact_at: &'a ReadExactAt<'a>,
     path: &'a Path,
     file_bytes: u64,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    /// By index. They read as zeros, which are never a record.
+    unreadable_pages: BTreeSet<u64>,
 }
 
 impl Scanner<'_> {
@@ -239,12 +268,69 @@ impl Scanner<'_> {
             let fill_bytes = length.max(SCAN_BUFFER_BYTES).min(self.file_bytes - offset);
             self.buffer.resize(fill_bytes as usize, 0);
             self.buffer_offset = offset;
-            self.file
-                .read_exact_at(&mut self.buffer, offset)
-                .with_path("read", self.path)?;
+            match (self.read_exact_at)(&mut self.buffer, offset) {
+                Err(cause) if is_bad_sector(&cause) => self.fill_buffer_by_page()?,
+                result => {
+                    result.map_err(|cause| StorageError::from_failed_read(self.path, cause))?
+                }
+            }
         }
         let start = (offset - self.buffer_offset) as usize;
         Ok(Some(&self.buffer[start..start + length as usize]))
+    }
+
+    fn fill_buffer_by_page(&mut self) -> Result<()> {
+        let (mut offset, end_offset) = (
+            self.buffer_offset,
+            self.buffer_offset + self.buffer.len() as u64,
+        );
+        while offset < end_offset {
+            let page_index = offset / PAGE_BYTES;
+            let length = ((page_index + 1) * PAGE_BYTES).min(end_offset) - offset;
+            let part =
+                &mut self.buffer[(offset - self.buffer_offset) as usize..][..length as usize];
+            if self.unreadable_pages.contains(&page_index) {
+                part.fill(0);
+            } else if let Err(cause) = (self.read_exact_at)(part, offset) {
+                if !is_bad_sector(&cause) || !self.is_file_system_responding(page_index) {
+                    return Err(StorageError::from_failed_read(self.path, cause));
+                }
+                self.unreadable_pages.insert(page_index);
+                continue;
+            }
+            offset += length;
+        }
+        Ok(())
+    }
+
+    /// A network file system also reports a timeout as `EIO`. So a page of an archived segment is a bad
+    /// sector only if another page can be read.
+    fn is_file_system_responding(&self, failed_page_index: u64) -> bool {
+        if !self.path.is_symlink() {
+            return true;
+        }
+        evict_file(self.path);
+        let mut offsets = [0, self.file_bytes / 2, self.file_bytes - 1].into_iter();
+        offsets.any(|offset| {
+            offset / PAGE_BYTES != failed_page_index
+                && (self.read_exact_at)(&mut [0], offset).is_ok()
+        })
+    }
+
+    /// Returns whether the bytes from `offset` on are a proper prefix of a record.
+    fn is_partial_record(&mut self, marker: Marker, offset: u64) -> Result<bool> {
+        let Some(header) = self.read_range(offset, RECORD_HEADER_BYTES)? else {
+            return Ok(true);
+        };
+        let [record_bytes, checksum] =
+            [8, 12].map(|index| u32::from_le_bytes(copy_array(header, index)));
+        if header[..8] != marker || offset + u64::from(record_bytes) <= self.file_bytes {
+            return Ok(false);
+        }
+        // The record may be complete, and its size damaged.
+        let payload_offset = offset + RECORD_HEADER_BYTES;
+        let payload = self.read_range(payload_offset, self.file_bytes - payload_offset)?;
+        Ok(payload.map(crc32_iscsi) != Some(checksum))
     }
 
     /// Takes the marker from the segment header or, if that is damaged, from the first record.
@@ -308,4 +394,80 @@ impl Scanner<'_> {
 /// Copies the `N` bytes at `offset` of a header whose size the caller has checked.
 pub(crate) fn copy_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
     std::array::from_fn(|index| bytes[offset + index])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECORD_COUNT: u8 = 20;
+    const RECORD_BYTES: u64 = 1024;
+
+    fn create_segment(directory: &Path) -> PathBuf {
+        let path = directory.join("segment");
+        let payload_bytes = (RECORD_BYTES - RECORD_HEADER_BYTES) as usize;
+        let records = (0..RECORD_COUNT).map(|number| vec![number; payload_bytes]);
+        SegmentWriter::create_file(&path, records).unwrap();
+        path
+    }
+
+    /// Returns the first byte of each record. A read that overlaps `bad_range` fails with `EIO`.
+    fn scan_with_bad_range(path: &Path, bad_range: Range<u64>) -> Result<(Vec<u8>, SegmentScan)> {
+        let (file, mut numbers) = (File::open(path).unwrap(), Vec::new());
+        let read_exact_at = |buffer: &mut [u8], offset: u64| {
+            if offset < bad_range.end && offset + buffer.len() as u64 > bad_range.start {
+                return Err(io::Error::from_raw_os_error(libc::EIO));
+            }
+            file.read_exact_at(buffer, offset)
+        };
+        let file_bytes = file.metadata().unwrap().len();
+        let scan = scan_contents(&read_exact_at, file_bytes, path, 0, |_, payload| {
+            numbers.push(payload[0]);
+            Ok(())
+        })?;
+        Ok((numbers, scan))
+    }
+
+    #[test]
+    fn a_bad_sector_costs_only_its_records_and_ends_the_segment() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = create_segment(directory.path());
+        let contents = std::fs::read(&path).unwrap();
+        for (page_index, lost_numbers) in [(1, 3..=7), (5, 19..=19)] {
+            let offset = page_index * PAGE_BYTES;
+            let (numbers, scan) = scan_with_bad_range(&path, offset..offset + PAGE_BYTES).unwrap();
+            let expected = (0..RECORD_COUNT).filter(|number| !lost_numbers.contains(number));
+            assert_eq!(numbers, Vec::from_iter(expected));
+            assert!(SegmentWriter::resume_file(&path, &scan).unwrap().is_none());
+            assert!(std::fs::read(&path).unwrap() == contents);
+        }
+    }
+
+    #[test]
+    fn an_archive_that_fails_every_read_is_unavailable() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("link");
+        std::os::unix::fs::symlink(create_segment(directory.path()), &link).unwrap();
+        let error = scan_with_bad_range(&link, 0..u64::MAX).unwrap_err();
+        assert!(error.is_archive_unavailable(), "{error}");
+        let (numbers, _) = scan_with_bad_range(&link, PAGE_BYTES..2 * PAGE_BYTES).unwrap();
+        assert_eq!(numbers.len(), 15);
+    }
+
+    #[test]
+    fn only_a_truncated_record_is_a_torn_tail() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = create_segment(directory.path());
+        let contents = std::fs::read(&path).unwrap();
+        let has_damaged_tail = |contents: &[u8]| {
+            std::fs::write(&path, contents).unwrap();
+            scan_with_bad_range(&path, 0..0).unwrap().1.has_damaged_tail
+        };
+        for offset in contents.len() - RECORD_BYTES as usize..contents.len() {
+            assert!(!has_damaged_tail(&contents[..offset]), "offset {offset}");
+            let mut changed = contents.clone();
+            changed[offset] ^= 4;
+            assert!(has_damaged_tail(&changed), "offset {offset}");
+        }
+    }
 }

@@ -20,7 +20,7 @@ use vatrena_types::{Committee, Height, StateCertificate, decode};
 
 use crate::{
     DirectReader, SnapshotEncoder, create_directory, direct_reader::WINDOW_BYTES,
-    snapshot_chunks::strip_table, sync_directory,
+    files::measure_free_bytes, snapshot_chunks::strip_table, sync_directory,
 };
 
 /// Version 2 adds the members' records; a file of version 1 is a valid one without any. Version 3
@@ -38,6 +38,8 @@ const ESTIMATED_ACCOUNT_BYTES: usize = 160;
 /// A snapshot is synced in small steps with pauses, so it never holds up the write-ahead log's sync.
 const WRITE_STEP_BYTES: usize = 1 << 20;
 const WRITE_PAUSE: Duration = Duration::from_millis(10);
+/// The free space that a snapshot leaves for the log's writes.
+const MIN_REMAINING_BYTES: u64 = 1 << 20;
 
 pub struct Snapshot {
     pub certificate: Arc<StateCertificate>,
@@ -176,13 +178,18 @@ pub fn verify_snapshots(
             continue;
         };
         reader.clear_windows();
-        if let Some(&[version @ 1..FORMAT_VERSION]) = reader.read_range(&path, 0, 1).as_deref() {
+        let Ok(first_byte) = reader.read_range(&path, 0, 1) else {
+            continue;
+        };
+        if let Some(&[version @ 1..FORMAT_VERSION]) = first_byte.as_deref() {
             faults.has_old_format = true;
             if version < FIRST_CHECKSUM_VERSION {
                 continue;
             }
         }
-        let is_intact = verify_checksum(&path, metadata.len(), reader, &is_cancelled).is_some();
+        let Ok(is_intact) = verify_checksum(&path, metadata.len(), reader, &is_cancelled) else {
+            continue;
+        };
         let is_same_file = || path.metadata().is_ok_and(|now| now.ino() == metadata.ino());
         if !is_intact && !is_cancelled() && is_same_file() {
             tracing::warn!(path = %path.display(), "deleting a corrupt snapshot");
@@ -199,18 +206,38 @@ fn verify_checksum(
     file_bytes: u64,
     reader: &mut DirectReader,
     is_cancelled: impl Fn() -> bool,
-) -> Option<()> {
-    let body_bytes = file_bytes.checked_sub(CHECKSUM_BYTES as u64)?;
+) -> io::Result<bool> {
+    let body_bytes = file_bytes.saturating_sub(CHECKSUM_BYTES as u64);
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     for offset in (0..body_bytes)
         .step_by(WINDOW_BYTES)
         .take_while(|_| !is_cancelled())
     {
         let length = (body_bytes - offset).min(WINDOW_BYTES as u64);
-        digest.update(&reader.read_range(path, offset, length as usize)?);
+        let Some(bytes) = reader.read_range(path, offset, length as usize)? else {
+            return Ok(false);
+        };
+        digest.update(&bytes);
     }
     let checksum = reader.read_range(path, body_bytes, CHECKSUM_BYTES)?;
-    (checksum == (digest.finalize() as u32).to_le_bytes()).then_some(())
+    Ok(checksum.is_some_and(|checksum| checksum == (digest.finalize() as u32).to_le_bytes()))
+}
+
+/// Returns whether the disk has space for a snapshot of `size_bytes`. If it is short of space, this deletes
+/// the previous snapshot, which the new one would replace.
+pub fn free_snapshot_space(directory: &Path, size_bytes: u64) -> Result<bool> {
+    create_directory(directory)?;
+    let measure_free = || {
+        measure_free_bytes(directory)
+            .with_context(|| format!("cannot measure the free space of {}", directory.display()))
+    };
+    if size_bytes > measure_free()? / 2 && directory.join(CURRENT_FILE).exists() {
+        for name in [TEMPORARY_FILE, PREVIOUS_FILE] {
+            _ = fs::remove_file(directory.join(name));
+        }
+        sync_directory(directory)?;
+    }
+    Ok(size_bytes + MIN_REMAINING_BYTES <= measure_free()?)
 }
 
 /// Durably replaces the current snapshot with `contents`. It stops pausing once `is_urgent` returns true.
@@ -255,6 +282,19 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn a_snapshot_that_does_not_fit_costs_only_the_previous_one() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path();
+        (0..2).for_each(|_| write_snapshot(directory, b"contents", || true).unwrap());
+        let list_existing =
+            || [CURRENT_FILE, PREVIOUS_FILE].map(|name| directory.join(name).exists());
+        assert!(free_snapshot_space(directory, 8).unwrap());
+        assert_eq!(list_existing(), [true, true]);
+        assert!(!free_snapshot_space(directory, 1 << 62).unwrap());
+        assert_eq!(list_existing(), [true, false]);
+    }
 
     #[test]
     fn refuses_a_snapshot_with_any_byte_changed() {

@@ -1,6 +1,7 @@
 //! The write-ahead log of consensus: one segment file, replaced whole at each checkpoint.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use crate::error::{FailureLatch, IoContext, Result};
 use crate::files::{DirectoryLock, discard_cached_pages, sync_directory};
 use crate::record_log::Damage;
-use crate::segment::{SegmentWriter, scan_segment};
+use crate::segment::{SegmentScan, SegmentWriter, scan_segment};
 
 const FILE_NAME: &str = "wal.segment";
 
@@ -41,10 +42,8 @@ impl Wal {
         if path.try_exists().with_path("inspect", &path)? {
             let file = File::open(&path).with_path("open", &path)?;
             discard_cached_pages(&file, &path)?;
-            let scan = scan_segment(&file, &path, 0, |_, payload| {
-                records.push(Bytes::copy_from_slice(payload));
-                Ok(())
-            })?;
+            let scan;
+            (records, scan) = scan_file(&file, &path)?;
             resumed = SegmentWriter::resume_file(&path, &scan)?;
             damage.extend(
                 scan.damaged
@@ -70,6 +69,15 @@ impl Wal {
             },
             records,
         ))
+    }
+
+    /// Returns the intact records of the log in `directory`, if it has one. It modifies no file.
+    pub fn read_records(directory: &Path) -> Result<Vec<Bytes>> {
+        let path = directory.join(FILE_NAME);
+        match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            file => Ok(scan_file(&file.with_path("open", &path)?, &path)?.0),
+        }
     }
 
     /// Appends a record, which is durable after the next [`Self::sync_records`].
@@ -124,4 +132,13 @@ impl Wal {
         }
         Ok(())
     }
+}
+
+fn scan_file(file: &File, path: &Path) -> Result<(Vec<Bytes>, SegmentScan)> {
+    let mut records = Vec::new();
+    let scan = scan_segment(file, path, 0, |_, payload| {
+        records.push(Bytes::copy_from_slice(payload));
+        Ok(())
+    })?;
+    Ok((records, scan))
 }

@@ -3,11 +3,12 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use vatrena_node::config::NodeDirectory;
 use vatrena_storage::{
-    ArchivePlan, DirectoryLock, archive_segment, check_archive_mounted, plan_archive,
+    ArchivePlan, DirectoryLock, SealedSegment, archive_readable_segments, check_archive_mounted,
+    plan_archive, remove_abandoned_copies,
 };
 
 use crate::node_user::switch_to_node_user;
@@ -49,10 +50,16 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
         segments,
         required_count,
     } = plan_archive(&node_directory, arguments.keep)?;
+    remove_abandoned_copies(&arguments.to);
     let progress = create_progress_bar(segments.len() as u64, "segments");
-    for segment in progress.wrap_iter(segments.iter()) {
-        archive_segment(segment, &arguments.to).with_context(describe_requirement)?;
-    }
+    let failures = archive_readable_segments(progress.wrap_iter(segments.iter()), &arguments.to)
+        .with_context(describe_requirement)?;
+    let is_archived = |segment: &&SealedSegment| {
+        failures
+            .iter()
+            .all(|(failed, _)| failed.path != segment.path)
+    };
+    let segments: Vec<_> = segments.iter().filter(is_archived).collect();
     if !segments.is_empty() && get_device(&arguments.to)? == source_device {
         print_diagnostic(
             "warning: the archive is on the node's own file system, so no space was freed",
@@ -69,6 +76,13 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
             "kept {required_count} more segments, which a restart would read; a later run archives them"
         ))?;
     }
+    (failures.iter()).for_each(|(_, error)| print_diagnostic(error));
+    ensure!(
+        failures.is_empty(),
+        "{} unreadable segments stay on the node's disk; if its peers have the log, move those files \
+         away, and the node's scan fetches their records again",
+        failures.len()
+    );
     Ok(Exit::Success)
 }
 

@@ -82,7 +82,8 @@ impl Replay {
             );
             self.summary.commit_certificate_count += 1;
         }
-        if self.block.ends_epoch() {
+        // Without the bodies, the ledger has not executed the change's approvals.
+        if self.block.ends_epoch() && self.summary.height == self.block.height {
             check_boundary(&self.ledger, &self.block)?;
             self.ledger.begin_epoch();
         }

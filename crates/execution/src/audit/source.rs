@@ -2,14 +2,18 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use vatrena_ledger::ResultRecord;
 use vatrena_storage::{
     BatchReader, BatchStore, BlockStore, HeightStore, Location, LogGap, NodeDirectory,
-    read_result_record,
+    SEGMENT_DIRECTORY, read_result_record,
 };
 use vatrena_types::{BatchId, BlockHeader, FinalizedBlock, Height, ValidatorIndex};
+
+/// A node executes a block before it has stored its header, so a killed one may lack this many.
+const MAX_UNSTORED_HEADER_COUNT: u64 = 16;
+const INCOMPLETE_ADVICE: &str = "run the node until it has fetched what it lacks";
 
 /// A block is its header and then, if its body is stored, its batches and `EndOfBody`.
 pub enum Step<B> {
@@ -34,6 +38,8 @@ pub struct StoredLog {
     indexed_height: Height,
     /// The parent and the location of every later batch.
     unindexed_batches: HashMap<BatchId, (BatchId, Location)>,
+    /// The height of the last result record. The node has had every body up to it.
+    executed_height: Height,
     finalized_height: Height,
 }
 
@@ -41,21 +47,39 @@ impl StoredLog {
     pub fn open(directory: &NodeDirectory, lane_count: usize) -> Result<Self> {
         let gap = LogGap::read_file(&directory.get_batches_directory())?;
         if let Some(heights) = gap.get_missing_heights() {
-            anyhow::bail!(
+            bail!(
                 "the node started from a snapshot and lacks the blocks {} to {}; run it until it has fetched them",
                 heights.start(),
                 heights.end()
             );
         }
+        ensure!(
+            gap != LogGap::Undecided,
+            "the node started without data, and has not fetched the log yet; {INCOMPLETE_ADVICE}"
+        );
         let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
+        (blocks.check_completeness())
+            .with_context(|| format!("the headers are incomplete; {INCOMPLETE_ADVICE}"))?;
         let (batches, recovered) =
             BatchStore::open_read_only(&directory.get_batches_directory(), lane_count)?;
         let results_directory = directory.get_results_directory();
-        let results = results_directory
-            .exists()
+        let results = (results_directory.join(SEGMENT_DIRECTORY).try_exists())
+            .with_context(|| format!("cannot inspect {}", results_directory.display()))?
             .then(|| HeightStore::open_read_only(&results_directory))
             .transpose()?;
-        let mut finalized_height = blocks.get_contiguous_height();
+        (results.iter().try_for_each(HeightStore::check_completeness))
+            .with_context(|| format!("the results are incomplete; {INCOMPLETE_ADVICE}"))?;
+        let executed_height =
+            (results.as_ref()).map_or(Height(0), HeightStore::get_contiguous_height);
+        let (header_height, body_height) = (
+            blocks.get_contiguous_height(),
+            executed_height.max(recovered.assembled_height),
+        );
+        ensure!(
+            body_height <= header_height + MAX_UNSTORED_HEADER_COUNT,
+            "the headers end at block {header_height}, but the node has had the blocks up to {body_height}; {INCOMPLETE_ADVICE}"
+        );
+        let mut finalized_height = header_height;
         while finalized_height > 0 && read_block(&blocks, finalized_height)?.certificate.is_none() {
             finalized_height -= 1;
         }
@@ -68,6 +92,7 @@ impl StoredLog {
         Ok(Self {
             unindexed_batches: unindexed_batches.collect(),
             indexed_height: recovered.assembled_height,
+            executed_height,
             blocks,
             batches,
             results,
@@ -79,7 +104,8 @@ impl StoredLog {
         self.finalized_height
     }
 
-    /// Passes every step to `handle_step`. Bodies end before the first one that is not fully stored.
+    /// Passes every step to `handle_step`. Bodies end before the first one that is not fully stored,
+    /// which is a defect unless the node may never have had it.
     pub fn read_steps(
         &self,
         mut handle_step: impl FnMut(Step<StoredBatch>) -> Result<()>,
@@ -91,7 +117,10 @@ impl StoredLog {
             handle_step(Step::Header(block))?;
             let locations =
                 (height > self.indexed_height && has_bodies).then(|| self.locate_batches(&header));
-            has_bodies &= !matches!(locations, Some(None));
+            if matches!(locations, Some(None)) {
+                self.check_never_stored(height)?;
+                has_bodies = false;
+            }
             if !has_bodies {
                 continue;
             }
@@ -114,6 +143,15 @@ impl StoredLog {
                 format!("cannot read the results of block {height}")
             })?))?;
         }
+        Ok(())
+    }
+
+    fn check_never_stored(&self, height: Height) -> Result<()> {
+        let description = format!("a batch of block {height} is missing; {INCOMPLETE_ADVICE}");
+        if let Some(damage) = self.batches.get_first_damage() {
+            return Err(damage.clone()).context(description);
+        }
+        ensure!(height > self.executed_height, description);
         Ok(())
     }
 

@@ -1,12 +1,13 @@
 //! Each planted defect must be named by the audit.
 
-use std::{fs, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use vatrena_ledger::ResultRecord;
-use vatrena_storage::{BatchStore, ResultStore};
+use vatrena_storage::{BatchStore, BlockStore, LogGap, ResultStore};
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitVote, Outcome, Transaction, testing::TestNetwork,
+    BlockFields, BlockHeader, CommitVote, FinalizedBlock, Outcome, Transaction, VoteSetting,
+    testing::{TestNetwork, extend_block},
 };
 
 use super::*;
@@ -216,5 +217,136 @@ fn detects_defects_of_the_results() {
             .unwrap();
         drop(store);
         assert_defect(&cluster, expected);
+    }
+}
+
+/// Returns the path of the only segment of `store`, its contents, and the offset at which each record ends.
+fn read_segment(cluster: &Cluster, store: &str) -> (PathBuf, Vec<u8>, Vec<usize>) {
+    let directory = cluster.get_directory(0).get_data_directory().join(store);
+    let path = directory.join("segments/0000000000.segment");
+    let (contents, mut offsets) = (fs::read(&path).unwrap(), Vec::new());
+    let mut offset = 20;
+    while let Some(size) = contents.get(offset + 8..offset + 12) {
+        offset += u32::from_le_bytes(size.try_into().unwrap()) as usize;
+        offsets.push(offset);
+    }
+    (path, contents, offsets)
+}
+
+#[track_caller]
+fn assert_audit_fails(cluster: &Cluster, expected: &str) {
+    let message = format!("{:#}", audit_node(cluster).unwrap_err());
+    assert!(message.contains(expected), "{message}");
+}
+
+#[test]
+fn detects_a_flipped_bit_in_any_record_that_no_checkpoint_covers() {
+    let cluster = create_executed_cluster();
+    fs::remove_file(
+        cluster
+            .get_directory(0)
+            .get_batches_directory()
+            .join("checkpoint"),
+    )
+    .unwrap();
+    for store in ["results", "blocks", "batches"] {
+        let (path, contents, end_offsets) = read_segment(&cluster, store);
+        for end_offset in end_offsets {
+            let mut damaged = contents.clone();
+            damaged[end_offset - 1] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            assert_audit_fails(&cluster, &format!("to {end_offset} hold no intact record"));
+        }
+        fs::write(&path, contents).unwrap();
+        // The results must not be the only evidence of the other stores' damage.
+        _ = fs::remove_dir_all(cluster.get_directory(0).get_results_directory());
+        assert_eq!(audit_node(&cluster).unwrap().height, Height(20));
+    }
+}
+
+#[test]
+fn detects_a_truncated_store_by_the_results() {
+    let cluster = create_executed_cluster();
+    fs::remove_file(
+        cluster
+            .get_directory(0)
+            .get_batches_directory()
+            .join("checkpoint"),
+    )
+    .unwrap();
+    for (store, expected) in [
+        ("blocks", "headers end at block 1"),
+        ("batches", "is missing"),
+    ] {
+        let (path, contents, end_offsets) = read_segment(&cluster, store);
+        fs::write(&path, &contents[..end_offsets[0]]).unwrap();
+        assert_audit_fails(&cluster, expected);
+        fs::write(&path, contents).unwrap();
+    }
+}
+
+#[test]
+fn passes_damage_that_the_node_has_repaired() {
+    let cluster = create_executed_cluster();
+    let (path, mut contents, end_offsets) = read_segment(&cluster, "blocks");
+    contents[end_offsets[2] - 1] ^= 1;
+    fs::write(path, contents).unwrap();
+    drop(cluster.write_log(0));
+    assert_eq!(audit_node(&cluster).unwrap().height, Height(20));
+}
+
+#[test]
+fn refuses_a_node_that_has_not_chosen_a_snapshot() {
+    let cluster = create_cluster();
+    cluster.write_log(0).store_gap(LogGap::Undecided).unwrap();
+    assert_audit_fails(&cluster, "has not fetched the log yet");
+}
+
+#[test]
+fn a_boundary_is_checked_only_if_the_bodies_before_it_are_stored() {
+    for lacks_body in [true, false] {
+        let mut cluster = create_cluster();
+        drop(cluster.write_log(0));
+        if lacks_body {
+            let payment = cluster.network.sign_payment("alice", 1_000, "bob", 1);
+            cluster.append_block(vec![(0, vec![payment])]);
+        }
+        let parent = &cluster.blocks.last().unwrap().0.header;
+        let (height, change) = (parent.height + 1, Digest::ZERO);
+        let boundary = BlockHeader::new(BlockFields {
+            child_setting: VoteSetting::EndOfEpoch { height, change },
+            ..BlockFields::clone(&extend_block(parent, &[]))
+        });
+        let next = BlockHeader::new(BlockFields {
+            view: 0,
+            round: 0,
+            timestamp_ms: boundary.timestamp_ms + 1,
+            child_setting: VoteSetting::Wide,
+            ..BlockFields::clone(&extend_block(&boundary, &[]))
+        });
+        let store = BlockStore::open(&cluster.get_directory(0).get_blocks_directory()).unwrap();
+        for header in [parent.clone(), boundary, next] {
+            let certificate = Some(Arc::new(
+                cluster
+                    .network
+                    .certify_statement(CommitVote(header.get_ref())),
+            ));
+            store
+                .put_block(&FinalizedBlock {
+                    header,
+                    certificate,
+                })
+                .unwrap();
+        }
+        drop(store);
+        if lacks_body {
+            let summary = audit_node(&cluster).unwrap();
+            assert_eq!(
+                (summary.height, summary.finalized_height),
+                (Height(20), Height(23))
+            );
+        } else {
+            assert_audit_fails(&cluster, "no quorum of members has approved");
+        }
     }
 }

@@ -8,7 +8,7 @@ use vatrena_types::{
 };
 
 use super::{
-    cluster::{Cluster, OPENING_BALANCE, list_files},
+    cluster::{Cluster, OPENING_BALANCE, corrupt_segment, list_files},
     prove_account,
 };
 
@@ -155,4 +155,59 @@ fn an_id_stays_used_on_a_node_that_starts_from_a_transferred_snapshot() {
         sign_payment(&cluster, 21, 1)
     );
     cluster.stop_nodes().unwrap();
+}
+
+/// The rebuild of the run never ends here, since one of its batches is corrupt too.
+#[test]
+fn execution_uses_certified_outcomes_after_its_own_search_has_found_damage() {
+    let mut cluster = Cluster::new(3);
+    cluster.snapshot_interval_blocks = 20;
+    append_blocks(&mut cluster);
+    cluster.start_nodes([0, 1, 2]);
+    cluster.run_until_complete();
+    cluster.run_until(|cluster| cluster.get_node(2).snapshot_height.get() == 20);
+    cluster.stop_nodes().unwrap();
+    // The next start writes the run.
+    cluster.start_nodes([2]);
+    cluster.run_until(|cluster| {
+        cluster
+            .get_node(2)
+            .settlements
+            .get_stores()
+            .1
+            .find_gap()
+            .is_none()
+    });
+    cluster.stop_nodes().unwrap();
+    let directory = cluster.get_directory(2);
+    let path = &list_files(&directory.get_sequence_index_directory())[0];
+    // The first page of entries, and its parity.
+    let mut contents = fs::read(path).unwrap();
+    contents[10 * 4096..][..2 * 4096].fill(0);
+    fs::write(path, contents).unwrap();
+    corrupt_segment(&directory.get_batches_directory(), b"TX-1");
+
+    append_blocks(&mut cluster);
+    cluster.start_nodes([0, 1]);
+    cluster.run_until_complete();
+    cluster.start_nodes([2]);
+    cluster.run_until(|cluster| cluster.get_node(2).settlements.needs_result_records());
+    let [source, destination] =
+        [0, 2].map(|index| cluster.get_node(index).settlements.get_stores().0);
+    for height in Height::iter_range(Height(21)..=Height(40)) {
+        let record = source.read_record(height).unwrap().unwrap();
+        (destination.write_record(&record.certificates, &record.batches)).unwrap();
+    }
+    cluster.run_until_complete();
+    let balance = prove_account(&cluster, 2, "bob").unwrap().account.balance;
+    assert_eq!(balance as u64, OPENING_BALANCE + 40);
+    assert!(
+        cluster
+            .get_node(2)
+            .settlements
+            .get_stores()
+            .1
+            .find_gap()
+            .is_some()
+    );
 }

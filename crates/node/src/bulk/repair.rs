@@ -12,7 +12,7 @@ use std::{
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
-use vatrena_storage::{FinalizedLog, LanePosition};
+use vatrena_storage::{FinalizedLog, LanePosition, LogGap};
 use vatrena_types::{Height, LaneEntry, ValidatorIndex};
 
 use super::BulkContext;
@@ -163,6 +163,15 @@ fn find_ordering_block(
     (lane, lane_height): LanePosition,
 ) -> Option<(Height, LaneEntry)> {
     let (mut low, mut high) = (Height(1), log.get_assembled_height());
+    // The headers that a backfill has not reached are absent, and so are their batches.
+    if let LogGap::Open { base, .. } = log.get_gap() {
+        if base.lane_heights.get(usize::from(lane)) >= Some(&lane_height) {
+            let heights = log.get_block_store().get_heights();
+            high = base.height.min(heights.get_contiguous_height());
+        } else {
+            low = base.height + 1;
+        }
+    }
     while low <= high {
         let middle = low + (high - low) / 2;
         let entry = log
@@ -179,4 +188,52 @@ fn find_ordering_block(
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_storage::{BatchStore, BlockStore, LogCursor};
+    use vatrena_types::{
+        BatchId, BlockHeader, Digest, FinalizedBlock,
+        testing::{TestNetwork, extend_block},
+    };
+
+    use super::*;
+
+    #[test]
+    fn finds_the_block_of_a_batch_on_either_side_of_the_absent_headers() {
+        let (directory, lane) = (tempfile::tempdir().unwrap(), ValidatorIndex(0));
+        let blocks = BlockStore::open(&directory.path().join("blocks")).unwrap();
+        let (_writer, reader, _) = BatchStore::open(&directory.path().join("batches"), 1).unwrap();
+        let log = FinalizedLog::new(blocks.clone(), reader, Height(100), 0);
+        let mut header = BlockHeader::create_genesis(&TestNetwork::new(1).committee);
+        let stored_heights = || (1..=10).chain(91..=100);
+        for height in 1..=100 {
+            let digest = Digest::ZERO;
+            header = extend_block(
+                &header,
+                &[BatchId {
+                    lane,
+                    height,
+                    digest,
+                }],
+            );
+            if height == 90 {
+                (log.store_gap(LogGap::create_unfilled(LogCursor::from(&header)))).unwrap();
+            }
+            if stored_heights().any(|stored| stored == height) {
+                let (header, certificate) = (header.clone(), None);
+                blocks
+                    .put_block(&FinalizedBlock {
+                        header,
+                        certificate,
+                    })
+                    .unwrap();
+            }
+        }
+        for height in stored_heights() {
+            let block_height = find_ordering_block(&log, (lane, height)).map(|(height, _)| height);
+            assert_eq!(block_height, Some(Height(height)));
+        }
+    }
 }

@@ -110,7 +110,9 @@ impl LogScan<'_> {
             Ok(block) => block
                 .iter()
                 .for_each(|block| self.verify_batches(&block.header)),
-            Err(_) => self.report_damage(height, Record::Header),
+            Err(error) if error.is_corruption() => self.report_damage(height, Record::Header),
+            // It says nothing about the record, which the next pass verifies.
+            Err(_) => {}
         }
     }
 
@@ -119,26 +121,28 @@ impl LogScan<'_> {
         for (lane, lane_height) in header.iter_batches() {
             if !self.context.supervisor.is_stopping()
                 && !batches.verify_ordered(&mut self.reader, lane, lane_height)
-                && !self.confirm_batch((lane, lane_height))
+                && self.confirm_batch((lane, lane_height)) == Some(false)
             {
                 self.report_damage(header.height, Record::Batch((lane, lane_height)));
             }
         }
     }
 
-    /// Returns false, and requests the repair, if an ordinary read finds the batch damaged.
-    fn confirm_batch(&self, (lane, lane_height): LanePosition) -> bool {
+    /// Returns false, and requests the repair, if an ordinary read finds the batch damaged. Returns
+    /// `None` after a failure that says nothing about the batch.
+    fn confirm_batch(&self, (lane, lane_height): LanePosition) -> Option<bool> {
         let log = &self.context.log;
         match log.get_batch_reader().read_ordered(lane, lane_height) {
-            Ok(_) => true,
+            Ok(_) => Some(true),
             Err(error) if error.is_archive_unavailable() => {
                 self.context.status.scan.lock().unavailable_batch_count += 1;
-                true
+                Some(true)
             }
-            Err(_) => {
+            Err(error) if error.is_corruption() => {
                 log.request_repair(lane, lane_height);
-                false
+                Some(false)
             }
+            Err(_) => None,
         }
     }
 
@@ -175,7 +179,7 @@ impl LogScan<'_> {
                     let (results, _) = context.settlements.get_stores();
                     results.get_height_store().get_record(height).is_ok()
                 }
-                Record::Batch(position) => self.confirm_batch(position),
+                Record::Batch(position) => self.confirm_batch(position) == Some(true),
             };
             if is_repaired {
                 self.unrepaired.remove(&(height, record));

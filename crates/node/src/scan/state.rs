@@ -72,7 +72,10 @@ impl StateScan<'_> {
         let context = self.context;
         let path = context.directory.get_chain_id_path();
         let stored_id = read_checksummed::<Digest>(&path, CHAIN_ID_FILE_VERSION);
-        let is_id_damaged = stored_id.ok().flatten() != Some(context.chain_id);
+        let is_id_damaged = stored_id.map_or_else(
+            |error| error.is_corruption(),
+            |id| id != Some(context.chain_id),
+        );
         if is_id_damaged {
             write_checksummed(&path, CHAIN_ID_FILE_VERSION, &context.chain_id)?;
         }
@@ -135,13 +138,15 @@ impl StateScan<'_> {
 
     fn poll_repairs(&mut self) {
         let context = self.context;
+        let (results, index) = context.settlements.get_stores();
+        results.get_height_store().close_expired_files();
+        context.log.get_block_store().close_expired_files();
         self.unrepaired_feed_heights.retain(|height| {
             let gaps = context.settlements.get_feed_index().list_gaps();
             let is_missing = gaps.iter().any(|gap| gap.contains(height));
             context.record_repair(DataKind::FeedIndex, u64::from(!is_missing));
             is_missing
         });
-        let (_, index) = context.settlements.get_stores();
         if self.unrepaired_run_count > 0 && index.find_gap().is_none() {
             context.record_repair(
                 DataKind::SequenceIndex,

@@ -13,7 +13,7 @@ use anyhow::Result;
 use vatrena_api::compute_min_free_bytes;
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
-use vatrena_storage::{LogCursor, LogGap, ResultStore};
+use vatrena_storage::{FinalizedLog, LogCursor, LogGap, ResultStore};
 use vatrena_types::{BlockHeader, Height};
 
 use super::TransferContext;
@@ -45,11 +45,15 @@ pub(super) struct Backfill<'a> {
 
 impl<'a> Backfill<'a> {
     /// Returns `None` if the log has no gap.
-    pub fn resume_from_log(context: &'a TransferContext, results: &'a ResultStore) -> Option<Self> {
+    pub fn resume_from_log(
+        context: &'a TransferContext,
+        results: &'a ResultStore,
+    ) -> Result<Option<Self>> {
+        rewind_gap(&context.log, results)?;
         let LogGap::Open { filled, base } = context.log.get_gap() else {
-            return None;
+            return Ok(None);
         };
-        Some(Self {
+        Ok(Some(Self {
             context,
             results,
             base,
@@ -61,7 +65,7 @@ impl<'a> Backfill<'a> {
             unsaved: None,
             saved_height: filled.height,
             saved_at: Instant::now(),
-        })
+        }))
     }
 
     /// Returns the heights whose results can be verified, and may be absent.
@@ -164,4 +168,29 @@ impl<'a> Backfill<'a> {
         }
         Ok(is_closed)
     }
+}
+
+/// Extends the gap down to the first absent result record. The operator may have deleted the results, or
+/// start-up skipped a corrupt one, and no replay covers the heights below a transferred snapshot.
+fn rewind_gap(log: &FinalizedLog, results: &ResultStore) -> Result<()> {
+    let stored_height = results
+        .get_height_store()
+        .get_heights()
+        .get_contiguous_height();
+    if let LogGap::Open { filled, base } = log.get_gap()
+        && stored_height < filled.height
+    {
+        tracing::warn!(
+            height = stored_height.0,
+            "the backfill resumes after the last stored result record"
+        );
+        log.store_gap(match log.get_block(stored_height)? {
+            Some(block) => LogGap::Open {
+                filled: LogCursor::from(&block.header),
+                base,
+            },
+            None => LogGap::create_unfilled(base),
+        })?;
+    }
+    Ok(())
 }

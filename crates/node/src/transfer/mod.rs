@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use vatrena_consensus::WalRecord;
 use vatrena_execution::{Settlements, StoredLog, StoredRecords};
 use vatrena_ledger::StateChunk;
 use vatrena_replica::{
@@ -28,7 +29,8 @@ use vatrena_replica::{
 };
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL, Supervisor};
 use vatrena_storage::{
-    FinalizedLog, LogCursor, LogGap, NodeDirectory, SnapshotEncoder, snapshot_store::write_snapshot,
+    FinalizedLog, LogCursor, LogGap, NodeDirectory, SnapshotEncoder, Wal,
+    snapshot_store::write_snapshot,
 };
 use vatrena_types::{Committee, FinalizedBlock, Genesis, Height, PeerIndex};
 
@@ -37,7 +39,7 @@ use crate::status::Status;
 
 /// How often requests are renewed while any data is missing.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The corrupt records that are requested at a time.
+/// The ranges of corrupt records that are requested at a time.
 const MAX_REPAIR_COUNT: usize = 32;
 const REQUEST_QUEUE_BYTES: usize = 1 << 20;
 
@@ -76,6 +78,27 @@ struct TransferThread {
     server: QueueSender<(PeerIndex, Request)>,
     records: RecordFetcher,
     origin: Instant,
+}
+
+/// Makes a node without a log start by state transfer, except at the first start of a network.
+pub(crate) fn mark_empty_log(directory: &NodeDirectory, epoch: u64) -> Result<()> {
+    if epoch == 0 && is_first_start(directory)? {
+        return Ok(());
+    }
+    Ok(LogGap::mark_if_empty(directory)?)
+}
+
+/// Returns whether the write-ahead log has the mark of a first start, and no record of consensus.
+fn is_first_start(directory: &NodeDirectory) -> Result<bool> {
+    let mut is_marked = false;
+    for bytes in Wal::read_records(&directory.get_wal_directory())? {
+        match WalRecord::decode_record(&bytes) {
+            Ok(WalRecord::Joined) => is_marked = true,
+            Ok(WalRecord::ClockConfirmed { .. }) => {}
+            _ => return Ok(false),
+        }
+    }
+    Ok(is_marked)
 }
 
 /// Calls `start_execution` once the snapshot directory has the state from which execution starts. Unless
@@ -193,7 +216,7 @@ impl TransferThread {
         let context = self.context.clone();
         let (results, _) = settlements.get_stores();
         let (store, mut corrupt_heights) = (results.get_height_store(), BTreeSet::new());
-        let mut backfill = Backfill::resume_from_log(&context, results);
+        let mut backfill = Backfill::resume_from_log(&context, results)?;
         let (mut timeout, mut next_poll_at) = (Duration::ZERO, Duration::ZERO);
         while !context.supervisor.is_stopping() {
             if let Some(event) = self.receive_event(timeout) {
@@ -214,10 +237,12 @@ impl TransferThread {
                 corrupt_heights = store.get_corrupt_heights();
                 let is_stored =
                     |height| store.contains_height(height) && !corrupt_heights.contains(&height);
-                let repairs = corrupt_heights.iter().take(MAX_REPAIR_COUNT);
+                let heights = Vec::from_iter(corrupt_heights.iter().copied());
+                let repairs = (heights.chunk_by(|&height, &next| height + 1 == next))
+                    .map(|range| range[0]..=range[range.len() - 1]);
                 let ranges = live_heights
                     .into_iter()
-                    .chain(repairs.map(|&height| height..=height))
+                    .chain(repairs.take(MAX_REPAIR_COUNT))
                     .chain(backfill.as_ref().map(Backfill::get_assembled_heights));
                 for input in self.records.poll_requests(now, ranges, is_stored) {
                     context.push_bulk(input);
@@ -263,17 +288,13 @@ fn install_snapshot(
     write_snapshot(&directory, &encoder.finish_contents(), || true)?;
     context.log.get_block_store().sync_blocks()?;
     let base = LogCursor::from(&offer.header);
-    let filled = LogCursor {
-        height: Height(0),
-        lane_heights: vec![0; base.lane_heights.len()],
-    };
     tracing::info!(
         height = base.height.0,
         account_count,
         size_bytes,
         "stored the transferred snapshot"
     );
-    context.log.store_gap(LogGap::Open { filled, base })?;
+    context.log.store_gap(LogGap::create_unfilled(base))?;
     context.push_bulk(BulkInput::BlocksStored);
     Ok(())
 }

@@ -31,6 +31,8 @@ pub struct RecordFetcher {
     answers: BTreeMap<(u64, PeerIndex), Bytes>,
     /// The verified first batches of the record with which each request starts, by height.
     prefixes: BTreeMap<Height, Vec<BatchResults>>,
+    /// The calls of [`Self::poll_requests`] that returned a request.
+    turn_count: usize,
 }
 
 fn get_group(height: Height) -> u64 {
@@ -51,6 +53,7 @@ impl RecordFetcher {
             needed_heights: BTreeMap::new(),
             answers: BTreeMap::new(),
             prefixes: BTreeMap::new(),
+            turn_count: 0,
         }
     }
 
@@ -70,8 +73,11 @@ impl RecordFetcher {
         }
     }
 
-    /// Returns the requests for those heights of `ranges` that are not `is_stored`. Earlier ranges go
-    /// first. The log must have the blocks of all of them.
+    /// Returns the requests for those heights of `ranges` that are not `is_stored`. The log must have
+    /// the blocks of all of them.
+    ///
+    /// The first range goes first in every other turn, and the others share the remaining turns. A fixed
+    /// order could starve them: the first range's records may not exist until this node has the others.
     pub fn poll_requests(
         &mut self,
         now: Duration,
@@ -81,6 +87,11 @@ impl RecordFetcher {
         let mut inputs = Vec::new();
         self.needed_heights.clear();
         let mut old_prefixes = std::mem::take(&mut self.prefixes);
+        let mut ranges = Vec::from_iter(ranges);
+        if ranges.len() > 1 && !self.turn_count.is_multiple_of(2) {
+            let first_index = 1 + self.turn_count / 2 % (ranges.len() - 1);
+            ranges.rotate_left(first_index);
+        }
         for range in ranges {
             let window =
                 Height::iter_range(range).take((WINDOW_REQUEST_COUNT * MAX_RECORD_COUNT) as usize);
@@ -111,6 +122,7 @@ impl RecordFetcher {
                 *height = last_height.max(*height);
             }
         }
+        self.turn_count += usize::from(!inputs.is_empty());
         inputs
     }
 

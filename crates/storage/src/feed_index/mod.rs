@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     DirectReader, Result, StorageError, create_directory, error::IoContext,
-    sequence_index::ScanStep,
+    files::measure_merge_limit, sequence_index::ScanStep,
 };
 
 /// A new run ends with the block that reaches either count. The first bounds the memory, and the second
@@ -249,13 +249,22 @@ impl FeedIndex {
     }
 
     /// Performs one merge if any is due, and returns whether it did. It gives up once `is_cancelled`.
+    /// A merge waits while it needs more than half of the free space.
     pub fn merge_runs(&self, is_cancelled: impl Fn() -> bool) -> Result<bool> {
+        let max_bytes = measure_merge_limit(&self.directory)
+            .with_path("measure the free space of", &self.directory)?;
+        self.merge_runs_within(max_bytes, is_cancelled)
+    }
+
+    fn merge_runs_within(&self, max_bytes: u64, is_cancelled: impl Fn() -> bool) -> Result<bool> {
         let is_mergeable = |runs: &&[Arc<Run>]| {
-            runs.windows(2).all(|pair| {
-                pair[0].tier < MAX_TIER
-                    && pair[0].tier == pair[1].tier
-                    && *pair[0].heights.end() + 1 == *pair[1].heights.start()
-            })
+            let size_bytes: u64 = runs.iter().map(|run| run.get_size_bytes()).sum();
+            size_bytes <= max_bytes
+                && runs.windows(2).all(|pair| {
+                    pair[0].tier < MAX_TIER
+                        && pair[0].tier == pair[1].tier
+                        && *pair[0].heights.end() + 1 == *pair[1].heights.start()
+                })
         };
         let runs = self.contents.lock().runs.clone();
         let Some(inputs) = runs.windows(MERGE_WIDTH).find(is_mergeable) else {

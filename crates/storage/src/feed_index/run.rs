@@ -11,7 +11,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{ErrorKind, Write},
     ops::RangeInclusive,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -125,6 +125,10 @@ impl Run {
         Ok(run)
     }
 
+    pub fn get_size_bytes(&self) -> u64 {
+        self.page_count * PAGE_BYTES as u64
+    }
+
     pub fn mark_merged(&self) {
         self.is_merged.store(true, Ordering::Relaxed);
     }
@@ -157,7 +161,10 @@ impl Run {
     fn read_page(&self, file: &File, index: u64, max_count: usize) -> Result<Vec<Posting>> {
         let mut page = [0; PAGE_BYTES];
         file.read_exact_at(&mut page, index * PAGE_BYTES as u64)
-            .map_err(|error| self.describe_damage(index, &error.to_string()))?;
+            .map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof => self.describe_damage(index, "the file is truncated"),
+                _ => StorageError::from_failed_read(&self.path, error),
+            })?;
         self.verify_page(index, &page)?;
         let count = usize::from(u16::from_le_bytes([page[4], page[5]])).min(max_count);
         let (mut input, mut fields) = (&page[HEADER_BYTES..], Fields::default());
@@ -174,7 +181,11 @@ impl Run {
     pub fn scan_pages(&self, first_index: u64, reader: &mut DirectReader) -> Result<Option<u64>> {
         let end_index = (first_index + (WINDOW_BYTES / PAGE_BYTES) as u64).min(self.page_count);
         for index in first_index..end_index {
-            let page = reader.read_range(&self.path, index * PAGE_BYTES as u64, PAGE_BYTES);
+            // After a failure that says nothing about the file, the next pass verifies the page.
+            let Ok(page) = reader.read_range(&self.path, index * PAGE_BYTES as u64, PAGE_BYTES)
+            else {
+                break;
+            };
             self.verify_page(
                 index,
                 &page.ok_or_else(|| self.describe_damage(index, "unreadable"))?,

@@ -174,3 +174,16 @@ fn damaged_run_is_never_an_answer_and_becomes_a_gap() {
         assert_eq!(list_feeds(&index), expected);
     }
 }
+
+#[test]
+fn a_merge_waits_for_free_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = FeedIndex::open(directory.path().into(), Height(17)).unwrap();
+    (1..=16).for_each(|height| fill_heights(&index, height..=height));
+    let entries = fs::read_dir(directory.path()).unwrap();
+    let size_bytes: u64 = (entries.map(|entry| entry.unwrap().metadata().unwrap().len())).sum();
+    assert!(!index.merge_runs_within(size_bytes - 1, || false).unwrap());
+    assert_eq!(list_names(directory.path()).len(), 16);
+    assert!(index.merge_runs_within(size_bytes, || false).unwrap());
+    assert_eq!(list_names(directory.path()), ["1-16-1.run"]);
+}

@@ -15,6 +15,7 @@ use vatrena_types::Day;
 
 use super::run::{Run, RunCursor};
 use super::{Entry, IndexError, Key, RunHeader, RunWriter, SequenceIndex, remove_file};
+use crate::files::measure_merge_limit;
 
 /// Runs per merge of one tier.
 const TIER_RUN_COUNT: usize = 8;
@@ -182,10 +183,8 @@ impl SequenceIndex {
         let are_adjacent = |left: &Arc<Run>, right: &Arc<Run>| {
             *left.get_heights().end() + 1 == *right.get_heights().start()
         };
-        // All validators merge at about the same time, so a merge must not be what fills their disks.
-        let disk = rustix::fs::statvfs(&self.directory)
-            .map_err(|error| IndexError::wrap_io(&self.directory)(error.into()))?;
-        let max_bytes = disk.f_bavail.saturating_mul(disk.f_frsize) / 2;
+        let max_bytes =
+            measure_merge_limit(&self.directory).map_err(IndexError::wrap_io(&self.directory))?;
         for group in idle_runs.chunk_by(are_adjacent) {
             if let Some(indexes) = select_inputs(group, first_kept_day, max_bytes) {
                 merges.push(Merge::start(

@@ -180,7 +180,10 @@ impl PagedFile {
         let mut repaired_count = 0;
         for group_index in group_indexes {
             let (offset, page_count) = section.locate_group(group_index);
-            let bytes = reader.read_range(&self.path, offset, page_count * PAGE_BYTES);
+            // After a failure that says nothing about the file, the next pass verifies the group.
+            let Ok(bytes) = reader.read_range(&self.path, offset, page_count * PAGE_BYTES) else {
+                continue;
+            };
             let is_intact = bytes.is_some_and(|bytes| {
                 let (group, _) = bytes.as_chunks();
                 find_damage_in_group(group, offset).is_none()

@@ -3,8 +3,8 @@
 use std::{fs, os::unix::fs::symlink};
 
 use vatrena_storage::{
-    HeightStore, NodeDirectory, SEGMENT_DIRECTORY, archive_segment, list_sealed_segments,
-    list_unavailable_archives,
+    HeightStore, NodeDirectory, SEGMENT_DIRECTORY, SealedSegment, archive_readable_segments,
+    archive_segment, list_sealed_segments, list_unavailable_archives,
 };
 use vatrena_types::Height;
 
@@ -97,4 +97,65 @@ fn successive_checks_find_any_unreadable_segment_and_report_it_until_it_is_reada
         fs::remove_file(get_target(number)).unwrap();
         assert_eq!(count_failures(), 0);
     }
+}
+
+/// Two nodes with a common origin have equal segments, whose copies have one name.
+#[test]
+fn concurrent_copies_of_equal_segments_are_complete() {
+    let root = tempfile::tempdir().unwrap();
+    let (archive, contents) = (root.path().join("archive"), vec![7; 4 << 20]);
+    for number in 0..10 {
+        std::thread::scope(|scope| {
+            for node_index in 0..4 {
+                let segment = SealedSegment {
+                    number,
+                    path: root.path().join(format!("{node_index}-{number}.segment")),
+                    size_bytes: contents.len() as u64,
+                };
+                let (archive, contents) = (&archive, &contents);
+                scope.spawn(move || {
+                    fs::write(&segment.path, contents).unwrap();
+                    archive_segment(&segment, archive).unwrap();
+                    assert!(fs::read(&segment.path).unwrap() == *contents);
+                });
+            }
+        });
+    }
+    assert_eq!(fs::read_dir(&archive).unwrap().count(), 10);
+}
+
+#[test]
+fn a_value_that_is_readable_again_needs_no_repair() {
+    let root = tempfile::tempdir().unwrap();
+    let store = HeightStore::open(root.path()).unwrap();
+    store.put_record(Height(1), &[7]).unwrap();
+    let path = crate::get_segment_path(&root.path().join(SEGMENT_DIRECTORY), 0);
+    let last_offset = crate::get_file_bytes(&path) - 1;
+    crate::flip_byte(&path, last_offset);
+    assert!(store.get_record(Height(1)).unwrap_err().is_corruption());
+    assert_eq!(store.get_corrupt_heights().len(), 1);
+    // The same state results if the failed read ends after the repair.
+    crate::flip_byte(&path, last_offset);
+    assert!(store.get_record(Height(1)).unwrap().is_some());
+    assert_eq!(store.get_corrupt_heights().len(), 0);
+}
+
+/// A read at offset 0 of `/proc/self/mem` fails with `EIO`, as that of a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_segment_with_a_bad_sector_does_not_stop_the_later_ones() {
+    let root = tempfile::tempdir().unwrap();
+    let paths = ["/proc/self/mem".into(), root.path().join("1.segment")];
+    fs::write(&paths[1], [7]).unwrap();
+    let segments = paths.map(|path| SealedSegment {
+        number: 1,
+        path,
+        size_bytes: 1,
+    });
+    let failures = archive_readable_segments(&segments, &root.path().join("archive")).unwrap();
+    assert_eq!(
+        Vec::from_iter(failures.iter().map(|(segment, _)| &segment.path)),
+        [&segments[0].path]
+    );
+    assert!(segments[1].path.is_symlink());
 }

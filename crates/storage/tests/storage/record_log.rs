@@ -238,3 +238,11 @@ proptest! {
         prop_assert!(actual.ends_with(&payloads[first_intact..]));
     }
 }
+
+/// A read at offset 0 of `/proc/self/mem` fails with `EIO`, as that of a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_checksummed_file_with_a_bad_sector_is_corrupt() {
+    let error = read_checksummed::<u64>("/proc/self/mem".as_ref(), 1).unwrap_err();
+    assert!(error.is_corruption(), "{error}");
+}

@@ -216,3 +216,34 @@ fn a_record_that_exceeds_one_message_is_fetched_in_verified_parts() {
             .all(|&size_bytes| size_bytes < MAX_RECORD_BYTES + 4_096)
     );
 }
+
+/// The sources have no record of the live heights before this node has its backfill's, and signs too.
+#[test]
+fn heights_that_no_source_has_do_not_starve_a_later_range() {
+    let log = Log::new(1, 1);
+    let source = Records(BTreeMap::from([(
+        Height(1),
+        log.create_record(Outcome::Settled, true),
+    )]));
+    // The first takes every request that a source allows, and the second the group of height 1.
+    for live_heights in [Height(100)..=Height(1_000), Height(2)..=Height(2)] {
+        let (genesis, committee) = (log.network.genesis.clone(), log.network.committee.clone());
+        let mut fetcher = RecordFetcher::new(Arc::new(genesis), committee, &list_sources(1), 0);
+        fetcher.handle_input(Duration::ZERO, &PeerEvent::Connected(PeerIndex(0)));
+        let mut store = Records::default();
+        for now in (0..100).map(|step| Duration::from_millis(10 * step)) {
+            let ranges = [live_heights.clone(), Height(1)..=Height(1)];
+            for input in fetcher.poll_requests(now, ranges, |height| store.0.contains_key(&height))
+            {
+                let (peer, Request::Records(range)) = decode_request(input) else {
+                    panic!("the fetcher sent no request for records");
+                };
+                let answer =
+                    RecordAnswer::read_range(&source, range).into_message(range.first_height);
+                fetcher.handle_input(now, &PeerEvent::Message(peer, answer.encode()));
+            }
+            while fetcher.store_answer(now, &mut store, &log) == Ok(true) {}
+        }
+        assert_eq!(store.0.len(), 1, "live heights {live_heights:?}");
+    }
+}

@@ -1,0 +1,287 @@
+//! When an index is rebuilt, and what a rebuild requires.
+
+use std::fs;
+use std::path::Path;
+
+use vatrena_storage::{
+    BatchStore, BlockStore, FinalizedLog, HeightStore, Location, LogCursor, LogGap,
+    archive_segment, list_sealed_segments, read_checksummed, write_checksummed,
+};
+use vatrena_types::testing::{TestNetwork, extend_block};
+use vatrena_types::{Batch, BlockHeader, Digest, FinalizedBlock, Height, ValidatorIndex};
+
+use crate::flip_byte;
+
+/// Each lane's entries span three pages of the index.
+const LANE_HEIGHT: u64 = 450;
+const SEGMENT_BYTES: u32 = 1 << 15;
+const INDEX_FILE: &str = "0000000000.index";
+
+/// Opens the store with `lane_count` lanes, and orders [`LANE_HEIGHT`] batches in each new lane.
+fn fill_lanes(directory: &Path, lane_count: usize) {
+    let network = TestNetwork::new(lane_count);
+    let (mut writer, _, recovered) =
+        BatchStore::open_with_segment_bytes(directory, lane_count, SEGMENT_BYTES).unwrap();
+    for (signer, lane_height) in network.signers.iter().zip(recovered.lane_heights) {
+        for height in lane_height + 1..=LANE_HEIGHT {
+            let batch = Batch::seal_transactions(signer, height, Digest::ZERO, Vec::new());
+            let location = writer.append_batch(&batch).unwrap();
+            writer.mark_ordered(batch.get_id().lane, height, location);
+        }
+    }
+    (writer.write_checkpoint(Height(9), &vec![LANE_HEIGHT; lane_count])).unwrap();
+}
+
+#[track_caller]
+fn assert_opens_without_rebuild(directory: &Path, lane_count: usize, filled_lane_count: u16) {
+    let (_writer, reader, recovered) = BatchStore::open(directory, lane_count).unwrap();
+    assert_eq!(
+        (recovered.assembled_height, recovered.pending.len()),
+        (Height(9), 0)
+    );
+    for lane in (0..filled_lane_count).map(ValidatorIndex) {
+        for height in 1..=LANE_HEIGHT {
+            let bytes = reader.read_ordered(lane, height).unwrap().unwrap();
+            let id = Batch::decode(bytes).unwrap().get_id();
+            assert_eq!((id.lane, id.height), (lane, height));
+        }
+    }
+}
+
+fn archive_store(directory: &Path, archive: &Path) {
+    let segments = list_sealed_segments(directory, 0).unwrap();
+    assert!(!segments.is_empty());
+    (segments.iter()).for_each(|segment| archive_segment(segment, archive).unwrap());
+}
+
+#[test]
+fn added_lanes_need_no_rebuild() {
+    let directory = tempfile::tempdir().unwrap();
+    fill_lanes(directory.path(), 2);
+    for (filled_lane_count, lane_count) in [(2, 3), (3, 5)] {
+        assert_opens_without_rebuild(directory.path(), lane_count, filled_lane_count);
+        fill_lanes(directory.path(), lane_count);
+    }
+    assert_opens_without_rebuild(directory.path(), 5, 5);
+}
+
+/// Version 1 interleaves all lanes of its checkpoint, also those that a change has added.
+#[test]
+fn a_checkpoint_of_version_1_needs_no_rebuild() {
+    type Version1 = ((u32, u32), Height, Vec<u64>, Vec<[u8; 26]>);
+    for lane_count in [3, 4] {
+        let directory = tempfile::tempdir().unwrap();
+        fill_lanes(directory.path(), 3);
+        let path = directory.path().join("checkpoint");
+        let (_, checkpoint): (u32, Version1) = read_checksummed(&path, 2).unwrap().unwrap();
+        write_checksummed(&path, 1, &checkpoint).unwrap();
+        assert_opens_without_rebuild(directory.path(), lane_count, 3);
+        fill_lanes(directory.path(), lane_count);
+        assert_opens_without_rebuild(directory.path(), lane_count, lane_count as u16);
+    }
+}
+
+#[test]
+fn one_damaged_entry_at_the_end_of_a_lane_needs_no_rebuild() {
+    let directory = tempfile::tempdir().unwrap();
+    fill_lanes(directory.path(), 1);
+    let offset = LANE_HEIGHT / 204 * 4096 + LANE_HEIGHT % 204 * 20;
+    flip_byte(&directory.path().join(INDEX_FILE), offset);
+    let (_writer, reader, recovered) = BatchStore::open(directory.path(), 1).unwrap();
+    assert_eq!(recovered.assembled_height, Height(9));
+    let result = reader.read_ordered(ValidatorIndex(0), LANE_HEIGHT);
+    assert!(result.unwrap_err().is_corruption());
+}
+
+#[test]
+fn a_rebuild_of_the_batch_index_requires_the_archive() {
+    for lost_file in [INDEX_FILE, "checkpoint"] {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, archive, unmounted] =
+            ["batches", "archive", "unmounted"].map(|name| root.path().join(name));
+        fill_lanes(&directory, 2);
+        archive_store(&directory, &archive);
+        fs::remove_file(directory.join(lost_file)).unwrap();
+        // The second time, a checkpoint of the unfinished rebuild lists the archived batches.
+        for _ in 0..2 {
+            fs::rename(&archive, &unmounted).unwrap();
+            let error = BatchStore::open(&directory, 2).map(drop).unwrap_err();
+            assert!(error.is_archive_unavailable(), "{error}");
+            fs::rename(&unmounted, &archive).unwrap();
+            let (mut writer, _, recovered) = BatchStore::open(&directory, 2).unwrap();
+            assert_eq!(recovered.pending.len() as u64, 2 * LANE_HEIGHT);
+            writer.write_checkpoint(Height(0), &[0, 0]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_rebuild_of_a_height_index_requires_the_archive() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive, unmounted] =
+        ["blocks", "archive", "unmounted"].map(|name| root.path().join(name));
+    let store = HeightStore::open_with_segment_bytes(&directory, SEGMENT_BYTES).unwrap();
+    (1..=2_000).for_each(|height| store.put_record(Height(height), &[7; 50]).unwrap());
+    store.sync_records().unwrap();
+    drop(store);
+    archive_store(&directory, &archive);
+    fs::remove_file(directory.join(INDEX_FILE)).unwrap();
+    fs::rename(&archive, &unmounted).unwrap();
+    let error = HeightStore::open(&directory).map(drop).unwrap_err();
+    assert!(error.is_archive_unavailable(), "{error}");
+
+    // A file that a mounted archive has lost is damage, which peers repair.
+    fs::rename(&unmounted, &archive).unwrap();
+    let link = crate::get_segment_path(&directory.join("segments"), 1);
+    fs::remove_file(fs::read_link(link).unwrap()).unwrap();
+    let heights = HeightStore::open(&directory).unwrap().get_heights();
+    assert!(heights.contains_height(Height(1)));
+    assert_eq!(heights.iter_gaps(Height(2_000)).count(), 1);
+}
+
+/// Assembly skips the blocks below a transferred snapshot, so only the backfill indexes their batches.
+#[test]
+fn a_rebuild_during_a_backfill_restarts_the_backfill() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("batches");
+    fill_lanes(&directory, 2);
+    let open_log = || {
+        let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
+        FinalizedLog::new(
+            blocks,
+            BatchStore::open(&directory, 2).unwrap().1,
+            Height(9),
+            0,
+        )
+    };
+    let [filled, base] = [4, 8].map(|height| LogCursor {
+        height: Height(height),
+        lane_heights: vec![50 * height; 2],
+    });
+    open_log().store_gap(LogGap::Open { filled, base }).unwrap();
+    assert_eq!(
+        open_log().get_missing_heights(),
+        Some(Height(5)..=Height(8))
+    );
+    fs::remove_file(directory.join(INDEX_FILE)).unwrap();
+    let expected = Some(Height(1)..=Height(8));
+    assert_eq!(open_log().get_missing_heights(), expected);
+    let stored_gap = LogGap::read_file(&directory).unwrap();
+    assert_eq!(stored_gap.get_missing_heights(), expected);
+}
+
+#[test]
+fn a_lost_height_index_is_rebuilt_although_the_first_heights_are_absent() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = HeightStore::open(directory.path()).unwrap();
+    (500..=2_000).for_each(|height| store.put_record(Height(height), &[7]).unwrap());
+    store.sync_records().unwrap();
+    drop(store);
+    fs::remove_file(directory.path().join(INDEX_FILE)).unwrap();
+    let store = HeightStore::open(directory.path()).unwrap();
+    assert_eq!(store.get_record(Height(500)).unwrap().unwrap(), [7][..]);
+}
+
+/// Stores 30 blocks, each of which orders two batches of lane 0, the batches in descending height. Lane 1
+/// has one unordered batch. Every height of lane 0 also has a fork, stored before or after the ordered batch.
+/// Returns the ordered batches with their locations.
+fn store_forked_log(directory: &Path, blocks: &BlockStore) -> Vec<(Batch, Location)> {
+    let network = TestNetwork::new(2);
+    let (mut header, mut batches) = (
+        BlockHeader::create_genesis(&network.committee),
+        Vec::<Batch>::new(),
+    );
+    for height in 1..=60 {
+        let parent = batches
+            .last()
+            .map_or(Digest::ZERO, |batch| batch.get_id().digest);
+        batches.push(Batch::seal_transactions(
+            &network.signers[0],
+            height,
+            parent,
+            Vec::new(),
+        ));
+        if height % 2 == 0 {
+            header = extend_block(&header, &[batches.last().unwrap().get_id()]);
+            let (header, certificate) = (header.clone(), None);
+            blocks
+                .put_block(&FinalizedBlock {
+                    header,
+                    certificate,
+                })
+                .unwrap();
+        }
+    }
+    let (mut writer, ..) = BatchStore::open(directory, 2).unwrap();
+    let unordered = Batch::seal_transactions(&network.signers[1], 1, Digest::ZERO, Vec::new());
+    writer.append_batch(&unordered).unwrap();
+    let stored = batches.into_iter().rev().map(|batch| {
+        let (height, payment) = (
+            batch.get_id().height,
+            network.sign_payment("alice", 1, "bob", 1),
+        );
+        let fork =
+            Batch::seal_transactions(&network.signers[0], height, Digest::ZERO, vec![payment]);
+        if height % 3 == 0 {
+            writer.append_batch(&fork).unwrap();
+        }
+        let location = writer.append_batch(&batch).unwrap();
+        writer.append_batch(&fork).unwrap();
+        (batch, location)
+    });
+    stored.collect()
+}
+
+#[test]
+fn a_rebuild_leaves_only_the_unordered_batches_pending_and_indexes_no_fork() {
+    // The damaged batches; the assembled height; the absent batches; the number of pending ones.
+    let cases: [(&[u64], u64, &[u64], usize); 3] = [
+        (&[], 30, &[], 1),
+        (&[7, 20], 30, &[7, 19, 20], 1),
+        (&[60], 29, &[59, 60], 4),
+    ];
+    for (damaged_heights, assembled_height, absent_heights, pending_count) in cases {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("batches");
+        let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
+        let batches = store_forked_log(&directory, &blocks);
+        for (batch, location) in &batches {
+            if damaged_heights.contains(&batch.get_id().height) {
+                let path = crate::get_segment_path(&directory.join("segments"), 0);
+                flip_byte(&path, u64::from(location.position.offset) + 20);
+            }
+        }
+        BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+        let (_writer, reader, recovered) = BatchStore::open(&directory, 2).unwrap();
+        assert_eq!(
+            (recovered.assembled_height.0, recovered.pending.len()),
+            (assembled_height, pending_count)
+        );
+        for (batch, _) in &batches {
+            let id = batch.get_id();
+            let actual = reader.read_ordered(id.lane, id.height).ok().flatten();
+            let expected = (!absent_heights.contains(&id.height)).then_some(batch.get_bytes());
+            assert_eq!(actual.as_ref(), expected, "height {}", id.height);
+        }
+    }
+}
+
+/// A known limit: the later batches then wait in memory until peers have supplied the header.
+#[test]
+#[should_panic(expected = "the rebuild ends at the damaged header")]
+fn a_rebuild_continues_after_a_damaged_header() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, blocks_directory] = ["batches", "blocks"].map(|name| root.path().join(name));
+    store_forked_log(&directory, &BlockStore::open(&blocks_directory).unwrap());
+    flip_byte(
+        &crate::get_segment_path(&blocks_directory.join("segments"), 0),
+        50,
+    );
+    let blocks = BlockStore::open(&blocks_directory).unwrap();
+    BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+    let (_, _, recovered) = BatchStore::open(&directory, 2).unwrap();
+    assert!(
+        recovered.assembled_height == 30,
+        "the rebuild ends at the damaged header"
+    );
+}
