@@ -4,6 +4,10 @@
 //! is seen. A queue above the target lowers the estimate to the rate that the link has delivered,
 //! and the limit stays below it until the queue has drained. A delay that does not drain has another
 //! cause: it becomes the base delay, and the previous estimate is restored.
+//!
+//! A delay with another cause can also end by itself, which looks like a drained queue. So every limit
+//! but the total keeps a lowered estimate only on evidence: the queue grew large, or
+//! it returned when the previous estimate was tried again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -29,6 +33,10 @@ const MAX_DRAIN_UPDATE_COUNT: u32 = 15;
 const MAX_DECREASE_COUNT: u32 = 5;
 /// A queue that returns this much sooner than it took to drain shows that the capacity has fallen.
 const RECURRENCE_MARGIN_UPDATE_COUNT: u32 = 2;
+/// The updates for which a previous estimate is tried again, without growth.
+const RETRY_UPDATE_COUNT: u32 = 6;
+/// A delay above this share of Δ that grew in several updates needs no second try.
+const MAX_RETRIED_DELAY_SHARE: f64 = 0.5;
 /// Per update, so that a queue that was mistaken for the base delay is found again.
 const BASE_DELAY_DECAY: f64 = 0.998;
 
@@ -47,6 +55,8 @@ pub(super) struct Tuning {
     initial_share: f64,
     /// The highest estimate above `initial_share`, as a multiple of the delivered rate.
     max_overshoot: f64,
+    /// Whether the previous estimate is tried again after a small queue.
+    retries_estimate: bool,
 }
 
 /// Indexed by priority. A false alarm costs catch-up nothing, and live traffic its latency.
@@ -58,6 +68,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         growth_step: 0.001,
         initial_share: MAX_SHARE,
         max_overshoot: HEADROOM,
+        retries_estimate: false,
     },
     Tuning {
         target_share: 0.25,
@@ -66,6 +77,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         growth_step: 0.002,
         initial_share: 0.4,
         max_overshoot: HEADROOM,
+        retries_estimate: true,
     },
     Tuning {
         target_share: 0.1,
@@ -74,6 +86,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
         growth_step: 0.004,
         initial_share: 0.25,
         max_overshoot: HEADROOM,
+        retries_estimate: true,
     },
 ];
 
@@ -81,12 +94,14 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
 /// a configured rate that may be overstated, and exceeds a proven rate by little.
 pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
     Tuning {
+        target_share: 0.15,
         growth_step: 0.01,
         initial_share: 0.1,
-        max_overshoot: 1.15,
+        max_overshoot: 1.12,
         ..TUNINGS[Priority::Repair as usize]
     },
     Tuning {
+        decrease_factor: 0.6,
         initial_share: 0.05,
         max_overshoot: 1.15,
         ..TUNINGS[Priority::CatchUp as usize]
@@ -107,11 +122,15 @@ struct Drain {
     /// The decreases while the queue was not growing.
     decrease_count: u32,
     previous_estimate: f64,
+    previous_growth_update_count: u32,
+    /// Whether there is evidence that the previous estimate was too high.
+    is_confirmed: bool,
 }
 
 pub(super) struct Limit {
     tuning: Tuning,
     target_s: f64,
+    max_retried_delay_s: f64,
     base_delay_s: f64,
     estimate: f64,
     drain: Option<Drain>,
@@ -119,6 +138,8 @@ pub(super) struct Limit {
     growth_update_count: u32,
     /// The last drain's updates, minus those since it ended.
     recurrence_update_count: u32,
+    /// The remaining updates in which a queue confirms the last one.
+    retry_update_count: u32,
     /// Newest first.
     history: VecDeque<Measurement>,
 }
@@ -128,11 +149,13 @@ impl Limit {
         Self {
             tuning,
             target_s: tuning.target_share * delta.as_secs_f64(),
+            max_retried_delay_s: MAX_RETRIED_DELAY_SHARE * delta.as_secs_f64(),
             base_delay_s: 0.0,
             estimate: tuning.initial_share,
             drain: None,
             growth_update_count: 0,
             recurrence_update_count: 0,
+            retry_update_count: 0,
             history: vec![Measurement::default(); HISTORY_UPDATE_COUNT].into(),
         }
     }
@@ -156,7 +179,19 @@ impl Limit {
             self.start_drain(delivered_share);
         }
         match &mut self.drain {
+            None if self.retry_update_count > 0 => self.retry_update_count -= 1,
             None => self.raise_estimate(target_ratio, delivered_share),
+            // With much jitter a drain ends early, and a real queue may remain.
+            Some(drain)
+                if target_ratio < 0.5
+                    && !drain.is_confirmed
+                    && standing_delay_s - self.base_delay_s < self.target_s =>
+            {
+                self.estimate = drain.previous_estimate;
+                self.growth_update_count = drain.previous_growth_update_count;
+                self.retry_update_count = RETRY_UPDATE_COUNT;
+                self.drain = None;
+            }
             Some(drain) if target_ratio < 0.5 => {
                 self.recurrence_update_count = drain.update_count;
                 self.drain = None;
@@ -168,6 +203,13 @@ impl Limit {
             Some(drain) => {
                 drain.update_count += 1;
                 let is_growing = self.history[0].delay_s - self.history[2].delay_s > target_s / 4.0;
+                let has_grown = |index: usize| {
+                    self.history[index].delay_s - self.history[index + 1].delay_s
+                        > self.target_s / 4.0
+                };
+                drain.is_confirmed |= has_grown(0)
+                    && has_grown(1)
+                    && standing_delay_s - self.base_delay_s > self.max_retried_delay_s;
                 if target_ratio > 1.0 && (is_growing || drain.decrease_count < MAX_DECREASE_COUNT) {
                     drain.decrease_count += u32::from(!is_growing);
                     let recent_share = used_share.max(self.history[1].used_share);
@@ -181,16 +223,20 @@ impl Limit {
     fn start_drain(&mut self, delivered_share: f64) {
         let (previous_estimate, decrease_factor) = (self.estimate, self.tuning.decrease_factor);
         self.estimate = self.estimate.min(decrease_factor.sqrt() * delivered_share);
-        if std::mem::take(&mut self.recurrence_update_count) > RECURRENCE_MARGIN_UPDATE_COUNT {
+        let has_recurred =
+            std::mem::take(&mut self.recurrence_update_count) > RECURRENCE_MARGIN_UPDATE_COUNT;
+        if has_recurred {
             self.estimate *= decrease_factor.powi(2);
         }
         self.estimate = self.estimate.max(MIN_SHARE);
-        self.growth_update_count = 0;
+        let is_retry = std::mem::take(&mut self.retry_update_count) > 0;
         self.drain = Some(Drain {
             share: self.estimate,
             update_count: 0,
             decrease_count: 0,
             previous_estimate,
+            previous_growth_update_count: std::mem::take(&mut self.growth_update_count),
+            is_confirmed: !self.tuning.retries_estimate || is_retry || has_recurred,
         });
     }
 

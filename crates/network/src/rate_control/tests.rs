@@ -23,6 +23,8 @@ struct Conditions {
     capacity: f64,
     /// Indexed by priority. Live traffic that is not sent accumulates.
     demands: [f64; PRIORITY_COUNT],
+    /// Indexed by [`ClientClass`]. They get what the peers leave.
+    client_demands: [f64; ClientClass::COUNT],
     /// The delay that bulk traffic does not cause.
     external_delay_ms: f64,
 }
@@ -30,12 +32,14 @@ struct Conditions {
 const HEALTHY: Conditions = Conditions {
     capacity: SLOW_CAPACITY,
     demands: [LEDGER_SHARE, 0.0, 0.0],
+    client_demands: [0.0; ClientClass::COUNT],
     external_delay_ms: 0.0,
 };
 
 struct Step {
     queue_ms: f64,
     sent_shares: [f64; PRIORITY_COUNT],
+    client_share: f64,
     /// The time that the unsent live traffic took to arrive.
     live_backlog_ms: f64,
     total_percent: u64,
@@ -73,6 +77,16 @@ fn create_sample(delay_ms: f64, echo_time_ms: f64) -> Option<DelaySample> {
 
 /// `get_conditions` takes the time in milliseconds.
 fn simulate_link(duration_s: usize, get_conditions: impl Fn(usize) -> Conditions) -> Trace {
+    simulate_distant_link(duration_s, 0, get_conditions)
+}
+
+/// The traffic follows the mean limit of catch-up in the last `response_ms`, as for senders at various distances.
+fn simulate_distant_link(
+    duration_s: usize,
+    response_ms: usize,
+    get_conditions: impl Fn(usize) -> Conditions,
+) -> Trace {
+    let mut catch_up_percents = VecDeque::from(vec![0; response_ms / STEP_MS]);
     let mut controller = RateController::new(DELTA, LINK_MBIT_S);
     let (mut shares, mut usage) = (BulkShares::default(), BulkUsage::default());
     let mut delays_ms = VecDeque::from(vec![0.0; FEEDBACK_LAG_MS / STEP_MS]);
@@ -81,11 +95,16 @@ fn simulate_link(duration_s: usize, get_conditions: impl Fn(usize) -> Conditions
         let Conditions {
             capacity,
             mut demands,
+            client_demands,
             external_delay_ms,
         } = get_conditions(time_ms);
         let live_demand = demands[0];
         demands[0] += live_backlog;
         let [repair_percent, catch_up_percent] = shares.background_egress_percents;
+        catch_up_percents.push_back(catch_up_percent);
+        let catch_up_percent =
+            catch_up_percents.iter().sum::<u64>() / catch_up_percents.len() as u64;
+        catch_up_percents.pop_front();
         let percents = [shares.egress_percent, repair_percent, catch_up_percent];
         // A full buffer makes TCP slow down to the capacity.
         let mut available = capacity * (1.0 + (BUFFER_MS - queue_ms) / STEP_MS as f64);
@@ -96,11 +115,20 @@ fn simulate_link(duration_s: usize, get_conditions: impl Fn(usize) -> Conditions
             sent_share
         });
         live_backlog = demands[0] - sent_shares[0];
-        let total_share: f64 = sent_shares.iter().sum();
+        let peer_share: f64 = sent_shares.iter().sum();
+        let mut client_share = 0.0;
+        let step_bytes = (LINK_MBIT_S as usize * 125 * STEP_MS) as f64;
+        for (index, total) in usage.client_bytes[0].iter_mut().enumerate() {
+            let share = (shares.egress_percent as f64 / 100.0 - peer_share - client_share)
+                .min(shares.client_permilles[0][index] as f64 / 1e3)
+                .clamp(0.0, client_demands[index]);
+            client_share += share;
+            *total += (share * step_bytes) as u64;
+        }
+        let total_share = peer_share + client_share;
         queue_ms = (queue_ms + STEP_MS as f64 * (total_share / capacity - 1.0)).max(0.0);
         for (index, total) in usage.sent_bytes.iter_mut().enumerate() {
-            let step_bytes = LINK_MBIT_S as usize * 125 * STEP_MS;
-            *total += (sent_shares[index..].iter().sum::<f64>() * step_bytes as f64) as u64;
+            *total += (sent_shares[index..].iter().sum::<f64>() * step_bytes) as u64;
         }
         delays_ms.push_back(queue_ms + external_delay_ms);
         let delay_ms = delays_ms.pop_front().unwrap();
@@ -112,6 +140,7 @@ fn simulate_link(duration_s: usize, get_conditions: impl Fn(usize) -> Conditions
         steps.push(Step {
             queue_ms,
             sent_shares,
+            client_share,
             live_backlog_ms: STEP_MS as f64 * live_backlog / live_demand,
             total_percent: shares.egress_percent,
         });
@@ -150,6 +179,62 @@ fn background_floods_fill_an_overstated_link_without_delaying_control_or_live_tr
             let flood_share = trace.get_mean(20..60, |step| step.sent_shares[priority]);
             assert!(flood_share > 0.8 * (capacity - live_share), "{flood_share}");
         }
+    }
+}
+
+#[test]
+fn client_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byte() {
+    for class in ClientClass::ALL {
+        for capacity in [1.0, SLOW_CAPACITY, 0.4, 0.25, 0.15] {
+            for live_share in [0.0, capacity / 2.0] {
+                let get_conditions = |time_ms| {
+                    let mut client_demands = [0.0; ClientClass::COUNT];
+                    // The flood pauses until its delivered rate is forgotten.
+                    client_demands[class as usize] = f64::from(time_ms % 45_000 >= 15_000);
+                    Conditions {
+                        capacity,
+                        demands: [live_share, 0.0, 0.0],
+                        client_demands,
+                        ..HEALTHY
+                    }
+                };
+                let trace = simulate_link(90, get_conditions);
+                let queue_ms = trace.get_max(0..90, |step| step.queue_ms);
+                let used_ratio = trace.get_mean(30..45, |step| step.client_share)
+                    / (capacity.min(MAX_SHARE) - live_share);
+                assert!(
+                    used_ratio > 0.8 && queue_ms < 70.0,
+                    "{class:?} {capacity} {live_share}: {used_ratio} {queue_ms}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_do_not_starve_catch_up_on_an_overstated_link() {
+    for capacity in [SLOW_CAPACITY, 0.25] {
+        let trace = simulate_link(120, |time_ms| Conditions {
+            capacity,
+            demands: [0.05, 0.0, f64::from(time_ms > 30_000)],
+            client_demands: [0.0, 1.0],
+            ..HEALTHY
+        });
+        let used_ratio = trace.get_mean(40..120, |step| step.sent_shares[2]) / (capacity - 0.05);
+        assert!(used_ratio > 0.2, "{capacity}: {used_ratio}");
+    }
+}
+
+/// The limits of peers start at a fixed share of the configured rate; see `journal/bug-overstated-link-peer-burst.md`.
+#[test]
+#[should_panic(expected = "the first burst of peer traffic exceeds Δ")]
+fn peer_floods_keep_the_queue_of_an_overstated_link_short_from_their_first_byte() {
+    for priority in 0..PRIORITY_COUNT {
+        let queue_ms = simulate_flood(priority, 0.25, 0.05).get_max(0..20, |step| step.queue_ms);
+        assert!(
+            queue_ms < 100.0,
+            "the first burst of peer traffic exceeds Δ: {priority} {queue_ms}"
+        );
     }
 }
 
@@ -239,6 +324,33 @@ fn noise_leaves_live_traffic_unlimited_and_catch_up_moving() {
         assert!(trace.get_max(0..60, |step| step.live_backlog_ms) < 50.0);
         assert!(trace.get_mean(10..60, |step| step.sent_shares[2]) > 0.2);
         assert!(trace.get_mean(10..60, |step| step.queue_ms) < 10.0);
+    }
+}
+
+#[test]
+fn catch_up_keeps_its_share_while_control_delays_vary_within_delta() {
+    let patterns: [fn(usize) -> f64; 4] = [
+        |time_ms| 40.0 * f64::from(time_ms % 2_000 < 600),
+        |time_ms| 80.0 * f64::from(time_ms % 3_000 < 500),
+        |time_ms| 20.0 * f64::from(time_ms % 2_500 < 1_200),
+        |time_ms| 40.0 - (time_ms % 2_000).abs_diff(400).min(400) as f64 / 10.0,
+    ];
+    for (index, get_delay_ms) in patterns.into_iter().enumerate() {
+        for (response_ms, capacity) in [(0, 1.0), (0, SLOW_CAPACITY), (4_000, 1.0)] {
+            let trace = simulate_distant_link(120, response_ms, |time_ms| Conditions {
+                capacity,
+                demands: [LEDGER_SHARE, 0.0, 1.0],
+                external_delay_ms: get_delay_ms(time_ms),
+                ..HEALTHY
+            });
+            let spare_share = capacity.min(MAX_SHARE) - LEDGER_SHARE;
+            let used_ratio = trace.get_mean(30..120, |step| step.sent_shares[2]) / spare_share;
+            let queue_ms = trace.get_max(0..120, |step| step.queue_ms);
+            assert!(
+                used_ratio > 0.25 && queue_ms < 50.0,
+                "{index} {response_ms} {capacity}: {used_ratio} {queue_ms}"
+            );
+        }
     }
 }
 
