@@ -26,3 +26,8 @@ a lock, and a node has one more thread. No format or protocol changed.
 
 **Why the voting rule is unchanged.** Timer votes continue for 10Δ after the last timely round trip. A shorter time would not have prevented the fork:
 a probe is known to be late only after more than 2Δ, when the vote has been cast.
+
+**Peers and followers** could release 512 KiB each through a closed window. They get the same check, and can release 40 KiB (`peer_with_a_closed_window_can_release_only_one_chunk_at_once`).
+
+**Not prevented.** The kernel retransmits without asking. The node charges that to the connection afterwards, which bounds its average. A client that forges TCP acknowledgements on many
+connections may still provoke one burst of what is in flight. This is by reasoning, and was not tried.

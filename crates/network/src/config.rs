@@ -87,7 +87,7 @@ pub struct MeshConfig {
     pub max_excess_input_bytes: usize,
     /// Initial receive limit of every peer.
     pub receive_limit: Option<ReceiveLimit>,
-    /// Counts the frame bytes of this mesh, and has the budget that a bulk mesh shares with clients.
+    /// Counts the frame bytes of this mesh, and has the budget that handshakes and bulk frames share with clients.
     pub usage_meter: UsageMeter,
     /// Time from the TCP connection to the end of authentication.
     pub handshake_timeout: Duration,

@@ -65,7 +65,7 @@ pub(crate) struct Connection {
     /// Whether the socket is registered for input.
     pub(crate) is_read_interest_set: bool,
     pub(crate) last_received_at: Instant,
-    /// Set while encrypted bytes wait for the socket.
+    /// Set while output waits for the socket.
     pub(crate) write_blocked_since: Option<Instant>,
 }
 
@@ -117,12 +117,13 @@ impl Connection {
         Ok(Some(step))
     }
 
-    /// Accounts for the frame bytes that were decoded since the previous call.
-    pub(crate) fn record_received_bytes(&mut self, shared: &SharedState) {
+    /// Accounts for the frame bytes that were decoded since the previous call, and returns their sum.
+    pub(crate) fn record_received_bytes(&mut self, shared: &SharedState) -> u64 {
         let byte_counts = std::mem::take(&mut self.receiver.decoder.new_bytes);
         self.issued_grant.record_bytes(byte_counts);
         shared.config.usage_meter.record_received_bytes(byte_counts);
         shared.charge_link_budget(Direction::Ingress, byte_counts);
+        byte_counts.iter().sum()
     }
 
     /// Returns the count of bytes that have reached this host, or the maximum if the stream has ended.
@@ -139,19 +140,27 @@ impl Connection {
         Ok(is_complete)
     }
 
-    /// Encrypts about `budget_bytes` of frames of `lowest_priority` or higher within the peer's grant,
-    /// and a probe if one is due, and writes them with one system call. Returns the frame bytes
+    /// Encrypts about `budget_bytes` of frames of `lowest_priority` or higher within the peer's grant
+    /// and TCP window, and a probe if one is due, and writes them with one system call. Returns the frame bytes
     /// consumed of each priority.
     pub(crate) fn write_frames(
         &mut self,
         now: Instant,
         lowest_priority: Priority,
-        budget_bytes: usize,
+        mut budget_bytes: usize,
         shared: &mut SharedState,
     ) -> io::Result<[u64; PRIORITY_COUNT]> {
         let mut byte_counts = [0; PRIORITY_COUNT];
+        let blocked_since = self.write_blocked_since;
         if !self.write_records(now)? {
             return Ok(byte_counts);
+        }
+        if shared.config.plane == Plane::Bulk && self.send_queue.get_next_priority().is_some() {
+            let Some(window_bytes) = self.transport.read_send_window()? else {
+                self.write_blocked_since = blocked_since.or(Some(now));
+                return Ok(byte_counts);
+            };
+            budget_bytes = budget_bytes.min(window_bytes);
         }
         let buffer = &mut shared.write_buffer;
         buffer.clear();

@@ -4,6 +4,8 @@
 //! A grant is a rate and not a window of bytes, so it needs no round trip per window and also works
 //! on a link with seconds of delay. A sender with a backlog behind its grant says so, and gets what
 //! the other peers do not use one round trip later.
+//!
+//! While the link is overloaded, the receiver reads no peer faster than its grant.
 
 use std::time::{Duration, Instant};
 
@@ -19,7 +21,7 @@ const RATE_DECAY: f64 = 0.8;
 /// Live frames may run this far ahead of the grant, so that a burst of batches does not wait. It
 /// also bounds the queue that all peers together can cause by starting at once. Frames that the
 /// grant covers within this time are no backlog.
-const LIVE_ADVANCE: Duration = Duration::from_millis(50);
+pub(crate) const LIVE_ADVANCE: Duration = Duration::from_millis(50);
 /// A sender ignores lower grants, which bounds the time for which one chunk can block a connection.
 const MIN_GRANT_BYTES_PER_SECOND: u64 = 32 << 10;
 
@@ -46,6 +48,8 @@ pub(crate) struct IssuedGrant {
     has_recent_backlog: [bool; PRIORITY_COUNT],
     current: Rates,
     announced: Rates,
+    /// The time, on the mesh's clock, until which the total grant covers the input that was read during an overload.
+    covered_until: Duration,
 }
 
 impl IssuedGrant {
@@ -53,6 +57,18 @@ impl IssuedGrant {
         for (total, byte_count) in self.unmeasured_bytes.iter_mut().zip(byte_counts) {
             *total += byte_count;
         }
+    }
+
+    /// Counts input that was read while the link was overloaded.
+    pub(crate) fn charge_overload(&mut self, now: Duration, byte_count: u64) {
+        if let Some(rate) = self.current[0] {
+            let duration_s = byte_count as f64 / rate.max(MIN_GRANT_BYTES_PER_SECOND) as f64;
+            self.covered_until = self.covered_until.max(now) + Duration::from_secs_f64(duration_s);
+        }
+    }
+
+    pub(crate) fn is_exceeded(&self, now: Duration) -> bool {
+        self.covered_until > now + LIVE_ADVANCE
     }
 
     /// Returns whether the peer's demand has risen.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mio::{Interest, Registry, Token};
 
 use crate::budget::{ReceiveBudget, ReceiveLimit};
-use crate::config::MeshConfig;
+use crate::config::{MeshConfig, Plane};
 use crate::connection::{Connection, SharedState};
 use crate::decoder::Decoded;
 use crate::error::ConnectionError;
@@ -63,7 +63,7 @@ pub(crate) struct Peer {
     /// Excludes the bytes of the current connection.
     pub(crate) statistics: PeerStatistics,
     receive_budget: Option<ReceiveBudget>,
-    /// Set when `receive_budget` is exhausted: the time at which reading resumes.
+    /// Set when `receive_budget` is exhausted or the grant is exceeded: the time at which reading resumes.
     throttled_until: Option<Instant>,
     pub(crate) is_receive_paused: bool,
     /// Whether the peer's host ended the last connection.
@@ -197,6 +197,13 @@ impl Peer {
         if self.is_receive_paused || self.throttled_until.is_some() {
             return Ok(turn);
         }
+        let elapsed = shared.clock.get_elapsed(now);
+        let is_overloaded =
+            shared.config.plane == Plane::Bulk && shared.get_link_budget().is_ingress_overloaded();
+        if is_overloaded && connection.issued_grant.is_exceeded(elapsed) {
+            self.throttled_until = Some(now + THROTTLE_INTERVAL);
+            return Ok(turn);
+        }
         let balance =
             (self.receive_budget.as_ref()).map_or(usize::MAX, |budget| budget.get_balance(now));
         let handling_cost_bytes =
@@ -219,7 +226,10 @@ impl Peer {
                 end => break end.map(drop),
             }
         };
-        connection.record_received_bytes(shared);
+        let byte_count = connection.record_received_bytes(shared);
+        if is_overloaded {
+            connection.issued_grant.charge_overload(elapsed, byte_count);
+        }
         if let Some(budget) = &mut self.receive_budget {
             budget.charge_cost(now, get_charge(&turn));
             if get_charge(&turn) >= balance {

@@ -15,6 +15,7 @@ use crate::config::{MeshConfig, Plane};
 use crate::error::ConnectionError;
 use crate::hooks::Link;
 use crate::listen::bind_with_options;
+use crate::send_window::SendWindow;
 use crate::socket_options::{check_buffer_sizes, configure_socket};
 
 pub(crate) const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
@@ -203,6 +204,17 @@ impl Transport {
     /// Whether an outgoing connection attempt has ended, with or without success.
     pub(crate) fn is_writable(&self) -> bool {
         self.socket.is_writable
+    }
+
+    /// Returns the bytes that can leave at once, but at least 1, or `None` until the socket is writable.
+    pub(crate) fn read_send_window(&mut self) -> io::Result<Option<usize>> {
+        // A link has a queue of its own in front of the socket.
+        if self.link.is_some() {
+            return Ok(Some(usize::MAX));
+        }
+        let window = ignore_would_block(SendWindow::read_if_writable(&self.socket.stream))?;
+        self.socket.is_writable = window.is_some();
+        Ok(window.map(|window| window.available_bytes))
     }
 
     /// Returns the bytes that wait in the kernel, spool and link, or `None` if the stream has ended.

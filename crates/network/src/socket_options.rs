@@ -11,8 +11,8 @@ use tracing::info;
 use crate::config::{MeshConfig, Plane};
 
 /// Unsent bytes that the kernel accepts. The rest stays in the send queue, where a higher priority
-/// can overtake it.
-const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// can overtake it, and where it is still paced when the peer opens its window.
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
 /// Takes a whole state exchange at once on a new connection, before the kernel has tuned the
 /// buffer. The kernel caps it at `net.core.wmem_max`, and then doubles it.
 const CONTROL_SEND_BUFFER_BYTES: usize = 512 << 10;

@@ -35,7 +35,7 @@ impl UsageMeter {
         }))
     }
 
-    pub(crate) fn get_link_budget(&self) -> &LinkBudget {
+    pub fn get_link_budget(&self) -> &LinkBudget {
         &self.0.link_budget
     }
 

@@ -19,6 +19,8 @@ use crate::clock::Clock;
 use crate::config::MeshConfig;
 use crate::error::ConnectionError;
 use crate::hooks::LinkLayer;
+use crate::link_budget::Direction;
+use crate::send_window::SEGMENT_HEADER_BYTES;
 use crate::socket::{SOCKET_INTEREST, Transport, connect_stream};
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
@@ -30,6 +32,8 @@ const SPARE_HANDSHAKE_COUNT: usize = 256;
 const ACCEPT_LIMIT: RateLimit = RateLimit::per_second(10_000, 64);
 /// Inbound TLS handshakes, which are most of this thread's work.
 const TLS_LIMIT: RateLimit = RateLimit::per_second(500, 64);
+/// The headers of the segments that accept, answer and close a connection.
+const HANDSHAKE_HEADER_BYTES: u64 = 4 * SEGMENT_HEADER_BYTES as u64;
 const WARNING_LIMIT: RateLimit = RateLimit::per_second(1, 16);
 /// Accepting pauses for this long when the process lacks descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -227,6 +231,9 @@ impl Worker {
 
     fn remove_handshake(&mut self, token: Token) -> Option<Handshake> {
         let handshake = self.handshakes.remove(&token)?;
+        // Other traffic yields afterwards, since a peer's reconnection must not wait for the budget.
+        let sent_bytes = handshake.transport.socket.sent_bytes + HANDSHAKE_HEADER_BYTES;
+        (self.config.usage_meter.get_link_budget()).charge_peers(Direction::Egress, sent_bytes);
         (self.admission).remove_handshake(handshake.transport.remote_address.into(), token);
         Some(handshake)
     }

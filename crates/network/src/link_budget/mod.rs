@@ -190,6 +190,11 @@ impl LinkBudget {
         (ready_time > now).then(|| self.0.clock.get_instant(ready_time))
     }
 
+    pub(crate) fn is_ingress_overloaded(&self) -> bool {
+        let (state, now) = self.lock_state();
+        state.schedulers[Direction::Ingress as usize].is_overloaded(now)
+    }
+
     pub(crate) fn charge_peers(&self, direction: Direction, byte_count: u64) {
         if byte_count > 0 {
             let (mut state, now) = self.lock_state();

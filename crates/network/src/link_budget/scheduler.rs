@@ -11,6 +11,7 @@ use std::time::Duration;
 use vatrena_flow::{FairScheduler, RateLimit, RateLimiter};
 
 use super::{ClientClass, ClientKey, ClientRequest};
+use crate::grant::LIVE_ADVANCE;
 use crate::pacer::PACING_BURST;
 
 /// In bytes per second. It stands for no limit.
@@ -133,6 +134,11 @@ impl<T> Scheduler<T> {
     /// Returns a time from which the peers may use the link.
     pub(super) fn get_peer_ready_time(&self) -> Duration {
         (self.total.get_ready_time(1)).min(self.peer_assured.get_ready_time(1))
+    }
+
+    /// Whether the total rate is exceeded by more than the advance that grants allow.
+    pub(super) fn is_overloaded(&self, now: Duration) -> bool {
+        self.total.get_ready_time(1) > now + LIVE_ADVANCE
     }
 
     pub(super) fn charge_peers(&mut self, now: Duration, byte_count: u64) {

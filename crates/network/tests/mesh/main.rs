@@ -3,6 +3,7 @@
 mod barrier;
 mod floods;
 mod handshakes;
+mod link_budget;
 mod pacing;
 mod raw_peer;
 mod support;

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use vatrena_consensus::get_message_limit;
-use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig};
+use vatrena_network::{Mesh, MeshConfig, MeshHooks, PeerConfig, UsageMeter};
 use vatrena_replica::control_plane::ENVELOPE_BYTES;
 use vatrena_types::ValidatorIndex;
 
@@ -46,6 +46,7 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
         Duration::from_millis(context.genesis.parameters.delta_ms),
     );
     config.wake_interval = context.config.get_wake_interval(&context.genesis);
+    config.usage_meter = UsageMeter::with_link_budget(context.bulk_usage.get_link_budget().clone());
     let max_stall = config.get_max_stall();
     let mesh = Mesh::bind(config, hooks).context("cannot use control_listen")?;
     let waker = mesh.get_waker();
