@@ -106,9 +106,12 @@ def test_a_submitter_is_not_told_that_a_settled_payment_is_rejected(
         conflict = send_payment("alice", "3", PaymentDetails(0, own_uetr, "A"))
         assert conflict.outcome is Outcome.ID_USED
         with pytest.raises(IdUsedError):
-            send_payment("alice", "1", PaymentDetails(0, other_uetr, "B"))
+            send_payment("alice", "3", PaymentDetails(0, other_uetr, "B"))
         with pytest.raises(ExpiredError):
-            send_payment("alice", "1", PaymentDetails(0, unused_uetr, "B"), past)
+            send_payment("alice", "1", PaymentDetails(0, uuid.uuid4(), "D"), past)
+        for uetr, deadline in [(other_uetr, None), (unused_uetr, past)]:
+            with pytest.raises(OutcomeUnknownError, match="the id is reserved"):
+                send_payment("alice", "1", PaymentDetails(0, uetr, "C"), deadline)
 
 
 def test_a_submitter_learns_that_its_payment_has_expired(

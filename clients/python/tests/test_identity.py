@@ -28,6 +28,7 @@ from vatrena import (
     Settlement,
 )
 from vatrena._connection import Connection
+from vatrena._input import normalize_account
 from vatrena.v1 import ledger_pb2
 
 
@@ -94,6 +95,41 @@ def test_no_version_of_a_settled_payment_is_rejected_or_paid(devnet: Path) -> No
         for uetr, reference in [(first_uetr, "B"), (None, "B"), (second_uetr, "A")]:
             with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
                 send_payment(client, devnet, details=PaymentDetails(0, uetr, reference))
+        assert client.get_balance("bob") == Decimal("1000002")
+
+
+def test_an_iban_with_punctuation_is_no_account_name() -> None:
+    name = "DE89-3704-0044-0532-0130-00"
+    with pytest.raises(FormatError, match="expected 'DE89370400440532013000'"):
+        normalize_account(name)
+    assert normalize_account(f"={name}") == name
+
+
+def test_no_id_of_a_withheld_payment_is_paid_later(devnet: Path, binary: str) -> None:
+    uetrs = [uuid.uuid4() for _ in range(6)]
+    past = datetime.now(UTC) - timedelta(minutes=1)
+    with Client(devnet / "genesis.toml") as client:
+        first = PaymentDetails(0, uetrs[0], "A")
+        assert send_payment(client, devnet, details=first).is_settled
+        other = PaymentDetails(0, uetrs[1], "B")
+        assert send_payment(client, devnet, "member-0.EUR", details=other).is_settled
+        for uetr, reference, deadline in [
+            (uetrs[2], "A", None),
+            (uetrs[2], "C", None),
+            (uetrs[3], "C", past),
+            (uetrs[3], None, None),
+            # Another transfer has each of these ids, so its marker is reserved.
+            (uetrs[0], "B", None),
+            (uetrs[1], "A", None),
+            (uetrs[4], "B", None),
+            (uetrs[4], None, None),
+        ]:
+            details = PaymentDetails(0, uetr, reference)
+            with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+                send_payment(client, devnet, details=details, deadline=deadline)
+        for option in ("--reference=B", f"--uetr={uetrs[1]}", f"--uetr={uetrs[4]}"):
+            arguments = [binary, "pay", "--from=alice", "--to=bob", "--amount=1", option]
+            assert subprocess.run(arguments, cwd=devnet, check=False).returncode == 4
         assert client.get_balance("bob") == Decimal("1000002")
 
 

@@ -1,14 +1,19 @@
-//! Claims the ids that a sender adds to a payment that has already settled.
+//! Claims the unused ids of a payment that has settled under other ids, or that may have.
 //!
 //! The ledger does not execute such a repetition, so its new id would stay unused, and a later version
-//! with only that id would be paid. A `ReserveId` consumes the id and names the original payment.
+//! with only that id would be paid. A `ReserveId` consumes the id, whatever its outcome, and names the
+//! original payment. If another transfer has the id, the reservation takes the id's marker instead.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use tokio::sync::Semaphore;
 use vatrena_client::ReadError;
 use vatrena_keys::SigningKey;
-use vatrena_types::{Claim, Operation, PaymentDetails, PaymentId, SettlementReceipt, Transaction};
+use vatrena_types::{
+    Claim, Operation, PaymentDetails, PaymentId, Reference, SettlementReceipt, Transaction, encode,
+};
 
 use crate::describe::describe_claims;
+use crate::payment_file::{MAX_READS_IN_FLIGHT, derive_reference};
 use crate::session::{Instruction, Resolution, Session};
 
 /// The remittance of the reservation, and the attributes that name the original. They are stored on the ledger.
@@ -17,19 +22,95 @@ const ADDED_ID_KIND: &[u8] = b"an id that was added to a settled payment";
 const UNCONFIRMED_ID_KIND: &[u8] = b"an id of a row that may repeat a settled payment";
 const ORIGINAL_UETR_ATTRIBUTE: &str = "original_uetr";
 const ORIGINAL_REFERENCE_ATTRIBUTE: &str = "original_reference";
+/// The digest of the payer, the payee and the amount for which the id is reserved.
+const TRANSFER_ATTRIBUTE: &str = "transfer";
 
-/// Returns the id of the original payment, if `transaction` is the reservation of an added id.
-pub fn parse_original_id(transaction: &Transaction) -> Option<PaymentId> {
-    if transaction.get_body().operation != Operation::ReserveId
-        || ![ADDED_ID_KIND, UNCONFIRMED_ID_KIND].contains(&transaction.get_remittance())
-    {
-        return None;
+/// Each of thousands of concurrent submissions may look up an original, and the client's queue is bounded.
+static ORIGINAL_LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_READS_IN_FLIGHT);
+
+/// The ids to reserve for a payment that is not sent because of another version of it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct AddedIds {
+    /// An id of that version.
+    pub original_id: PaymentId,
+    pub ids: Vec<PaymentId>,
+}
+
+/// Returns the attribute by which a reservation names the payment with `id`.
+pub fn format_id_attribute(id: &PaymentId) -> (String, String) {
+    match id {
+        PaymentId::Uetr(uetr) => (ORIGINAL_UETR_ATTRIBUTE.to_owned(), uetr.to_string()),
+        PaymentId::Reference(id) => (ORIGINAL_REFERENCE_ATTRIBUTE.to_owned(), id.to_string()),
     }
-    let (name, text) = transaction.get_details()?.attributes.first()?;
-    match name.as_str() {
+}
+
+/// Iterates over the ids that the attributes of `reservation` name.
+pub fn iter_named_ids(reservation: &Transaction) -> impl Iterator<Item = PaymentId> {
+    let attributes =
+        (reservation.get_details().into_iter()).flat_map(|details| &details.attributes);
+    attributes.filter_map(|(name, text)| match name.as_str() {
         ORIGINAL_UETR_ATTRIBUTE => text.parse().ok().map(PaymentId::Uetr),
         ORIGINAL_REFERENCE_ATTRIBUTE => text.parse().ok().map(PaymentId::Reference),
         _ => None,
+    })
+}
+
+/// Returns the id of the original payment, if `transaction` is the reservation of an added id.
+pub fn parse_original_id(transaction: &Transaction) -> Option<PaymentId> {
+    let is_reservation = transaction.get_body().operation == Operation::ReserveId
+        && [ADDED_ID_KIND, UNCONFIRMED_ID_KIND].contains(&transaction.get_remittance());
+    iter_named_ids(transaction)
+        .next()
+        .filter(|_| is_reservation)
+}
+
+/// Returns whether a command accepts `id` for a new payment.
+fn is_payable_id(id: &PaymentId) -> bool {
+    match id {
+        PaymentId::Uetr(uetr) => uetr.is_standard(),
+        PaymentId::Reference(id) => Reference::parse_input(id.as_str()).as_ref() == Ok(id),
+    }
+}
+
+impl Instruction<'_> {
+    pub fn iter_ids(&self) -> impl Iterator<Item = PaymentId> {
+        self.details.into_iter().flat_map(PaymentDetails::iter_ids)
+    }
+
+    /// Returns the instruction's ids that `version` lacks, or `None` if `version` has no id.
+    pub fn list_added_ids(&self, version: &Transaction) -> Option<AddedIds> {
+        let used_ids = Vec::from_iter(version.get_details()?.iter_ids());
+        let original_id = parse_original_id(version).or_else(|| used_ids.first().cloned())?;
+        // The original of a reservation may be a payment that is about to be sent.
+        let ids = (self.iter_ids()).filter(|id| !used_ids.contains(id) && *id != original_id);
+        Some(AddedIds {
+            ids: ids.collect(),
+            original_id,
+        })
+    }
+
+    /// Returns the reference that stands for `id` within the instruction's payee and amount.
+    pub fn derive_marker(&self, id: &PaymentId) -> Reference {
+        match id {
+            PaymentId::Uetr(id) => {
+                derive_reference("uetr-transfer", &encode(&(id, self.operation)))
+            }
+            PaymentId::Reference(id) => {
+                derive_reference("txid-transfer", &encode(&(Some(id), self.operation)))
+            }
+        }
+    }
+
+    fn hash_transfer(&self) -> String {
+        derive_reference("transfer", &encode(&(self.payer, self.operation))).to_string()
+    }
+
+    /// Returns whether `transaction` reserves an added id for this transfer, or does not state for which.
+    pub fn matches_reservation(&self, transaction: &Transaction) -> bool {
+        parse_original_id(transaction).is_some()
+            && (transaction.get_details().iter())
+                .flat_map(|details| &details.attributes)
+                .all(|(name, text)| name != TRANSFER_ATTRIBUTE || *text == self.hash_transfer())
     }
 }
 
@@ -58,6 +139,7 @@ impl Session {
         if reservation.get_remittance() != ADDED_ID_KIND {
             return Ok(receipt);
         }
+        let _permit = ORIGINAL_LOOKUP_PERMITS.acquire().await;
         let member = details.member;
         let lookup = (self.get_reader()).get_settlement_by_claim(Claim::Payment { member, id });
         let settled = match lookup.await {
@@ -72,52 +154,71 @@ impl Session {
         Ok(original.unwrap_or(receipt))
     }
 
-    /// Reserves each id of `repetition` other than `original_id`, which is an id of the settled payment.
-    /// With `is_confirmed`, the two are known to be one payment, so the new ids find its receipt.
+    /// Reserves `added_ids` of `repetition`. With `is_confirmed`, it is known to be the original payment, so
+    /// those ids find that one's receipt.
     pub async fn reserve_added_ids(
         &self,
         repetition: Instruction<'_>,
-        original_id: &PaymentId,
+        added_ids: &AddedIds,
         is_confirmed: bool,
         key: &SigningKey,
     ) -> Result<()> {
-        let Some(own) = repetition.details else {
-            return Ok(());
-        };
-        let (name, text) = match original_id {
-            PaymentId::Uetr(uetr) => (ORIGINAL_UETR_ATTRIBUTE, uetr.to_string()),
-            PaymentId::Reference(id) => (ORIGINAL_REFERENCE_ATTRIBUTE, id.to_string()),
-        };
-        for id in own.iter_ids().filter(|id| id != original_id) {
-            let mut details = PaymentDetails {
-                member: own.member,
-                attributes: vec![(name.to_owned(), text.clone())],
-                business_date: self.get_business_date(own),
-                ..PaymentDetails::default()
+        let AddedIds { original_id, ids } = added_ids;
+        for id in ids.iter().filter(|id| is_payable_id(id)) {
+            let reserve_id_or_marker = async {
+                if !(self.reserve_id(repetition, id, original_id, is_confirmed, key)).await? {
+                    let marker = PaymentId::Reference(repetition.derive_marker(id));
+                    (self.reserve_id(repetition, &marker, original_id, false, key)).await?;
+                }
+                anyhow::Ok(())
             };
-            match &id {
-                PaymentId::Uetr(uetr) => details.uetr = Some(*uetr),
-                PaymentId::Reference(reference) => details.reference = Some(reference.clone()),
-            }
-            let reservation = Instruction {
-                payer: repetition.payer,
-                operation: Operation::ReserveId,
-                details: Some(&details),
-                remittance: match is_confirmed {
-                    true => ADDED_ID_KIND,
-                    false => UNCONFIRMED_ID_KIND,
-                },
-            };
-            let cause = match self.submit_instruction(reservation, 0, key).await {
-                Ok(Resolution::Expired(reason)) => reason.to_string(),
-                Ok(Resolution::NotSent(cause) | Resolution::Unknown(cause)) => cause,
-                // The id is used now, or it is invalid, so that no payment can have it.
-                _ => continue,
-            };
-            bail!(
-                "the payment has settled under its {original_id}, but its {id} cannot be reserved: {cause}"
-            );
+            reserve_id_or_marker.await.with_context(|| {
+                format!("it may be the payment with {original_id}, but its {id} cannot be reserved")
+            })?;
         }
         Ok(())
+    }
+
+    /// Returns whether `id` belongs to the transfer of `repetition` afterwards, and not to another one.
+    async fn reserve_id(
+        &self,
+        repetition: Instruction<'_>,
+        id: &PaymentId,
+        original_id: &PaymentId,
+        is_confirmed: bool,
+        key: &SigningKey,
+    ) -> Result<bool> {
+        let own = repetition.details.context("the payment has no ids")?;
+        let mut details = PaymentDetails {
+            member: own.member,
+            attributes: vec![
+                format_id_attribute(original_id),
+                (TRANSFER_ATTRIBUTE.to_owned(), repetition.hash_transfer()),
+            ],
+            business_date: self.get_business_date(own),
+            ..PaymentDetails::default()
+        };
+        match id {
+            PaymentId::Uetr(uetr) => details.uetr = Some(*uetr),
+            PaymentId::Reference(reference) => details.reference = Some(reference.clone()),
+        }
+        let reservation = Instruction {
+            payer: repetition.payer,
+            operation: Operation::ReserveId,
+            details: Some(&details),
+            remittance: match is_confirmed {
+                true => ADDED_ID_KIND,
+                false => UNCONFIRMED_ID_KIND,
+            },
+        };
+        match self.submit_instruction(reservation, 0, key).await? {
+            Resolution::Executed(_) => Ok(true),
+            Resolution::Repeated(first) | Resolution::SequenceUsed(first) => {
+                Ok(repetition.may_be_version(&first.transaction, first.proof.outcome))
+            }
+            Resolution::IdUsed => Ok(false),
+            Resolution::Expired(reason) => bail!("{reason}"),
+            Resolution::NotSent(cause) | Resolution::Unknown(cause) => bail!("{cause}"),
+        }
     }
 }

@@ -2,32 +2,15 @@
 //!
 //! The ledger answers a used id with one receipt, but each id of a payment may belong to another transaction.
 
-use anyhow::Result;
-use vatrena_client::ReadError;
+use anyhow::{Context, Result};
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Claim, Operation, Outcome, PaymentDetails, PaymentId, Reference, SettlementReceipt,
-    Transaction, TransactionBody, ValidatorIndex, encode,
+    Claim, Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt, Transaction,
+    TransactionBody, ValidatorIndex,
 };
 
-use crate::added_ids::parse_original_id;
 use crate::payment_file::derive_reference;
 use crate::session::{Instruction, Session};
-
-/// Returns whether two ids differ, or `None` if one is omitted, which tells no two payments apart.
-pub fn compare_ids(own: &str, other: &str) -> Option<bool> {
-    (!own.is_empty() && !other.is_empty()).then_some(own != other)
-}
-
-/// Returns whether the ids of `own` are reserved for a settled payment with the details `other` that has one
-/// of them. They are not if the sender may mean a new payment, which could then not keep its UETR.
-pub fn may_reserve_ids(own: &PaymentDetails, other: &PaymentDetails) -> bool {
-    match (own.uetr, other.uetr) {
-        (Some(own_uetr), Some(other_uetr)) => own_uetr == other_uetr,
-        (Some(_), None) => compare_ids(&own.end_to_end_id, &other.end_to_end_id) != Some(true),
-        (None, _) => true,
-    }
-}
 
 impl Instruction<'_> {
     /// Returns whether `transaction` moves the same amount between the same accounts.
@@ -36,67 +19,69 @@ impl Instruction<'_> {
         (body.payer, body.operation) == (self.payer, self.operation)
     }
 
-    /// Returns whether `receipt`, which has one of the instruction's ids, may be that of a version of it.
-    pub fn may_be_version(&self, receipt: &SettlementReceipt) -> bool {
-        receipt.proof.outcome == Outcome::Settled
-            && (self.has_same_transfer(&receipt.transaction)
-                || parse_original_id(&receipt.transaction).is_some())
+    /// Returns whether `transaction`, which has one of the instruction's ids and `outcome`, may be a version
+    /// of it that has moved money, or is the reservation for one.
+    pub fn may_be_version(&self, transaction: &Transaction, outcome: Outcome) -> bool {
+        outcome == Outcome::Settled && self.has_same_transfer(transaction)
+            || self.matches_reservation(transaction)
     }
 
-    /// Returns the reference that a payment reserves, within its payee and amount, if it reuses a `TxId`.
-    pub fn derive_reuse_reference(&self) -> Option<Reference> {
-        let reference = Some(self.details?.reference.as_ref()?);
-        let content = encode(&(reference, self.operation));
-        Some(derive_reference("txid-transfer", &content))
+    /// Iterates over the marker of each id, which an equal transfer reserves if another transfer has the id.
+    pub fn iter_markers(&self) -> impl Iterator<Item = PaymentId> {
+        (self.iter_ids()).map(|id| PaymentId::Reference(self.derive_marker(&id)))
     }
 }
 
 impl Session {
-    /// Returns a receipt under an id of `instruction` that may be that of a version of it, and for which
-    /// `is_other_payment` is false. With `includes_reuses`, the reservation of a reused `TxId` is one too.
-    /// The payer's `key` lets a credential with only the scope `submit` read that payer's receipts.
+    /// Returns a receipt under an id of `instruction`, or under a marker, that may be that of a version of it.
+    /// Unless the instruction `has_outcome`, any use of a marker is one. The payer's `key` lets a credential
+    /// with only the scope `submit` read that payer's receipts.
     pub async fn find_version(
         &self,
         instruction: Instruction<'_>,
-        key: Option<&SigningKey>,
-        includes_reuses: bool,
-        is_other_payment: impl Fn(&Transaction) -> bool,
+        key: &SigningKey,
+        has_outcome: bool,
     ) -> Result<Option<SettlementReceipt>> {
-        let Some(details) = instruction.details else {
-            return Ok(None);
-        };
-        let find_receipt = async |id| {
-            let claim = Claim::Payment {
-                member: details.member,
-                id: PaymentId::clone(&id),
-            };
-            let mut result = self.find_settlement(claim.clone(), details).await;
-            if let Some(key) = key
-                && result.as_ref().is_err_and(ReadError::is_access_denied)
-            {
-                let proof = self.sign_id_proof(instruction, details.member, id, key)?;
-                let date = self.get_business_date(details);
-                let lookup = (self.get_reader()).get_settlement_as_payer(claim, date, &proof);
-                result = (lookup.await).map(|settled| settled.map(|settled| settled.receipt));
-            }
-            match result {
-                Err(error) if error.is_access_denied() => Ok(None),
-                result => anyhow::Ok(result?),
-            }
-        };
-        for id in details.iter_ids() {
-            if let Some(receipt) = find_receipt(id).await?
-                && instruction.may_be_version(&receipt)
-                && !is_other_payment(&receipt.transaction)
+        let ids = instruction.iter_ids().map(|id| (id, false));
+        for (id, is_marker) in ids.chain(instruction.iter_markers().map(|id| (id, true))) {
+            if let Some(receipt) = self.find_payer_receipt(instruction, id, key).await?
+                && (is_marker && !has_outcome
+                    || instruction.may_be_version(&receipt.transaction, receipt.proof.outcome))
             {
                 return Ok(Some(receipt));
             }
         }
-        match instruction.derive_reuse_reference() {
-            Some(reference) if includes_reuses => {
-                find_receipt(PaymentId::Reference(reference)).await
+        Ok(None)
+    }
+
+    /// Returns the receipt under `id`, or `None` if the payer of `instruction` has not used `id`.
+    async fn find_payer_receipt(
+        &self,
+        instruction: Instruction<'_>,
+        id: PaymentId,
+        key: &SigningKey,
+    ) -> Result<Option<SettlementReceipt>> {
+        let details = instruction.details.context("the payment has no ids")?;
+        let (member, date) = (details.member, self.get_business_date(details));
+        let create_claim = |id| Claim::Payment { member, id };
+        match (self.find_settlement(create_claim(id.clone()), details)).await {
+            Err(error) if error.is_access_denied() => {}
+            result => return Ok(result?),
+        }
+        let look_up_as_payer = async |id: PaymentId| {
+            let proof = self.sign_id_proof(instruction, member, id.clone(), key)?;
+            let lookup =
+                (self.get_reader()).get_settlement_as_payer(create_claim(id), date, &proof);
+            anyhow::Ok(lookup.await)
+        };
+        match look_up_as_payer(id).await? {
+            // Either another payer has the id, or the credential is revoked. Then it cannot read an unused one.
+            Err(error) if error.is_access_denied() => {
+                let unused_id = derive_reference("unused", &rand::random::<[u8; 16]>());
+                look_up_as_payer(PaymentId::Reference(unused_id)).await??;
+                Ok(None)
             }
-            _ => Ok(None),
+            result => Ok(result?.map(|settled| settled.receipt)),
         }
     }
 

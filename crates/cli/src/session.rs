@@ -214,22 +214,6 @@ impl Session {
         Ok(member)
     }
 
-    /// Returns the members whose customers this client may sign for: that of its credential and those
-    /// whose administrative key it holds, or all if there is none.
-    pub fn list_own_members(&self) -> Vec<ValidatorIndex> {
-        let granted = self
-            .client
-            .get_group()
-            .get_grant()
-            .map(|grant| grant.member);
-        let members = ValidatorIndex::iter_below(self.genesis.validators.len());
-        let (own, others): (Vec<_>, Vec<_>) = members.partition(|&member| {
-            let name = self.genesis.validators[member].name;
-            granted == Some(name) || self.keys.check_key_exists(name).is_ok()
-        });
-        if own.is_empty() { others } else { own }
-    }
-
     /// Returns whether version 0.1.0 can have run this network.
     pub fn may_have_legacy_payments(&self) -> bool {
         self.genesis.version == 1

@@ -13,7 +13,6 @@ use crate::added_ids::describe_unresolved_id;
 use crate::client_config::write_file;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
-use crate::payment_versions::may_reserve_ids;
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session, Validity};
 
 #[derive(clap::Args)]
@@ -163,7 +162,7 @@ pub async fn send_instruction(
         };
         match result {
             Ok(receipt) => possible_version = receipt,
-            Err(error) => resolution = Resolution::Unknown(error.to_string()),
+            Err(error) => resolution = Resolution::Unknown(format!("{error:#}")),
         }
     }
     session.save_high_water_mark();
@@ -233,29 +232,26 @@ async fn reconcile_ids(
     resolution: &Resolution,
     key: &SigningKey,
 ) -> Result<Option<SettlementReceipt>> {
-    let find_version =
-        |includes_reuses| session.find_version(instruction, Some(key), includes_reuses, |_| false);
     let (first, is_repeated) = match resolution {
-        Resolution::Repeated(receipt) => (receipt, true),
-        Resolution::SequenceUsed(receipt) => (receipt, false),
+        Resolution::Repeated(receipt) => (Some(receipt), true),
+        Resolution::SequenceUsed(receipt) => (Some(receipt), false),
         // Each of these is concluded from one id.
-        Resolution::IdUsed => return find_version(true).await,
-        Resolution::Expired(_) => return find_version(false).await,
+        Resolution::IdUsed | Resolution::Expired(_) => (None, false),
         _ => return Ok(None),
     };
-    if !instruction.may_be_version(first) {
-        return find_version(!is_repeated).await;
-    }
-    if let Some((own, other)) = instruction.details.zip(first.transaction.get_details())
-        && instruction.has_same_transfer(&first.transaction)
-        && (is_repeated || may_reserve_ids(own, other))
-        && let original_ids = Vec::from_iter(other.iter_ids())
-        && own.iter_ids().any(|id| !original_ids.contains(&id))
-        && let Some(original_id) = original_ids.first()
+    let first =
+        first.filter(|first| instruction.may_be_version(&first.transaction, first.proof.outcome));
+    let is_confirmed = is_repeated && first.is_some();
+    let version = match first {
+        Some(first) => Some(first.clone()),
+        None => session.find_version(instruction, key, is_repeated).await?,
+    };
+    if let Some(version) = &version
+        && let Some(added_ids) = instruction.list_added_ids(&version.transaction)
     {
-        (session.reserve_added_ids(instruction, original_id, is_repeated, key)).await?;
+        (session.reserve_added_ids(instruction, &added_ids, is_confirmed, key)).await?;
     }
-    Ok((!is_repeated).then(|| first.clone()))
+    Ok(version.filter(|_| !is_confirmed))
 }
 
 fn describe_possible_version(

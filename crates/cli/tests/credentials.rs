@@ -62,12 +62,16 @@ fn a_submitter_is_not_told_that_a_settled_payment_is_rejected() {
     ] {
         let uetr = format!("--uetr 00000000-0000-4000-8000-00000000000{index}");
         send_payment(&format!("{other_transfer} {uetr}")).assert_exit(exit_code);
-        (send_payment(&format!("alice --amount 1 --reference A {uetr}")).assert_exit(4))
-            .assert_contains("which may be this one");
-        for arguments in ["--amount 3 --reference A", "--amount 1 --reference B"] {
+        let equal_transfer = format!("--amount 1 --reference B{index}");
+        for arguments in ["--amount 3 --reference A", &equal_transfer] {
             (send_payment(&format!("alice {arguments} {uetr}")).assert_exit(3))
                 .assert_contains("id_used");
         }
+        (send_payment(&format!("alice --amount 1 --reference A {uetr}")).assert_exit(4))
+            .assert_contains("which may be this one");
+        // This one shares its UETR with that withheld payment.
+        (send_payment(&format!("alice {equal_transfer} {uetr}")).assert_exit(4))
+            .assert_contains("may belong to the payment with reference \"A\"");
     }
 
     let late = "--uetr 00000000-0000-4000-8000-000000000004 --deadline 2020-01-01T00:00:00Z";

@@ -178,11 +178,9 @@ fn a_network_that_forgets_ids_refuses_what_it_may_have_forgotten() {
         "old.csv",
         format!("payer,payee,amount,payment_id,date\nalice,bob,1.00,P-1,{old}\n"),
     );
-    for name in ["message-1.xml", "old.csv"] {
+    for (name, exit_code) in [("message-1.xml", 3), ("old.csv", 1)] {
         let output = devnet.run_command(&format!("pay-file {name} --business-date {recent}"));
-        output
-            .assert_exit(1)
-            .assert_contains("more than 5 days ago");
+        (output.assert_exit(exit_code)).assert_contains("more than 5 days ago");
     }
     // Each of these may be a forgotten payment: with a later date, or without its UETR and TxId.
     let message = devnet.read_file("message-2.xml");

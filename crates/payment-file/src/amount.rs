@@ -18,7 +18,7 @@ pub enum DecimalSeparator {
 /// Separators that group thousands under either decimal separator.
 const NEUTRAL_GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
 
-const CURRENCY_SYMBOLS: [(char, &str); 3] = [('€', "EUR"), ('£', "GBP"), ('$', "USD")];
+pub(crate) const CURRENCY_SYMBOLS: [(char, &str); 3] = [('€', "EUR"), ('£', "GBP"), ('$', "USD")];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AmountError {
@@ -43,7 +43,7 @@ pub enum AmountError {
     TooLarge,
 }
 
-/// An exact positive decimal number, `digits * 10^-scale`, in a currency that is not yet known.
+/// An exact non-negative decimal number, `digits * 10^-scale`, in a currency that is not yet known.
 #[derive(Clone, Copy, Debug)]
 pub struct Decimal {
     digits: u128,

@@ -10,8 +10,8 @@ use vatrena_types::{
     format_amount,
 };
 
-use crate::INSTRUCTION_ID_ATTRIBUTE;
 use crate::pacs002::{MAX_ID_CHARS, write_field, write_group};
+use crate::{INSTRUCTION_ID_ATTRIBUTE, get_sender_reference};
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
 /// The length of `Max140Text`, the type of names and remittance lines.
@@ -158,7 +158,7 @@ fn write_details<W: Write>(
         Some(id) if id.is_standard() => uetr.len(),
         _ => 0,
     };
-    let reference = details.reference.as_ref().map_or("", |id| id.as_str());
+    let reference = get_sender_reference(details).unwrap_or_default();
     let [end_to_end_id, uetr, reference, debtor_name, creditor_name] = [
         ("end_to_end_id", &*details.end_to_end_id, MAX_ID_CHARS),
         ("uetr", &uetr, uetr_chars),

@@ -2,6 +2,9 @@
 
 use vatrena_types::CurrencyCode;
 
+use crate::amount::CURRENCY_SYMBOLS;
+use crate::csv_words::is_currency_code;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Column {
     Payer,
@@ -37,10 +40,16 @@ impl Column {
                 .strip_prefix("IN")
                 .filter(|rest| rest.len() == 3)
                 .unwrap_or(&code);
+            let symbol = CURRENCY_SYMBOLS
+                .iter()
+                .find(|(symbol, _)| code.chars().eq([*symbol]));
+            let code = symbol.map_or(code, |(_, code)| code);
             // `Amount Due` names no currency.
             match code.parse() {
                 _ if suffix.is_empty() => return (Self::Amount, None),
-                Ok(currency) if heading.contains(code) => return (Self::Amount, Some(currency)),
+                Ok(currency) if heading.contains(code) || is_currency_code(code) => {
+                    return (Self::Amount, Some(currency));
+                }
                 _ => {}
             }
         }

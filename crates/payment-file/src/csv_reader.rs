@@ -6,13 +6,14 @@
 
 use std::io::Read;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use vatrena_types::{CurrencyCode, Digest, PaymentDetails, RoutingId};
 
 use crate::agents::Agents;
 use crate::amount::{Decimal, DecimalSeparator, split_currency};
 use crate::csv_columns::{Column, normalize_heading};
+use crate::csv_ids::check_id_notation;
 use crate::csv_title::Title;
 use crate::dates::{check_is_due, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
@@ -62,7 +63,8 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             return Ok(PaymentFile {
                 rows: list.rows,
                 messages: Vec::new(),
-                title_digest,
+                title_digest: title_digest.filter(|_| !options.ignores_title),
+                ignored_title_digest: title_digest.filter(|_| options.ignores_title),
                 has_reference_column: layout.has_reference_column(),
             });
         }
@@ -172,9 +174,13 @@ impl<'a> Layout<'a> {
         // A transaction claims either, so the other would be left free for a second payment.
         let id_heading = find_heading(Column::PaymentId).or(find_heading(Column::Uetr));
         if let Some((sequence, id)) = find_heading(Column::Sequence).zip(id_heading) {
+            let versions = match self.has_reference_column() {
+                true => "a version before 0.3.0",
+                false => "version 0.1.0",
+            };
             bail!(
                 "columns {sequence} and {id} both identify the payments, and a payment has only one of the two{advice}\n\
-                 if these rows were ever sent without {id}, or by version 0.1.0, pass --ignore-column {id}; \
+                 if these rows were ever sent without {id}, or by {versions}, pass --ignore-column {id}; \
                  otherwise pass --ignore-column {sequence}"
             );
         }
@@ -188,9 +194,10 @@ impl<'a> Layout<'a> {
         for (line, line_text) in (1..).zip(text.lines()) {
             let record = parse_line(line_text, self.delimiter)?;
             ensure!(
-                !self.is_payment(&record),
+                !self.may_be_payment(&record),
                 "line {line} is a payment above the header"
             );
+            title.add_words(line_text);
             if !self.options.ignores_title {
                 title
                     .read_line(line_text, self.options)
@@ -206,6 +213,21 @@ impl<'a> Layout<'a> {
         Ok(title.compute_digest())
     }
 
+    /// Returns whether `record` has two accounts and a number where a row has them, valid or not.
+    fn may_be_payment(&self, record: &StringRecord) -> bool {
+        let is_present = |(column, _, text): &(Column, &str, &str)| match column {
+            Column::Payer | Column::Payee => !text.is_empty(),
+            Column::Amount => {
+                let (number, _) = split_currency(text);
+                number.contains(|character: char| character.is_ascii_digit())
+                    && !number
+                        .contains(|other: char| other.is_alphabetic() && !"eE".contains(other))
+            }
+            _ => false,
+        };
+        self.iter_cells(record).filter(is_present).count() == 3
+    }
+
     fn is_payment(&self, record: &StringRecord) -> bool {
         (self.parse_transfer(record, &mut Refusals::default())).is_some()
     }
@@ -213,13 +235,8 @@ impl<'a> Layout<'a> {
     /// Checks that `record`, parsed from `source`, is one row with one field for each column.
     fn check_shape(&self, record: &StringRecord, source: &str) -> Result<()> {
         let delimiter = char::from(self.delimiter);
-        // The csv crate reads an unterminated quoted field to the end of the file, which would
-        // silently drop every later payment.
         let is_multiline = source.trim_end().contains('\n');
-        ensure!(
-            !is_multiline || source.matches('"').count().is_multiple_of(2),
-            "a quoted field has no closing quote"
-        );
+        check_quotes(source, delimiter)?;
         ensure!(
             record.len() == self.columns.len(),
             "expected {} fields as in the header, found {}; a value that contains {delimiter:?} needs quotes",
@@ -331,9 +348,12 @@ impl<'a> Layout<'a> {
                     sequence = refusals.check_result(InvalidFormat, parse_sequence(text))
                 }
                 Column::PaymentId => {
-                    let result =
-                        check_id_notation(text).and_then(|()| parse_reference("payment id", text));
+                    // A refused id is kept, for the lookup of an earlier outcome.
+                    let result = parse_reference("payment id", text);
                     details.reference = refusals.check_result(InvalidFormat, result);
+                    if let Some(id) = &details.reference {
+                        refusals.check_result(InvalidFormat, check_id_notation(id.as_str()));
+                    }
                 }
                 Column::Uetr if text.is_empty() && self.columns.contains(&Column::PaymentId) => {}
                 Column::Uetr => {
@@ -395,6 +415,28 @@ impl<'a> Layout<'a> {
     }
 }
 
+/// Fails unless each quoted field of the record `source` ends with its closing quote. The csv crate reads
+/// an unclosed one to the end of the file, which drops rows or hides a truncation, and reads `"12"50` as 1250.
+fn check_quotes(mut source: &str, delimiter: char) -> Result<()> {
+    loop {
+        let is_quoted = source.starts_with('"');
+        // A doubled quote closes the field and opens it again.
+        while let Some(rest) = source.strip_prefix('"') {
+            (_, source) = (rest.split_once('"')).context("a quoted field has no closing quote")?;
+        }
+        let (text, rest) = source.split_once(delimiter).unwrap_or((source, ""));
+        ensure!(
+            !is_quoted || text.trim().is_empty(),
+            "a quoted field goes on after its closing quote, with {}",
+            quote_cell(text.trim())
+        );
+        if !rest.contains('"') {
+            return Ok(());
+        }
+        source = rest;
+    }
+}
+
 /// Returns whether `number` is an amount with at most the three decimals that currencies have.
 fn is_plausible_amount(number: &str, separator: Option<DecimalSeparator>) -> bool {
     let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
@@ -410,49 +452,6 @@ fn parse_agent(heading: &str, text: &str) -> Result<RoutingId, String> {
         false => (RoutingId::parse_input(text), "a BIC or a routing number"),
     };
     result.map_err(|_| format!("{heading} {} is not {expected}", quote_cell(text)))
-}
-
-/// Refuses an id that a spreadsheet may rewrite, since the re-saved file would then name a new payment:
-/// a number such as `0012`, `1E5` or `5%`, a date or a time such as `1-12` or `MAR1`, or a formula.
-fn check_id_notation(text: &str) -> Result<(), String> {
-    let is_canonical = text.len() <= 11 && text.parse().is_ok_and(|id: u64| id.to_string() == text);
-    let number = text.trim_matches(['(', ')', '%', '$', '€', '£', ' ']);
-    let is_number = number.contains(|character: char| character.is_ascii_digit())
-        && number.replace([',', '.'], "").parse::<f64>().is_ok();
-    let is_formula = text.starts_with(['=', '+', '-', '@', '\''])
-        || ["true", "false"]
-            .iter()
-            .any(|word| text.eq_ignore_ascii_case(word));
-    if !is_canonical && (is_number || is_formula || has_date_shape(text)) {
-        return Err(format!(
-            "payment id {} is a number, a date or a formula that a spreadsheet changes when it saves \
-             the file; use up to 11 digits without leading zeros, or a prefix such as ID-, unless \
-             `vatrena lookup --reference` finds it paid",
-            quote_cell(text)
-        ));
-    }
-    Ok(())
-}
-
-/// Returns whether `text` has only short numbers, the separators of a date or a time, and month names.
-fn has_date_shape(text: &str) -> bool {
-    const WORDS: &str =
-        "january february march april may june july august september october november december";
-    let is_date_word = |word: &str| {
-        let word = word.to_ascii_lowercase();
-        matches!(word.as_str(), "" | "am" | "pm")
-            || word.len() >= 3 && WORDS.split(' ').any(|month| month.starts_with(&word))
-    };
-    let numbers = (text.split(|character: char| !character.is_ascii_digit()))
-        .filter(|number| !number.is_empty());
-    let max_number_count = if text.contains(':') { 6 } else { 3 };
-    (text.split(|character: char| character.is_ascii_digit() || "-./:, ".contains(character)))
-        .all(is_date_word)
-        && (1..=max_number_count).contains(&numbers.clone().count())
-        && numbers
-            .clone()
-            .all(|number| matches!(number.len(), 1 | 2 | 4))
-        && (numbers.filter(|number| number.len() == 4).count() <= 1)
 }
 
 fn parse_sequence(cell: &str) -> Result<u64, String> {

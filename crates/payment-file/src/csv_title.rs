@@ -1,23 +1,18 @@
 //! The free text above a CSV header, which may state a currency, a unit or a date.
+//!
+//! No list has every way to state a unit or a date. So each part of a title must be known to be harmless: a
+//! plain word, a name where only a name can stand, a currency, a date that is due, or a labeled number.
 
+use jiff::civil::Date;
 use vatrena_types::{CurrencyCode, Digest};
 
 use crate::ReadOptions;
 use crate::csv_columns::Column;
+use crate::csv_words::{is_currency_code, is_listed, parse_month};
 use crate::dates::{check_is_due, is_date};
 use crate::problems::quote_cell;
 use crate::row::{normalize_text, parse_currency};
 
-/// The currencies of ISO 4217, in any letter case.
-const CURRENCY_CODES: &str = "AED AFN ANG AOA ARS AUD AWG AZN BBD BDT BGN BHD BIF BMD BND BRL BSD BTN \
-    BWP BYN BZD CAD CDF CHF CLP CNY CRC CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GHS GIP GMD \
-    GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD \
-    KZT LAK LBP LKR LRD LSL LYD MDL MGA MKD MMK MNT MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO NOK NPR NZD \
-    OMR PAB PGK PHP PKR PLN PYG QAR RSD RWF SAR SBD SCR SDG SEK SGD SHP SLE SRD SSP STN SVC SYP SZL THB \
-    TJS TMT TND TTD TWD TZS UAH UGX USD UYU UZS VED VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG";
-/// The other currencies of ISO 4217, which are words or names unless they are in upper case.
-const UPPER_CASE_CURRENCY_CODES: &str =
-    "ALL AMD BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY";
 const CURRENCY_NAMES: [(&str, &str); 8] = [
     ("€", "EUR"),
     ("euro", "EUR"),
@@ -28,11 +23,30 @@ const CURRENCY_NAMES: [(&str, &str); 8] = [
     ("yuan", "CNY"),
     ("zloty", "PLN"),
 ];
-/// Words that change what a number means, and name no single currency.
-const UNIT_NAMES: &str = "dollar pound franc franken peso rupee krona krone kroner kronor rouble ruble \
-    dinar dirham lira ¥ ₹ ₩ ₽ ₺ cent pence minor thousand million billion tausend tsd mio 000";
-/// `March 4, 2027` has the most words.
-const MAX_DATE_WORDS: usize = 3;
+/// Words, in the singular, that a name may precede: kinds of documents, and legal forms.
+const NAMED_WORDS: &str = "payroll payment payout salary salaries wage bonus bonuses pension expense \
+    invoice refund reimbursement dividend rent transfer supplier vendor creditor staff employee contractor \
+    report export list file sheet statement batch run schedule summary overview department team branch office \
+    bank company group holding ltd limited inc corp corporation co llc llp plc gmbh ag kg sa sarl spa srl bv nv \
+    gehalt gehälter lohn löhne gehaltsliste lohnliste zahlung zahlungen zahlungsliste überweisung \
+    überweisungen paie salaire paiement virement nómina pago pagamenti stipendi betalingen";
+/// Words that a name may follow.
+const NAME_LABELS: &str = "by source company author client customer payer entity";
+/// Words that a number may follow, and words that it may precede.
+const NUMBER_LABELS: &str =
+    "# no nr number run batch page version id ref reference count row line part";
+const COUNTED_WORDS: &str = "payment transfer transaction row line record item employee";
+const PLAIN_WORDS: &str = "a an the and for of on at as to from in with are is all our amount currency total sum \
+    date value execution requested due pay paid payable period month monthly weekly quarterly annual generated \
+    exported created prepared printed approved final outgoing bulk credit sepa wire order instruction \
+    account accounting finance treasury hr sales net gross title data detail internal confidential csv xlsx utc gmt \
+    betrag beträge währung datum stand erstellt am vom für und de du des en et pour montant";
+/// Words that are no names, wherever they stand.
+const UNIT_STEMS: &str = "cent penn pence minor dollar pound franc frank peso rupee kron rouble ruble dinar \
+    dirham lira rappen hundred hundert thousand tausend tsd mill billion mio mrd lakh crore next tomorrow";
+const PUNCTUATION: &str = ",;:|\"'’“”()[]-–—./_&#*=!\u{feff}";
+const MAX_NAME_WORDS: usize = 3;
+const MIN_NAME_LETTERS: usize = 3;
 
 #[derive(Default)]
 pub struct Title {
@@ -41,44 +55,62 @@ pub struct Title {
     words: Vec<String>,
 }
 
+/// A line, as its runs of letters, its runs of digits and its symbols, each with its offset.
+struct Tokens<'a> {
+    line: &'a str,
+    tokens: Vec<(usize, &'a str)>,
+}
+
+fn is_punctuation(character: char) -> bool {
+    !character.is_alphanumeric()
+}
+
+fn is_separator_line(line: &str) -> bool {
+    line.trim_start_matches('"').starts_with("sep=")
+}
+
 impl Title {
-    /// Adds `line`. Fails if it states a unit, or a date that is not due.
+    /// Adds `line` to the digest.
+    pub fn add_words(&mut self, line: &str) {
+        if !is_separator_line(line) {
+            let line = normalize_text(line).to_lowercase();
+            let words = line.split(is_punctuation).filter(|word| !word.is_empty());
+            self.words.extend(words.map(str::to_owned));
+        }
+    }
+
+    /// Applies the currencies of `line`. Fails unless all its other parts are harmless.
     pub fn read_line(&mut self, line: &str, options: &ReadOptions) -> Result<(), String> {
-        if line.trim_start_matches('"').starts_with("sep=") {
+        if is_separator_line(line) {
             return Ok(());
         }
-        let is_punctuation = |character: char| !character.is_alphanumeric();
+        let line = &normalize_text(line);
         let (name, value) = (line.split_once([':', ',', ';', '\t', '|'])).unwrap_or_default();
         if Column::parse(name.trim_matches(is_punctuation), &[]).0 == Column::Currency {
             (self.currencies).push(parse_currency(value.trim_matches(is_punctuation))?);
+            return Ok(());
         }
-        for word in split_units(line) {
-            self.read_unit(word)?;
+        let (tokens, mut index) = (Tokens::split_line(line), 0);
+        while index < tokens.tokens.len() {
+            let word = tokens.get_text(index);
+            index += if let Some((count, date)) = tokens.match_date(index) {
+                check_is_due("date", &date, options.today)?;
+                count
+            } else if let Some((count, code)) = tokens.match_currency(index) {
+                self.currencies.push(parse_currency(code)?);
+                count
+            } else if let Some(count) = tokens.match_number(index) {
+                count
+            } else if is_plain_word(word) || tokens.is_name(index) {
+                1
+            } else {
+                return Err(format!(
+                    "{} may state the unit or the date of the payments; they must be due, and in whole \
+                     units of a currency that is named by its ISO 4217 code",
+                    quote_cell(word)
+                ));
+            };
         }
-        check_symbol_prefixes(line)?;
-        check_dates(line, options)?;
-        let line = normalize_text(line).to_lowercase();
-        let words = line.split(is_punctuation).filter(|word| !word.is_empty());
-        self.words.extend(words.map(str::to_owned));
-        Ok(())
-    }
-
-    fn read_unit(&mut self, word: &str) -> Result<(), String> {
-        let is_code = |code: &str| CURRENCY_CODES.split(' ').any(|other| other == code);
-        let (lower_case, upper_case) = (word.to_lowercase(), word.to_uppercase());
-        let singular = lower_case.strip_suffix('s').unwrap_or(&lower_case);
-        // kEUR, TEUR and MEUR are thousands and millions.
-        let is_multiple = (word.strip_prefix(['k', 'K', 'T', 'm', 'M'])).is_some_and(is_code);
-        if is_multiple || UNIT_NAMES.split(' ').any(|name| name == singular) {
-            return Err(describe_unit(word));
-        }
-        let code = match CURRENCY_NAMES.iter().find(|(name, _)| *name == singular) {
-            Some((_, code)) => code,
-            None if is_code(&upper_case) => upper_case.as_str(),
-            None if (UPPER_CASE_CURRENCY_CODES.split(' ')).any(|code| code == word) => word,
-            None => return Ok(()),
-        };
-        self.currencies.push(parse_currency(code)?);
         Ok(())
     }
 
@@ -89,92 +121,191 @@ impl Title {
     }
 }
 
-/// Returns the runs of letters, each other symbol, and the `000` of `EUR '000`.
-fn split_units(line: &str) -> impl Iterator<Item = &str> {
-    let words = line.split(|character: char| !character.is_alphabetic());
-    let symbols =
-        line.matches(|character: char| !character.is_alphanumeric() && !character.is_whitespace());
-    let thousands = (line.match_indices("000")).filter(|&(offset, _)| {
-        let prefix = line[..offset].trim_end_matches([',', '.', '\'', '’', ' ']);
-        let is_digit = |character: char| character.is_ascii_digit();
-        !prefix.ends_with(is_digit) && !line[offset + 3..].starts_with(is_digit)
-    });
-    words.chain(symbols).chain(thousands.map(|(_, text)| text))
+/// Returns whether `list` has `word` or its singular, in any letter case.
+fn has_word(list: &str, word: &str) -> bool {
+    let word = word.to_lowercase();
+    is_listed(list, &word) || word.len() > 3 && is_listed(list, word.trim_end_matches('s'))
 }
 
-/// Refuses letters before a currency symbol, as in `T€` for thousands or `C$` for another dollar.
-fn check_symbol_prefixes(line: &str) -> Result<(), String> {
-    for (offset, symbol) in line.match_indices(['€', '£', '$']) {
-        let start = line[..offset].trim_end_matches(char::is_alphabetic).len();
-        let word = &line[start..offset + symbol.len()];
-        if word != symbol && word != "US$" {
-            return Err(describe_unit(word));
+fn is_plain_word(word: &str) -> bool {
+    let lists = [
+        PLAIN_WORDS,
+        NAMED_WORDS,
+        NAME_LABELS,
+        NUMBER_LABELS,
+        COUNTED_WORDS,
+    ];
+    lists.iter().any(|list| has_word(list, word)) || parse_month(word).is_some()
+}
+
+fn is_number(text: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_digit())
+}
+
+fn parse_year(text: &str) -> Option<i16> {
+    (text.parse().ok()).filter(|year| text.len() == 4 && (2001..2100).contains(year))
+}
+
+impl<'a> Tokens<'a> {
+    fn split_line(line: &'a str) -> Self {
+        let get_class = |character: char| (character.is_ascii_digit(), character.is_alphabetic());
+        let (mut tokens, mut characters) = (Vec::new(), line.char_indices().peekable());
+        while let Some((start, first)) = characters.next() {
+            let continues_run = |&(_, next): &(usize, char)| {
+                first.is_alphanumeric() && get_class(next) == get_class(first)
+            };
+            while characters.next_if(continues_run).is_some() {}
+            let end = characters.peek().map_or(line.len(), |&(offset, _)| offset);
+            if first == '#' || !first.is_whitespace() && !PUNCTUATION.contains(first) {
+                tokens.push((start, &line[start..end]));
+            }
         }
+        Self { line, tokens }
     }
-    Ok(())
-}
 
-fn describe_unit(word: &str) -> String {
-    format!(
-        "{} may state the unit of the amounts; they must be in whole units of a currency that is \
-         named by its ISO 4217 code",
-        quote_cell(word)
-    )
-}
+    /// Returns the token at `index`, which is empty outside the line.
+    fn get_text(&self, index: usize) -> &'a str {
+        self.tokens.get(index).map_or("", |&(_, text)| text)
+    }
 
-/// Checks every run of words that is a date, or a month with its year.
-fn check_dates(line: &str, options: &ReadOptions) -> Result<(), String> {
-    let is_separator = |character: char| !character.is_alphanumeric() && !"-./".contains(character);
-    let words = line.split(is_separator).filter_map(|word| {
-        let word = word.trim_matches(['-', '.', '/']);
-        // Drops the time of 2027-03-31T09 and the suffix of 31st.
-        let number = (word.split_once('T').map(|(date, _)| date))
-            .or_else(|| (["st", "nd", "rd", "th"].iter()).find_map(|end| word.strip_suffix(end)))
-            .filter(|number| number.ends_with(|last: char| last.is_ascii_digit()));
-        Some(number.unwrap_or(word)).filter(|word| !word.is_empty() && *word != "of")
-    });
-    let words = Vec::from_iter(words);
-    // A date may also be a part of a word, as in payroll-2027-03-31 or 31MAR2027.
-    let numbers = (line
-        .split(|character: char| !character.is_ascii_digit() && !"-./".contains(character)))
-    .map(|number| number.trim_matches(['-', '.', '/']));
-    let parts = Vec::from_iter(split_parts(line));
-    let has_month_name =
-        |run: &&[&str]| run.iter().any(|part| part.starts_with(char::is_alphabetic));
-    let runs = (1..=MAX_DATE_WORDS).flat_map(|length| {
-        (words.windows(length)).chain(parts.windows(length).filter(has_month_name))
-    });
-    for text in runs
-        .map(|run| run.join(" "))
-        .chain(numbers.map(str::to_owned))
-    {
-        // The first day of a month such as April 2027, 2027-04 or 04/2027.
-        let first_day = match text.split_once([' ', '-', '.', '/']) {
-            Some((month, _)) if month.starts_with(char::is_alphabetic) => format!("1 {text}"),
-            Some((year, month)) if is_year(year) && month.len() == 2 => {
-                format!("{year}-{month}-01")
+    /// Returns the text of `count` tokens from `index` on, with what is between them.
+    fn get_span(&self, index: usize, count: usize) -> Option<&'a str> {
+        let (&(start, _), &(last_start, last)) = self
+            .tokens
+            .get(index)
+            .zip(self.tokens.get(index + count - 1))?;
+        Some(&self.line[start..last_start + last.len()])
+    }
+
+    /// Returns the token count and the text of a date at `index`, or of the first day of a month or a year.
+    fn match_date(&self, index: usize) -> Option<(usize, String)> {
+        for count in [3, 1] {
+            if let Some(text) = self.get_span(index, count).filter(|text| is_date(text)) {
+                return Some((count, text.to_owned()));
             }
-            Some((month, year)) if is_year(year) && month.len() == 2 => {
-                format!("{year}-{month}-01")
-            }
-            _ => String::new(),
+        }
+        // The parts of `31st of March 2027`, each with the token count up to it.
+        let mut parts = (1..=5).map(|count| (count, self.get_text(index + count - 1)));
+        let first = parts.next()?.1;
+        let mut parts = parts.filter(|(_, text)| !has_word("st nd rd th of", text));
+        let [(second_count, second), (third_count, third)] =
+            [(); 2].map(|()| parts.next().unwrap_or_default());
+        let parse_number = |text: &str| text.parse::<i8>().ok().filter(|_| text.len() <= 2);
+        let parse_any_month = |text| parse_month(text).or_else(|| parse_number(text));
+        let parse_quarter =
+            |text| Some(parse_number(text).filter(|number| (1..=4).contains(number))? * 3 - 2);
+        let quarter = parse_quarter(second).filter(|_| first.eq_ignore_ascii_case("q"));
+        let readings = [
+            (
+                third_count,
+                parse_year(third),
+                parse_month(second),
+                parse_number(first),
+            ),
+            (
+                third_count,
+                parse_year(third),
+                parse_month(first),
+                parse_number(second),
+            ),
+            (third_count, parse_year(third), quarter, Some(1)),
+            (
+                second_count,
+                parse_year(second),
+                parse_any_month(first),
+                Some(1),
+            ),
+            (
+                second_count,
+                parse_year(first),
+                parse_any_month(second),
+                Some(1),
+            ),
+            (1, parse_year(first), Some(1), Some(1)),
+        ];
+        readings.into_iter().find_map(|(count, year, month, day)| {
+            Some((count, Date::new(year?, month?, day?).ok()?.to_string()))
+        })
+    }
+
+    /// Returns the token count and the code of a currency at `index`.
+    fn match_currency(&self, index: usize) -> Option<(usize, &'a str)> {
+        let word = self.get_text(index);
+        if self.get_span(index, 2) == Some("US$") {
+            return Some((2, "USD"));
+        }
+        // `A$` is another dollar.
+        let is_prefixed = self.line[..self.tokens[index].0].ends_with(char::is_alphabetic);
+        let name = CURRENCY_NAMES.iter().find(|(name, _)| has_word(name, word));
+        let code = (name.map(|&(_, code)| code)).or_else(|| is_currency_code(word).then_some(word));
+        code.filter(|_| !is_prefixed).map(|code| (1, code))
+    }
+
+    /// Returns the token count of a time, a sum or a labeled number at `index`.
+    fn match_number(&self, index: usize) -> Option<usize> {
+        let (word, previous) = (self.get_text(index), self.get_text(index.wrapping_sub(1)));
+        // The digits up to the next space, after the `T` of a time.
+        let start = index + usize::from(word == "T" && is_number(previous));
+        let is_joined = |count: &usize| {
+            is_number(self.get_text(start + count - 1))
+                && (self.get_span(start, *count))
+                    .is_some_and(|text| !text.contains([' ', ';', '\t', '|']))
         };
-        if let Some(date) = [text, first_day].iter().find(|text| is_date(text)) {
-            check_is_due("date", date, options.today)?;
+        let count = (1..=6).take_while(is_joined).last()?;
+        let (text, next) = (self.get_span(start, count)?, self.get_text(start + count));
+        if text.parse::<jiff::civil::Time>().is_ok() && text.contains(':')
+            || text
+                .split_once(':')
+                .is_some_and(|(hours, rest)| hours.len() == 1 && hours != "0" && rest.len() == 2)
+        {
+            return Some(start - index + count + usize::from(has_word("z am pm", next)));
         }
+        let is_sum = count > 1
+            && self.get_text(start + count - 1).len() == 2
+            && text[..text.len() - 2].ends_with(['.', ','])
+            && (text.len() > "31.12".len()
+                && !text.starts_with("20")
+                && count <= 3
+                && !has_word("in of", previous)
+                || has_word("total sum", previous));
+        let is_labeled = has_word(NUMBER_LABELS, previous)
+            && count <= 2
+            && parse_month(next).is_none()
+            && (count == 1 || word.len() > 2 && parse_year(word).is_none());
+        let is_count = count == 1 && has_word(COUNTED_WORDS, next);
+        (start == index && (is_sum || is_labeled || is_count)).then_some(count)
     }
-    Ok(())
-}
 
-fn is_year(text: &str) -> bool {
-    text.len() == 4 && text.starts_with("20")
-}
-
-/// Returns the runs of letters and the runs of digits.
-fn split_parts(line: &str) -> impl Iterator<Item = &str> {
-    let words = line.split(|character: char| !character.is_ascii_alphanumeric());
-    let parts = words.flat_map(|word| {
-        (word.as_bytes()).chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit())
-    });
-    parts.flat_map(str::from_utf8)
+    /// Returns whether the token at `index` is one of a few capitalized words that name a document's owner.
+    fn is_name(&self, index: usize) -> bool {
+        let may_be_name = |index: usize| {
+            let (word, lower_case) = (self.get_text(index), self.get_text(index).to_lowercase());
+            // kEUR, TEUR and EURM are thousands and millions.
+            let has_code = word.len() <= 5
+                && [word.get(..3), word.get(1..)]
+                    .into_iter()
+                    .flatten()
+                    .any(|code| {
+                        code.bytes().all(|byte| byte.is_ascii_uppercase()) && is_currency_code(code)
+                    });
+            let name = lower_case.trim_start_matches("euro");
+            word.starts_with(char::is_uppercase)
+                && word.chars().count() >= MIN_NAME_LETTERS
+                && !has_code
+                && !UNIT_STEMS
+                    .split(' ')
+                    .any(|stem| name.starts_with(stem) && name.len() <= stem.len() + 4)
+        };
+        let has_anchor = |list: &str, step: isize| {
+            let indexes =
+                (0..=MAX_NAME_WORDS as isize).map(|count| index.wrapping_add_signed(count * step));
+            let mut others = indexes
+                .skip_while(|&other| may_be_name(other) && !has_word(list, self.get_text(other)));
+            others
+                .next()
+                .is_some_and(|other| other != index && has_word(list, self.get_text(other)))
+        };
+        !has_word("in", self.get_text(index.wrapping_sub(1)))
+            && (has_anchor(NAMED_WORDS, 1) || has_anchor(NAME_LABELS, -1))
+    }
 }

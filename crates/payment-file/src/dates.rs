@@ -28,7 +28,7 @@ pub fn is_date(text: &str) -> bool {
 pub fn normalize_date(text: &str) -> String {
     let mut readings = Vec::from_iter(parse_readings(text).iter().map(Date::to_string));
     readings.dedup();
-    readings.join(" or ")
+    readings.join(crate::DATE_READING_SEPARATOR)
 }
 
 fn parse_readings(text: &str) -> Vec<Date> {

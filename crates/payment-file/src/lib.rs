@@ -10,8 +10,10 @@ mod agents;
 mod amount;
 pub mod camt053;
 mod csv_columns;
+mod csv_ids;
 mod csv_reader;
 mod csv_title;
+mod csv_words;
 mod dates;
 mod pacs002;
 mod pacs008;
@@ -27,7 +29,10 @@ use vatrena_types::Digest;
 pub use agents::{Agents, ResolvedAgents};
 pub use amount::{AmountError, Decimal, DecimalSeparator};
 pub use pacs002::{TransferStatus, write_status_report};
-pub use pacs008::{INSTRUCTION_ID_ATTRIBUTE, Message, SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
+pub use pacs008::{
+    INSTRUCTION_ID_ATTRIBUTE, Message, REUSED_REFERENCE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE,
+    TransferIds, get_sender_reference,
+};
 pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
 pub use row::{Row, Transfer};
 
@@ -35,6 +40,7 @@ use problems::LineCounter;
 
 /// The attribute with the date of a CSV row: YYYY-MM-DD, or all readings of an ambiguous one.
 pub const CSV_DATE_ATTRIBUTE: &str = "date";
+pub const DATE_READING_SEPARATOR: &str = " or ";
 
 /// With the limits on rows, this keeps a run within 2 GiB of memory.
 pub const MAX_FILE_BYTES: u64 = 256 << 20;
@@ -66,6 +72,8 @@ pub struct PaymentFile {
     pub messages: Vec<Message>,
     /// The digest of the text above a CSV header, which tells the files of two periods apart.
     pub title_digest: Option<Digest>,
+    /// The same for a title that is ignored.
+    pub ignored_title_digest: Option<Digest>,
     /// Whether the ids are in a column named `reference`.
     pub has_reference_column: bool,
 }
@@ -80,6 +88,7 @@ impl PaymentFile {
                 rows,
                 messages,
                 title_digest: None,
+                ignored_title_digest: None,
                 has_reference_column: false,
             }
         } else {
@@ -128,6 +137,16 @@ fn decode_text(bytes: Vec<u8>, encoding: Option<&'static Encoding>) -> Result<St
         "the file is a workbook or an archive; save the sheet as CSV"
     );
     let encoding = encoding.map_or_else(|| read_declared_encoding(&bytes), Ok)?;
+    // Such an encoding decodes any bytes, and ids that are read differently would be paid again.
+    ensure!(
+        encoding == UTF_8
+            || Encoding::for_bom(&bytes).is_some()
+            || bytes.is_ascii()
+            || str::from_utf8(&bytes).is_err(),
+        "the file is valid UTF-8 with multibyte characters, but its stated encoding is {0}; pass \
+         --encoding utf-8, unless a version before 0.5.0 has paid it as {0}, under other ids",
+        encoding.name()
+    );
     let mut decoder = encoding.new_decoder();
     // The worst case is three times the input, so the capacity is also the limit.
     let worst_case_bytes = decoder.max_utf8_buffer_length_without_replacement(bytes.len());

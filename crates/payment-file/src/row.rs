@@ -97,6 +97,12 @@ pub(crate) fn sum_amounts(rows: &[Row]) -> Option<u128> {
 pub(crate) fn parse_account(name: &str, text: &str) -> Result<AccountId, String> {
     AccountId::parse_input(text).map_err(|error| match error {
         _ if text.is_empty() => format!("{name} is empty"),
+        NameError::Spelling { expected, .. } => {
+            format!(
+                "{name} {} is the IBAN {expected} with punctuation; write it without",
+                quote_cell(text)
+            )
+        }
         NameError::Iban(_) => describe_invalid_iban(name, text),
         _ => format!(
             "{name} {} is neither an account name nor an IBAN",

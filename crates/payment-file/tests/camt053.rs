@@ -91,6 +91,21 @@ fn statement_keeps_every_text_within_the_schema() {
 }
 
 #[test]
+fn a_payment_under_a_reused_transaction_id_has_that_id() {
+    let network = TestNetwork::new(1);
+    let details = PaymentDetails {
+        reference: format!("txid-{}", "6".repeat(32)).parse().ok(),
+        attributes: vec![("PmtId/TxId".into(), "1".into())],
+        ..PaymentDetails::default()
+    };
+    let body = *network.sign_payment("bob", 0, ACCOUNT, 1).get_body();
+    let payment = Transaction::sign_with_details(body, Some(&details), &[], &derive_key("bob"));
+    let entries = vec![create_entry(1, payment.unwrap())];
+    let document = write_document(&network.genesis.currencies[0], entries).unwrap();
+    assert!(document.contains("<TxId>1</TxId>"), "{document}");
+}
+
+#[test]
 fn amount_beyond_the_schema_is_an_error() {
     let network = TestNetwork::new(1);
     for (decimals, amount, is_valid) in [

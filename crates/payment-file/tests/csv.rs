@@ -57,6 +57,10 @@ fn normalizes_only_valid_ibans() {
         ["2 a DE89370400440532013000 100 ", "3 a de89payroll 100 "]
     );
     assert!(rows[2].contains("valid check digits"), "{rows:?}");
+    for iban in ["DE89-3704-0044-0532-0130-00", "de89.37040044.0532013000"] {
+        let rows = describe_rows(&format!("from,to,amount\na,{iban},1"));
+        assert!(rows[0].contains("with punctuation"), "{rows:?}");
+    }
     // Wrong check digits, and valid ones with a digit too few.
     for iban in ["DE88370400440532013000", "DE5137040044053201300"] {
         let rows = describe_rows(&format!("from,to,amount\na,{iban},1\na,={iban},1"));
@@ -177,6 +181,8 @@ fn names_the_cause_of_each_refusal() {
             "line 1: date \"31.12.2027\" is after",
         ),
         ("from,to,Amount in JPY\na,b,€1\n", "in both JPY and EUR"),
+        ("from,to,Amount (€)\na,b,$1\n", "in both EUR and USD"),
+        ("from,to,amount_eur\na,b,$1\n", "in both EUR and USD"),
         ("alice,bob,1\n", "is a header"),
         ("from,to,amount\n", "no payments"),
         (&long_row, "line 4 has more than"),
@@ -208,6 +214,34 @@ fn a_title_applies_or_refuses_the_file() {
         ("Pay on 31MAR2027", "after today"),
         ("Beträge in T€", "may state the unit"),
         ("Amounts in C$", "may state the unit"),
+        ("Amounts in A$", "may state the unit"),
+        ("Amounts in eurocents", "may state the unit"),
+        ("Eurocents report", "may state the unit"),
+        ("TEUR report", "may state the unit"),
+        ("Amounts in €k", "may state the unit"),
+        ("Amounts in EUR mn", "may state the unit"),
+        ("\"Amounts in 1,000 EUR\"", "may state the unit"),
+        ("\"Amounts in 1,000.00 EUR\"", "may state the unit"),
+        ("EUR x1000", "may state the unit"),
+        ("Payroll (Rappen)", "may state the unit"),
+        ("Importi in migliaia", "may state the unit"),
+        ("単位：千円", "may state the unit"),
+        ("Pay next Friday", "may state the unit or the date"),
+        ("Value date 15 Sept 2028", "after today"),
+        ("Value date 15 Mar 28", "or the date"),
+        ("Value date 15MAR28", "or the date"),
+        ("Value date 15-03-28", "or the date"),
+        ("Payment run 15.03.", "or the date"),
+        ("Payroll Mar-28", "or the date"),
+        ("Payroll 3/2028", "after today"),
+        ("Payroll Q2 2027", "after today"),
+        ("Gehalt Oktober 2027", "after today"),
+        ("Acme Trading Ltd - supplier payments Q1 2027", "3 a b 100"),
+        ("Bodamu report,,", "3 a b 100"),
+        ("Gehaltsliste März 2027", "3 a b 100"),
+        ("# Exported: 2027-03-04T09:30:00Z", "3 a b 100"),
+        ("# Source: Bodamu", "3 a b 100"),
+        ("120 payments; total 351200.50 EUR; page 1", "3 a b 100"),
         (
             "payroll-2027-03, 03/2027, 4MAR2027, run 7301-02",
             "3 a b 100",
@@ -232,6 +266,10 @@ fn no_quote_or_comma_changes_an_amount_or_hides_a_row() {
         ),
         ("a,b,3,\"Invoice 17\na,b,5\"", "may enclose other rows"),
         ("a,b,3,\"Invoice 17,\nsecond line\"", "2 a b 300"),
+        ("a,b,3,\"Invoice 1", "has no closing quote"),
+        ("a,b,\"12\"50,Rent", "after its closing quote"),
+        ("a,b,3,\"Monitor \"\"27\"\"\"", "2 a b 300 Monitor \"27\""),
+        ("a,b,3,Monitor 27\"", "2 a b 300 Monitor 27\""),
         ("a,b,1,234.50", "may be one amount"),
         ("a,b,$1,234", "may be one amount"),
         ("a,b,1.234,50 EUR", "may be one amount"),
@@ -262,6 +300,19 @@ fn refuses_an_id_that_a_spreadsheet_rewrites() {
         "true",
         "=A1",
         "-A",
+        "123:01",
+        "2027-01-08 10:00:00.123456",
+        "2027-01-08T10:00",
+        "2027 001",
+        "1 1/2",
+        "OKT-27",
+        "12 kr",
+        "EUR 12",
+        "1 p",
+        "WAHR",
+        "2027年1月8日",
+        "LOHN-MÃ„RZ",
+        "LOHN-M?RZ",
     ] {
         assert!(!is_accepted(id), "{id}");
     }
@@ -274,8 +325,46 @@ fn refuses_an_id_that_a_spreadsheet_rewrites() {
         "2027-0001",
         "MARK-1",
         "E5",
+        "20270108-001",
+        "2027-INV-1",
+        "12345A",
+        "LOHN-MÄRZ-001",
+        "00000000-0000-4000-8000-000000000001",
     ] {
         assert!(is_accepted(id), "{id}");
+    }
+}
+
+#[test]
+fn an_invalid_row_above_the_header_is_not_skipped() {
+    for row in ["a;b;1.200", "a;DE88370400440532013000;5", "a;b;-5", "a;b;0"] {
+        let options = ReadOptions {
+            ignores_title: true,
+            ..ReadOptions::default()
+        };
+        let result = PaymentFile::parse(format!("{row}\nfrom;to;amount\nc;b;1").into(), &options);
+        let error = result.err().expect(row).to_string();
+        assert_eq!(error, "line 1 is a payment above the header");
+    }
+    for row in ["alice;bob;", "alice;;12", "alice;bob;twelve"] {
+        let rows = describe_rows(&format!("{row}\nfrom;to;amount\nc;b;1"));
+        assert!(rows[0].starts_with("line 1: "), "{rows:?}");
+    }
+}
+
+#[test]
+fn utf_8_is_not_read_in_another_stated_encoding() {
+    let options = ReadOptions {
+        encoding: Some(encoding_rs::WINDOWS_1252),
+        ..ReadOptions::default()
+    };
+    let text = "from,to,amount,memo\na,b,1,März";
+    let error = PaymentFile::parse(text.into(), &options).err().unwrap();
+    assert!(error.to_string().contains("is valid UTF-8"), "{error}");
+    let legacy = encoding_rs::WINDOWS_1252.encode(text).0.into_owned();
+    for bytes in [legacy, format!("\u{feff}{text}").into()] {
+        let row = PaymentFile::parse(bytes, &options).unwrap().rows.remove(0);
+        assert_eq!(&*row.transfer.unwrap().remittance, "März");
     }
 }
 

@@ -294,10 +294,41 @@ fn a_fault_outside_the_transactions_refuses_the_file() {
             "CdtTrfTxInf has more than",
         ),
         (edit_sample("UTF-8", "EBCDIC"), "unknown encoding"),
+        (
+            edit_sample("UTF-8", "ISO-8859-1").replace("&amp;", "ä"),
+            "is valid UTF-8",
+        ),
+        (
+            wrap(
+                "<Header><Message><NetworkInfo><Service>swift.finplus!pf</Service></NetworkInfo></Message></Header>",
+            ),
+            "pilot or test service",
+        ),
+        (
+            wrap("<Header><TransmissionReport/></Header>"),
+            "in a report",
+        ),
     ] {
         let error = parse_file(text).err().expect(expected);
         assert!(error.contains(expected), "{expected}: {error}");
     }
+}
+
+#[test]
+fn an_amount_of_zero_rejects_only_its_transaction() {
+    let transactions = String::from_iter(["+1.00", "0.00", "2"].map(|amount| {
+        format!("<CdtTrfTxInf><PmtId><TxId>T{amount}</TxId></PmtId><IntrBkSttlmAmt Ccy=\"EUR\">{amount}</IntrBkSttlmAmt></CdtTrfTxInf>")
+    }));
+    let header = "<GrpHdr><MsgId>M</MsgId><NbOfTxs>3</NbOfTxs><CtrlSum>3.00</CtrlSum></GrpHdr>";
+    let file = parse_file(format!(
+        "<FIToFICstmrCdtTrf>{header}{transactions}</FIToFICstmrCdtTrf>"
+    ));
+    let rows = file.unwrap().rows.into_iter();
+    let codes = rows.map(|row| Vec::from_iter(row.refusals.iter().map(|refusal| refusal.code)));
+    assert_eq!(
+        Vec::from_iter(codes),
+        [vec![], vec![ReasonCode::InvalidAmount], vec![]]
+    );
 }
 
 #[test]

@@ -89,6 +89,11 @@ impl AccountId {
         }
         let compact = text.replace(char::is_whitespace, "").to_ascii_uppercase();
         if !has_iban_shape(compact.as_bytes()) {
+            // Any member can open an account whose name is an IBAN with punctuation.
+            let iban = compact.replace(['-', '.', '_'], "");
+            if has_iban_shape(iban.as_bytes()) && is_valid_iban(&iban) {
+                check_spelling(&text, &iban)?;
+            }
             return text.parse();
         }
         match is_valid_iban(&compact) {

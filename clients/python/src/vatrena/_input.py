@@ -61,6 +61,10 @@ def normalize_account(name: str) -> str:
     name = _normalize_text(name)
     compact = "".join(character for character in name if character not in _WHITESPACE)
     if not _IBAN_SHAPE.fullmatch(compact):
+        # Any member can open an account whose name is an IBAN with punctuation.
+        iban = re.sub("[-._]", "", compact).upper()
+        if _IBAN_SHAPE.fullmatch(iban) and _is_valid_iban(iban):
+            raise FormatError(f"{name!r} is not in its normal form, expected {iban!r}")
         return name.removeprefix("=")
     if not _is_valid_iban(compact.upper()):
         raise FormatError(

@@ -10,7 +10,7 @@ import unicodedata
 import uuid
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from datetime import date, datetime
+from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Self, TypeVar
@@ -20,11 +20,15 @@ import grpc
 from ._added_ids import (
     ADDED_ID_KIND,
     UNCONFIRMED_ID_KIND,
+    create_attributes,
+    create_id_details,
+    derive_marker,
+    describe_version,
     has_conflicting_ids,
     is_original_receipt,
-    list_reservations,
+    list_added_ids,
+    list_ids,
     may_be_version,
-    may_reserve_ids,
     parse_original_claim,
 )
 from ._borsh import AccountName, Reference, decode_value, encode_value
@@ -72,7 +76,7 @@ from .errors import (
 from .feed import FeedPage, create_request, verify_page
 from .genesis import Genesis
 from .log import Block, verify_blocks, verify_settlements
-from .payment import Claim, PaymentClaim, PaymentDetails, SequenceClaim
+from .payment import Attribute, Claim, PaymentClaim, PaymentDetails, SequenceClaim
 from .receipt import Outcome, SettlementProof, SettlementReceipt
 from .transaction import (
     EPOCH,
@@ -103,6 +107,7 @@ _REQUEST_OVERHEAD_BYTES = 64
 _NONCE_BYTES = 16
 # A receipt needs the proof that it is current from this long before its id can be used again.
 _REUSE_MARGIN_S = 3_600
+_PAST_DEADLINE = datetime.fromtimestamp(0, UTC)
 # A feed stays at its validator only while the pages reach a block of at most this age.
 _MAX_PAGE_AGE_MS = 2_000
 _FORGOTTEN_ID_MESSAGE = "another payment has the id, and the network may have forgotten this one"
@@ -314,13 +319,13 @@ class Client:
         try:
             settlement = settle(transaction)
         except (IdUsedError, ExpiredError):
-            self._check_no_version_settled(transaction, [])
+            self._check_no_version_settled(key, transaction, None)
             raise
         if settlement.outcome is Outcome.ID_USED:
             settlement = self._settle_added_ids(key, transaction, settlement.receipt)
         is_earlier_outcome = settlement.is_repeated or settlement.outcome is Outcome.ID_USED
         if sequence is None and is_earlier_outcome and not settlement.is_settled:
-            self._check_no_version_settled(transaction, [settlement.receipt])
+            self._check_no_version_settled(key, transaction, settlement)
         return settlement
 
     def _settle_transaction(self, transaction: Transaction) -> Settlement:
@@ -333,65 +338,111 @@ class Client:
         self, key: SigningKey, submitted: Transaction, first: SettlementReceipt
     ) -> Settlement:
         """Return the outcome of `submitted`, which may repeat a payment that had fewer ids."""
-        receipt = self._resolve_added_id(first)
+        receipt = self._find_original(first)
         own, original = submitted.details, receipt.transaction.details
         settlement = Settlement(Outcome.ID_USED, False, receipt)
-        if not own or not original:
-            return settlement
-        if receipt is not first or not has_conflicting_ids(own, original):
+        if own and original and (receipt is not first or not has_conflicting_ids(own, original)):
             details = replace(own, uetr=original.uetr, reference=original.reference)
             settlement = _create_settlement(replace(submitted, details=details), receipt)
-        if not may_be_version(submitted, receipt):
-            return settlement
-        is_reserving = settlement.is_settled or may_reserve_ids(own, original)
-        for reservation in list_reservations(own, original) if is_reserving else []:
-            transaction = self.sign_operation(
-                key,
-                submitted.body.payer,
-                0,
-                ReserveId(),
-                ADDED_ID_KIND if settlement.is_settled else UNCONFIRMED_ID_KIND,
-                details=reservation,
-                business_date=submitted.business_date,
-            )
-            with contextlib.suppress(IdUsedError):
-                self._settle_transaction(transaction)
+        if settlement.is_settled:
+            self._reserve_added_ids(key, submitted, receipt, ADDED_ID_KIND)
         return settlement
 
-    def _check_no_version_settled(
-        self, submitted: Transaction, known: list[SettlementReceipt]
+    def _reserve_added_ids(
+        self, key: SigningKey, submitted: Transaction, version: SettlementReceipt, kind: bytes
     ) -> None:
-        """Raise `OutcomeUnknownError` if an id of `submitted` has settled the same transfer."""
-        receipts, claims = list(known), submitted.list_claims()
-        for claim in claims if len(claims) > 1 else []:
-            try:
-                receipt = self._find_claim(claim, self._get_minimum_timestamp_ms(), submitted)
-            except AccessDeniedError:
-                # With the payer's signature, only another payer's receipt is denied.
-                continue
-            except UnavailableError as error:
-                raise OutcomeUnknownError(str(error)) from error
-            if receipt:
-                receipts.append(self._resolve_added_id(receipt))
-        for receipt in receipts:
-            if may_be_version(submitted, receipt):
-                raise OutcomeUnknownError(
-                    f"the payment with {receipt.transaction.list_claims()[0]} has one of its ids, "
-                    "and may be this one; if it is another payment, send this one under new ids"
+        """Reserve each id that `version` lacks or, if another transfer has it, its marker."""
+        attributes = create_attributes(submitted, version)
+        for added_id in list_added_ids(submitted, version):
+            marker = derive_marker(submitted, added_id)
+            for payment_id, remittance in [(added_id, kind), (marker, UNCONFIRMED_ID_KIND)]:
+                transaction = self._sign_reservation(
+                    key, submitted, payment_id, remittance, attributes
                 )
+                with contextlib.suppress(IdUsedError):
+                    receipt = self._settle_transaction(transaction).receipt
+                    if may_be_version(submitted, self._find_original(receipt)):
+                        break
+
+    def _sign_reservation(
+        self,
+        key: SigningKey,
+        submitted: Transaction,
+        payment_id: uuid.UUID | str,
+        remittance: bytes = b"",
+        attributes: tuple[Attribute, ...] = (),
+        deadline: datetime | None = None,
+    ) -> Transaction:
+        assert submitted.details is not None
+        details = create_id_details(submitted.details.member, payment_id)
+        return self.sign_operation(
+            key,
+            submitted.body.payer,
+            0,
+            ReserveId(),
+            remittance,
+            deadline=deadline,
+            details=replace(details, attributes=attributes),
+            business_date=submitted.business_date,
+        )
+
+    def _check_no_version_settled(
+        self, key: SigningKey, submitted: Transaction, known: Settlement | None
+    ) -> None:
+        """Raise `OutcomeUnknownError` if an id of `submitted` leads to the same transfer.
+
+        Its other ids are reserved first.
+        """
+        version = known.receipt if known and may_be_version(submitted, known.receipt) else None
+        ids = list_ids(submitted)
+        markers = [derive_marker(submitted, payment_id) for payment_id in ids]
+        for payment_id in ids + markers:
+            if version is None and (
+                receipt := self._find_payer_receipt(key, submitted, payment_id)
+            ):
+                is_marked = payment_id in markers and not (known and known.is_repeated)
+                version = receipt if is_marked or may_be_version(submitted, receipt) else None
+        if version:
+            self._reserve_added_ids(key, submitted, version, UNCONFIRMED_ID_KIND)
+            raise OutcomeUnknownError(describe_version(version))
+
+    def _find_payer_receipt(
+        self, key: SigningKey, submitted: Transaction, payment_id: uuid.UUID | str
+    ) -> SettlementReceipt | None:
+        """Return the receipt under `payment_id`, or `None` if the payer has not used it."""
+
+        def find_receipt(payment_id: uuid.UUID | str) -> SettlementReceipt | None:
+            # It proves the payer's key, and has expired, so it cannot take effect.
+            proof = self._sign_reservation(key, submitted, payment_id, deadline=_PAST_DEADLINE)
+            receipt = self._find_claim(
+                proof.list_claims()[0], self._get_minimum_timestamp_ms(), proof
+            )
+            return receipt and self._find_original(receipt)
+
+        try:
+            with contextlib.suppress(AccessDeniedError):
+                return find_receipt(payment_id)
+            # Another payer has the id, unless the credential is denied an unused one too.
+            return find_receipt(uuid.uuid4())
+        except (AccessDeniedError, UnavailableError) as error:
+            raise OutcomeUnknownError(str(error)) from error
 
     def _resolve_added_id(self, receipt: SettlementReceipt) -> SettlementReceipt:
-        """Return the original payment's receipt if `receipt` is that of an added id."""
+        """Like `_find_original`, but raise `OutcomeUnknownError` for an unresolved added id."""
+        original = self._find_original(receipt)
+        if parse_original_claim(original):
+            raise OutcomeUnknownError(describe_version(original))
+        return original
+
+    def _find_original(self, receipt: SettlementReceipt) -> SettlementReceipt:
+        """Return the original payment's receipt if `receipt` is that of a confirmed added id."""
         if (claim := parse_original_claim(receipt)) is None:
             return receipt
         with contextlib.suppress(AccessDeniedError, FormatError):
             original = self._find_id(claim.member, claim.id)
             if original and is_original_receipt(original, receipt):
                 return original
-        raise OutcomeUnknownError(
-            f"the id is reserved, since it may belong to the payment with the id {claim.id}; "
-            "look that one up and, if it is another payment, send this one under new ids"
-        )
+        return receipt
 
     def sign_operation(
         self,

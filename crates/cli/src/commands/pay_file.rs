@@ -1,6 +1,5 @@
 //! `vatrena pay-file`: bulk payments from CSV or ISO 20022 pacs.008.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,6 +12,7 @@ use vatrena_storage::read_bounded;
 use vatrena_types::Reference;
 
 use crate::output::{Exit, UsageError, print_diagnostic, print_line, warn_on_error};
+use crate::output_file::replace_file;
 use crate::payment_file::{Entry, RunOptions, Summary, UnknownReservation, pay_rows, write_report};
 use crate::session::{BusinessDateArguments, ConnectionArguments, Session, check_amount_syntax};
 use crate::transact::check_writable;
@@ -139,25 +139,24 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         summary.to_string()
     };
     warn_on_error(print_line(text));
-    if let Some(path) = &arguments.report {
-        File::create(path)
-            .and_then(|output| write_report(output, &session.genesis, &file.messages, &entries))
-            .with_context(|| {
-                format!(
-                    "cannot write {}; rerun the command to get the report",
-                    path.display()
-                )
-            })?;
+    if let Some(path) = &arguments.report
+        && let Err(error) = replace_file(path, |output| {
+            Ok(write_report(
+                output,
+                &session.genesis,
+                &file.messages,
+                &entries,
+            )?)
+        })
+    {
+        // Exit code 1 would state that nothing was sent.
+        print_diagnostic(format_args!(
+            "{error:#}\nrerun the same command to get the report; no row is paid twice"
+        ));
+        return Ok(Exit::Unknown);
     }
     if arguments.dry_run {
-        let is_valid = entries
-            .iter()
-            .all(|entry| entry.status.is_final() || entry.status.get_reason().is_none());
-        return Ok(if is_valid {
-            Exit::Success
-        } else {
-            Exit::Rejected
-        });
+        return Ok(summary.get_dry_run_exit());
     }
     if summary.get_exit() == Exit::Unknown {
         print_diagnostic("rerun the same command to finish; no row is paid twice");

@@ -15,6 +15,7 @@ use jiff::civil::Date;
 use jiff::tz::Offset;
 use vatrena_client::{Client, LogContent};
 use vatrena_payment_file::camt053::{self, BookedEntry, StatementHeader};
+use vatrena_payment_file::get_sender_reference;
 use vatrena_types::{
     AccountId, AccountProof, Currency, FeedCursor, FeedSubject, Height, Operation, Outcome,
     PaymentDetails, Transaction, format_amount,
@@ -25,6 +26,7 @@ use crate::output::{
     Exit, UsageError, convert_stdout_error, create_progress_bar, escape_spreadsheet_cell,
     format_optional_cell, format_timestamp, print_diagnostic, write_csv,
 };
+use crate::output_file::replace_file;
 use crate::session::{ConnectionArguments, Session};
 use crate::transact::check_writable;
 
@@ -189,9 +191,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
         Format::Camt053 => write_booked_entries(output, &header, spool),
     };
     match &arguments.out {
-        Some(path) => File::create(path)
-            .and_then(|mut file| write_statement(&mut file))
-            .with_context(|| format!("cannot write {}", path.display()))?,
+        Some(path) => replace_file(path, |file| Ok(write_statement(file)?))?,
         None => write_statement(&mut io::stdout().lock()).map_err(convert_stdout_error)?,
     }
     print_diagnostic(format_args!(
@@ -358,7 +358,7 @@ fn write_entries(
             escape_spreadsheet_cell(&String::from_utf8_lossy(transaction.get_remittance())),
             entry.outcome.to_string(),
             format_optional_cell(details.uetr),
-            format_optional_cell(details.reference.as_ref()),
+            format_optional_cell(get_sender_reference(details)),
             escape_spreadsheet_cell(&details.end_to_end_id),
             escape_spreadsheet_cell(&details.debtor_name),
             escape_spreadsheet_cell(&details.creditor_name),

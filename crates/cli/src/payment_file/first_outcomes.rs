@@ -33,7 +33,8 @@ pub async fn find_by_sequence(session: &Session, plan: &mut Plan) -> Result<()> 
     } = plan;
     let mut indexes = HashMap::new();
     for (index, entry) in entries.iter().enumerate() {
-        if let (Some(payment), Status::NotSent) = (&entry.payment, &entry.status)
+        if let (Some(payment), Status::NotSent | Status::Refused(_)) =
+            (&entry.payment, &entry.status)
             && let Some(sequence) = payment.sequence
             && (payers[&payment.payer].used_sequences).contains_sequence(sequence)
         {
@@ -107,7 +108,7 @@ pub async fn find_in_log(session: &Session, entries: &mut [Entry]) -> Result<(),
             *status = payment.classify_outcome(&session.genesis, &first);
             let last_day = retention.compute_last_day(first.transaction, first.timestamp_ms);
             let date = session.get_business_date(&payment.details);
-            // Sending decides whether a reused id is a new payment.
+            // Any other status depends on all ids of the row.
             if !status.is_final() || !retention.covers_date(last_day, date) {
                 *status = Status::NotSent;
             }

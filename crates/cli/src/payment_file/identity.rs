@@ -7,18 +7,20 @@
 //! Every value that is derived here is stored on the ledger. Changing a derivation would pay a
 //! repeated file twice.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use vatrena_keys::SigningKey;
-use vatrena_payment_file::{Message, PaymentFile};
+use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, DATE_READING_SEPARATOR, Message, PaymentFile};
 use vatrena_types::{
     AccountId, AccountProof, Claim, Digest, Operation, Outcome, PaymentDetails, PaymentId,
-    Reference, Role, SettlementReceipt, ValidatorIndex, derive_settlement_account, encode,
+    Reference, Role, SettlementReceipt, ValidatorIndex, encode,
 };
 
+use super::lookups::find_use;
 use super::payment::{Duplication, Entry, Payment, SOURCE_ATTRIBUTE, Status};
 use super::plan::Plan;
+use crate::added_ids::AddedIds;
 use crate::output::format_timestamp;
 use crate::session::{Instruction, Resolution, Session};
 
@@ -39,45 +41,57 @@ pub struct Reservation<'a> {
     batch_id: &'a str,
     /// The digest of the rows, or the kind of column that identifies them.
     subject: String,
+    /// The subject of a run that read the title which this run ignores.
+    titled_subject: Option<String>,
     /// Whether no row can have an outcome before the reservation.
     precedes_payments: bool,
 }
 
 /// Marks each row that has an id of another row of the file. A valid row goes before a refused one.
-pub fn mark_repeated_ids(entries: &mut [Entry], is_csv: bool) {
-    let mut first_rows = HashMap::new();
-    // The transfers of the marked rows, each with the line of the first row that has its id.
-    let mut marked_transfers = HashSet::new();
-    let get_transfer = |payment: &Payment| (payment.payer, payment.payee, payment.amount);
+pub fn mark_repeated_ids(entries: &mut [Entry]) {
+    // The first line with each claim, and the first payment with each claim and each transfer.
+    let (mut first_lines, mut equal_rows) = (HashMap::new(), HashMap::new());
     let (valid, refused): (Vec<_>, Vec<_>) =
         entries.iter_mut().partition(|entry| entry.is_unsent());
     for entry in valid.into_iter().chain(refused) {
         let Some(payment) = &entry.payment else {
             continue;
         };
-        let conflict = payment
-            .iter_claims()
-            .enumerate()
-            .find_map(|(index, claim)| {
-                let &(line, first): &(u64, &Payment) = first_rows.get(&claim)?;
-                // Two transactions with different UETRs may share a TxId. A UETR is the first claim.
-                let is_reusable = !is_csv && index > 0 && first.details.uetr.is_some();
-                (!is_reusable).then_some((claim, line, first))
+        let transfer = (payment.payer, payment.payee, payment.amount);
+        let (mut status, mut unused_ids, mut original) = (None, Vec::new(), None);
+        for claim in payment.iter_claims() {
+            let Some(&(line, first)) = first_lines.get(&claim) else {
+                if let Claim::Payment { id, .. } = &claim {
+                    unused_ids.push(id.clone());
+                }
+                first_lines.insert(claim, (entry.line, payment));
+                continue;
+            };
+            let description = |line| format!("{claim} is also on line {line}");
+            let equal_line = match (first.payer, first.payee, first.amount) == transfer {
+                true => Some(line),
+                false => equal_rows.insert((claim.clone(), transfer), entry.line),
+            };
+            status.get_or_insert_with(|| {
+                Status::Duplicate(Duplication::OtherSettled, description(line).into())
             });
-        let Some((claim, line, first)) = conflict else {
-            for claim in payment.iter_claims() {
-                first_rows.entry(claim).or_insert((entry.line, payment));
+            if let Some(line) = equal_line {
+                original.get_or_insert((description(line), claim));
             }
-            continue;
-        };
-        let transfer = get_transfer(payment);
-        let is_other = transfer != get_transfer(first) && marked_transfers.insert((line, transfer));
-        let duplication = match is_other {
-            true => Duplication::OtherSettled,
-            false => Duplication::Possible,
-        };
-        let description = format!("{claim} is also on line {line}");
-        entry.status = Status::Duplicate(duplication, description.into());
+        }
+        if let Some((description, claim)) = original {
+            let added_ids = match claim {
+                Claim::Payment { id, .. } => Some(AddedIds {
+                    original_id: id,
+                    ids: unused_ids,
+                }),
+                Claim::Sequence { .. } => None,
+            };
+            status = Some(Status::from_version(added_ids, description));
+        }
+        if let Some(status) = status {
+            entry.status = status;
+        }
     }
 }
 
@@ -115,10 +129,10 @@ impl<'a> Scheme<'a> {
         &self,
         entries: &mut [Entry],
         batch_id: Option<&'a str>,
-        title_digest: Option<Digest>,
+        file: &PaymentFile,
     ) -> Option<Reservation<'a>> {
-        let title = title_digest.map(|digest| format!(" title-{}", abbreviate_digest(digest)));
-        let title = title.unwrap_or_default();
+        let format_title = |digest| format!(" title-{}", abbreviate_digest(digest));
+        let title = file.title_digest.map(format_title).unwrap_or_default();
         let column_name = match *self {
             Self::Messages(messages) => {
                 let sources = messages.iter().flat_map(|message| {
@@ -128,9 +142,6 @@ impl<'a> Scheme<'a> {
                     std::iter::repeat_n(source, message.transfers.len())
                 });
                 for (entry, source) in entries.iter_mut().zip(sources) {
-                    if let Some(payment) = &mut entry.payment {
-                        payment.is_reference_reusable = true;
-                    }
                     if let Some(details) = entry.get_details_mut() {
                         add_source(details, source);
                     }
@@ -138,11 +149,13 @@ impl<'a> Scheme<'a> {
                 return None;
             }
             Self::Batch(batch_id) => {
-                let subject = format!("rows {}{title}", hash_rows(entries));
+                let rows = format!("rows {}", hash_rows(entries));
                 assign_references(entries, batch_id);
                 return Some(Reservation {
                     batch_id,
-                    subject,
+                    subject: format!("{rows}{title}"),
+                    titled_subject: (file.ignored_title_digest)
+                        .map(|digest| rows + &format_title(digest)),
                     precedes_payments: true,
                 });
             }
@@ -157,6 +170,7 @@ impl<'a> Scheme<'a> {
         Some(Reservation {
             batch_id: batch_id?,
             subject: format!("rows with their own {column_name}"),
+            titled_subject: None,
             precedes_payments: false,
         })
     }
@@ -223,6 +237,41 @@ fn abbreviate_digest(digest: Digest) -> String {
     digest.to_string()[..DIGEST_DIGITS].to_owned()
 }
 
+/// Gives each ambiguous date of a CSV file without ids the reading for which `batch_id` is reserved, if there
+/// is one. A spreadsheet saves 2027-12-01 as 12/1/2027, which is no edit.
+pub async fn select_date_reading(
+    session: &Session,
+    entries: &mut [Entry],
+    batch_id: &str,
+) -> Result<()> {
+    fn iter_dates(entries: &mut [Entry]) -> impl Iterator<Item = &mut String> {
+        let attributes = iter_payments(entries).flat_map(|payment| &mut payment.details.attributes);
+        attributes.filter_map(|(name, text)| (name == CSV_DATE_ATTRIBUTE).then_some(text))
+    }
+    let is_ambiguous = iter_dates(entries).any(|date| date.contains(DATE_READING_SEPARATOR));
+    let Some(payment) = iter_payments(entries).next().filter(|_| is_ambiguous) else {
+        return Ok(());
+    };
+    let id = PaymentId::Reference(derive_batch_reference(batch_id));
+    let Some(used) = find_use(session, &payment.details, id).await? else {
+        return Ok(());
+    };
+    let dates = Vec::from_iter(iter_dates(entries).map(|date| date.clone()));
+    // The day first, the month first, and all readings.
+    for reading_index in [Some(0), Some(1), None] {
+        for (date, all_readings) in iter_dates(entries).zip(&dates) {
+            let reading = reading_index
+                .and_then(|index| all_readings.split(DATE_READING_SEPARATOR).nth(index));
+            reading.unwrap_or(all_readings).clone_into(date);
+        }
+        let rows = format!("rows {}", hash_rows(entries));
+        if (used.receipt.transaction.get_remittance()).starts_with(rows.as_bytes()) {
+            break;
+        }
+    }
+    Ok(())
+}
+
 impl Reservation<'_> {
     /// Reserves the batch id at the member of each payer, and fails if it names something else. A dry
     /// run only looks. Returns whether rows may have outcomes already.
@@ -233,46 +282,59 @@ impl Reservation<'_> {
         is_dry_run: bool,
     ) -> Result<bool> {
         let payments = plan.entries.iter().flat_map(|entry| &entry.payment);
-        let mut signers = BTreeMap::from_iter(find_common_signer(session).await?);
+        let common_signer = find_common_signer(session).await?;
+        let mut signers =
+            BTreeMap::from_iter(common_signer.map(|(member, signer)| (member, Some(signer))));
         for payment in payments {
-            let key = plan.payers[&payment.payer]
-                .key
-                .as_ref()
-                .map_err(Clone::clone)?;
-            (signers.entry(payment.details.member)).or_insert_with(|| (payment.payer, key.clone()));
+            // No row of a payer without a key is sent.
+            if let signer @ None = signers.entry(payment.details.member).or_default() {
+                let key = plan.payers[&payment.payer].key.clone();
+                *signer = key.ok().map(|key| (payment.payer, key));
+            }
         }
         let (reference, mut was_reserved) = (derive_batch_reference(self.batch_id), false);
-        for (member, (payer, key)) in signers {
+        let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
+        for (member, signer) in signers {
             let details = PaymentDetails {
                 member,
                 reference: Some(reference.clone()),
                 ..PaymentDetails::default()
             };
-            let first_receipt = if is_dry_run {
+            let signer = signer.filter(|_| !is_dry_run);
+            let mut first_receipt = None;
+            // A late rerun pays rows whose ids outlast the reservation, so a lapsed one binds too.
+            if signer.is_none() || forgets_ids {
                 let id = PaymentId::Reference(reference.clone());
-                let claim = Claim::Payment { member, id };
-                session.find_settlement(claim, &details).await?
-            } else {
+                first_receipt = find_use(session, &details, id)
+                    .await?
+                    .map(|used| used.receipt);
+                (first_receipt.iter()).try_for_each(|receipt| self.check_subject(receipt))?;
+            }
+            if let Some((payer, key)) = signer {
                 let instruction = Instruction {
                     payer,
                     operation: Operation::ReserveId,
                     details: Some(&details),
                     remittance: self.subject.as_bytes(),
                 };
-                submit_reservation(session, instruction, 0, &key, "batch id").await?
-            };
-            if let Some(receipt) = first_receipt {
-                self.check_subject(&receipt)?;
-                was_reserved = true;
+                let receipt = submit_reservation(session, instruction, 0, &key, "batch id").await?;
+                (receipt.iter()).try_for_each(|receipt| self.check_subject(receipt))?;
+                first_receipt = first_receipt.or(receipt);
             }
+            was_reserved |= first_receipt.is_some();
         }
         Ok(was_reserved || !self.precedes_payments)
     }
 
+    /// Returns whether the batch id is bound to the content of the rows.
+    pub fn binds_rows(&self) -> bool {
+        self.precedes_payments
+    }
+
     fn check_subject(&self, receipt: &SettlementReceipt) -> Result<()> {
-        let body = receipt.transaction.get_body();
-        if (body.operation, receipt.transaction.get_remittance())
-            == (Operation::ReserveId, self.subject.as_bytes())
+        let mut subjects = std::iter::once(&self.subject).chain(&self.titled_subject);
+        if receipt.transaction.get_body().operation == Operation::ReserveId
+            && subjects.any(|subject| subject.as_bytes() == receipt.transaction.get_remittance())
         {
             return Ok(());
         }
@@ -286,34 +348,26 @@ impl Reservation<'_> {
     }
 }
 
-/// Returns the first member for whose settlement account the client has the key.
+/// Returns the first member that the credential covers, and for whose settlement account the client has a key.
 ///
 /// A client may sign for several members, as on a devnet. Reserving at this one too keeps a batch id
 /// unique when an edit moves its rows to a payer at another member.
 async fn find_common_signer(
     session: &Session,
 ) -> Result<Option<(ValidatorIndex, (AccountId, SigningKey))>> {
-    let genesis = &session.genesis;
-    let mut names = genesis.validators.iter().flat_map(|validator| {
-        let currencies = genesis.currencies.iter();
-        currencies.filter_map(|currency| derive_settlement_account(validator.name, currency.code))
-    });
-    let Some(name) = names.find(|&name| session.keys.check_key_exists(name).is_ok()) else {
+    let Some((_, name)) = session.iter_settlement_signers().next() else {
         return Ok(None);
     };
-    let proof = match session.get_reader().get_account(name).await {
-        Err(error) if error.is_access_denied() => None,
-        result => result?,
+    let Some(AccountProof { account, .. }) = session.get_reader().get_account(name).await? else {
+        return Ok(None);
     };
-    Ok(
-        proof.and_then(|AccountProof { account, .. }| match account.role {
-            Role::Customer { member, .. } => Some((
-                member,
-                (name, session.keys.load_key(name, account.key).ok()?),
-            )),
-            _ => None,
-        }),
-    )
+    let Role::Customer { member, .. } = account.role else {
+        return Ok(None);
+    };
+    let key = session.keys.load_key(name, account.key).with_context(|| {
+        format!("nothing was sent: the batch id is reserved with the key of {name}, which must be replaced or removed")
+    })?;
+    Ok(Some((member, (name, key))))
 }
 
 /// The reservation has no outcome, so neither have the rows.

@@ -8,7 +8,7 @@
 //! binds only its own payer, and any other payer goes on to a reservation of its own.
 //!
 //! An edit may also change the `EndToEndId` or the payer. So a second reservation, which binds every payer,
-//! has the `InstrId` within the payee and the amount.
+//! has the `InstrId` within the payee and the amount. It also names [its holder](super::instruction_holders).
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,23 +16,20 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_keys::SigningKey;
-use vatrena_payment_file::{INSTRUCTION_ID_ATTRIBUTE, Message, TransferIds};
+use vatrena_payment_file::{Message, TransferIds};
 use vatrena_types::{
-    AccountId, Claim, Day, Operation, Outcome, PaymentDetails, PaymentId, Reference,
-    ValidatorIndex, encode,
+    AccountId, Claim, Day, Outcome, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
 };
 
 use super::RunOptions;
-use super::identity::{derive_reference, submit_reservation};
+use super::identity::derive_reference;
+use super::instruction_holders::{Holder, TransferReservation, has_sole_id};
 use super::lookups::look_up_payment;
-use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status, get_attribute};
-use super::plan::{MAX_READS_IN_FLIGHT, Plan};
+use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
-use crate::session::{Instruction, Session};
-
-/// The remittances of the two kinds of reservation. They are stored on the ledger.
-const SOLE_ID_KIND: &[u8] = b"transactions with only an InstrId";
-const OTHER_ID_KIND: &[u8] = b"transactions with a UETR or a TxId";
+use crate::output::print_diagnostic;
+use crate::session::Session;
 
 /// Within what an `InstrId` is reserved.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -51,27 +48,61 @@ struct ReservationKey {
 }
 
 /// What the ledger has for a [`ReservationKey`].
-#[derive(Clone, Copy)]
 struct ReservationState {
-    /// Whether the reservation that binds the payer is of [`SOLE_ID_KIND`]; `None` if there is none.
-    is_sole_id: Option<bool>,
-    /// Whether another payer has one of [`SOLE_ID_KIND`].
+    /// The holder of the reservation that binds the payer. If there was none, it is the first row with the key.
+    holder: Holder,
+    /// Whether another payer has one for transactions with only an `InstrId`.
     has_other_payer: bool,
+    /// Whether the ledger has the reservation.
+    is_reserved: bool,
 }
 
-/// Reserves the `InstrId` of each row that will be sent or has settled, and sets the status of each row
-/// whose `InstrId` is reserved for the other kind. For a refused row, and in a dry run, it only looks.
+/// Reserves the `InstrId` of each row that will be sent or may have settled, and sets the status of each row
+/// whose `InstrId` is reserved for another one. For a refused row, and in a dry run, it only looks.
 pub async fn reserve_instruction_ids(
     session: &Arc<Session>,
     plan: &mut Plan,
     messages: &[Message],
     options: RunOptions<'_>,
 ) -> Result<()> {
-    // One after the other, so that two concurrent runs do not each obtain one reservation.
-    for scope in [ReservationScope::EndToEndId, ReservationScope::Transfer] {
+    if !session.genesis.parameters.id_retention_days.is_unlimited() {
+        withhold_lapsed_rows(session, plan, messages).await?;
+    }
+    // One after the other, so that two concurrent runs do not each obtain one reservation. A row
+    // that the second scope withholds must hold the first.
+    for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
         reserve_in_scope(session, plan, messages, scope, options).await?;
     }
     Ok(())
+}
+
+/// Withholds each row whose `InstrId` was reserved for an equal transfer under a date that has lapsed.
+async fn withhold_lapsed_rows(
+    session: &Session,
+    plan: &mut Plan,
+    messages: &[Message],
+) -> Result<()> {
+    let check_entry = async |(entry, ids): (&mut Entry, &TransferIds)| {
+        if !entry.status.may_be_paid()
+            && let Some((payment, instruction_id, key)) =
+                derive_key(session, entry, ids, ReservationScope::Transfer)
+        {
+            let reservation = TransferReservation {
+                payment,
+                instruction_id: &instruction_id,
+                reference: &key.reference,
+            };
+            if let Some(status) = reservation.find_lapsed_holder(session).await? {
+                entry.status = status;
+            }
+        }
+        Ok(())
+    };
+    let ids = messages.iter().flat_map(|message| &message.transfers);
+    (stream::iter(plan.entries.iter_mut().zip(ids)).map(check_entry))
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect()
+        .await
 }
 
 async fn reserve_in_scope(
@@ -82,29 +113,40 @@ async fn reserve_in_scope(
     options: RunOptions<'_>,
 ) -> Result<()> {
     let iter_ids = || messages.iter().flat_map(|message| &message.transfers);
+    let payers = &plan.payers;
+    let get_secret_key = |entry: &Entry, payment: &Payment| {
+        let is_reserving = !options.is_dry_run && !is_refused(entry);
+        get_payer_key(payers, payment.payer)
+            .ok()
+            .filter(|_| is_reserving)
+    };
     let (mut reservations, mut lookups) = (HashMap::new(), HashMap::new());
-    for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
-        if let Some((payment, _, key)) = derive_key(session, entry, ids, scope) {
-            // The `InstrId` of a settled row may have been added since its payment.
-            let is_reserving = !options.is_dry_run && !matches!(entry.status, Status::Refused(_));
-            match &plan.payers[&payment.payer].key {
-                Ok(secret_key) if is_reserving => {
-                    let request = (has_sole_id(&payment.details), secret_key);
-                    reservations.entry(key).or_insert(Some(request))
-                }
-                _ if entry.status.is_final() => continue,
-                _ => lookups.entry(key).or_insert(None),
-            };
+    // A refused row holds no reservation against a valid one.
+    for takes_refused_rows in [false, true] {
+        for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
+            if is_refused(entry) == takes_refused_rows
+                && let Some((payment, _, key)) = derive_key(session, entry, ids, scope)
+                && !reservations.contains_key(&key)
+            {
+                let secret_key = get_secret_key(entry, payment);
+                let requests = match secret_key {
+                    Some(_) => &mut reservations,
+                    None => &mut lookups,
+                };
+                (requests.entry(key)).or_insert((payment, secret_key, takes_refused_rows));
+            }
         }
     }
     let mut states = HashMap::new();
     for (requests, concurrency) in [
-        (reservations, MAX_PAYMENTS_IN_FLIGHT),
         (lookups, MAX_READS_IN_FLIGHT),
+        (reservations, MAX_PAYMENTS_IN_FLIGHT),
     ] {
-        let resolve_key = async |(key, request): (ReservationKey, Option<(bool, &SigningKey)>)| {
-            let request = request.map(|(is_sole_id, secret_key)| (is_sole_id, secret_key.clone()));
-            tokio::spawn(resolve_reservation(session.clone(), key, request)).await?
+        let resolve_key = async |(key, request): (_, (&Payment, Option<&SigningKey>, bool))| {
+            let (payment, secret_key, is_refused) = request;
+            let (own, secret_key) = (Holder::from_payment(payment), secret_key.cloned());
+            let task = resolve_reservation(session.clone(), key, own, secret_key, is_refused);
+            tokio::spawn(task).await?
         };
         let mut results = (stream::iter(requests).map(resolve_key)).buffer_unordered(concurrency);
         while let Some((key, state)) = results.try_next().await? {
@@ -113,12 +155,48 @@ async fn reserve_in_scope(
     }
 
     let update_entry = async |(entry, ids): (&mut Entry, &TransferIds)| {
-        if !entry.status.is_final()
-            && let Some((payment, instruction_id, key)) = derive_key(session, entry, ids, scope)
-            && let Some(status) =
-                find_status(session, payment, instruction_id, states[&key], options).await?
+        let Some((payment, instruction_id, key)) = derive_key(session, entry, ids, scope) else {
+            return Ok(());
+        };
+        let (state, has_status) = (states[&key].as_ref(), entry.status.may_be_paid());
+        if has_status
+            && !options.is_dry_run
+            && state.is_some_and(|state| !state.is_reserved)
+            && payment.details.reference.as_ref() != Some(&instruction_id)
+            && let Err(cause) = get_payer_key(payers, payment.payer)
         {
-            entry.status = status;
+            print_diagnostic(format_args!(
+                "line {}: its InstrId cannot be reserved: {cause}",
+                entry.line
+            ));
+            entry.status = Status::Unknown;
+            return Ok(());
+        }
+        let mut status = None;
+        if let Some(state) = state.filter(|_| !has_status) {
+            status = find_status(session, payment, &instruction_id, state).await?;
+        }
+        if scope == ReservationScope::Transfer && status.is_none() {
+            let reservation = TransferReservation {
+                payment,
+                instruction_id: &instruction_id,
+                reference: &key.reference,
+            };
+            if let Some(ReservationState { holder, .. }) = state {
+                let (holder, secret_key) = (holder.clone(), get_secret_key(entry, payment));
+                let is_unpaid = options.is_unpaid_before_upgrade;
+                status =
+                    (reservation.follow_holders(session, holder, secret_key, is_unpaid)).await?;
+            }
+            if status.is_none() && !has_status {
+                status = reservation.find_unreserved_payment(session).await?;
+            }
+        }
+        if let Some(status) = status.filter(|_| !has_status) {
+            // The row may have an outcome of its own.
+            let own_status = look_up_payment(session, payment).await?;
+            let is_own = |own: &Status| own.is_final() || own.may_be_paid();
+            entry.status = own_status.filter(is_own).unwrap_or(status);
         }
         Ok(())
     };
@@ -128,9 +206,10 @@ async fn reserve_in_scope(
         .await
 }
 
-/// Returns whether the `InstrId` is the only id of a transaction.
-pub fn has_sole_id(details: &PaymentDetails) -> bool {
-    get_attribute(details, INSTRUCTION_ID_ATTRIBUTE).is_some()
+/// Returns whether the row is not sent, and is rejected unless its `InstrId` leads to a version of it.
+fn is_refused(entry: &Entry) -> bool {
+    matches!(entry.status, Status::Refused(_) | Status::Duplicate(..))
+        && !entry.status.may_be_paid()
 }
 
 fn create_claim(member: ValidatorIndex, reference: Reference) -> Claim {
@@ -145,21 +224,20 @@ fn derive_key<'a>(
     ids: &TransferIds,
     scope: ReservationScope,
 ) -> Option<(&'a Payment, Reference, ReservationKey)> {
-    let (
-        Some(payment),
-        Status::NotSent
-        | Status::Refused(_)
-        | Status::Final {
-            outcome: Outcome::Settled,
-            ..
-        },
-    ) = (&entry.payment, &entry.status)
-    else {
-        return None;
+    let is_reserving = match &entry.status {
+        _ if entry.is_unsent() || is_refused(entry) => true,
+        Status::Final { outcome, .. } => *outcome == Outcome::Settled,
+        status => scope == ReservationScope::Transfer && status.get_added_ids().is_some(),
     };
+    let is_readable = |payment: &&Payment| session.can_read_ids(payment.details.member);
+    let payment = (entry.payment.as_ref())
+        .filter(|payment| is_reserving && (entry.is_unsent() || is_readable(payment)))?;
     let (details, instruction_id) = (&payment.details, ids.parse_instruction_id()?);
-    // A TxId that equals the InstrId claims it.
-    if !has_sole_id(details) && details.reference.as_ref() == Some(&instruction_id) {
+    // A TxId that equals the InstrId claims it against a transaction with only the InstrId.
+    if scope == ReservationScope::EndToEndId
+        && !has_sole_id(details)
+        && details.reference.as_ref() == Some(&instruction_id)
+    {
         return None;
     }
     let reference = match scope {
@@ -182,83 +260,59 @@ fn derive_key<'a>(
     Some((payment, instruction_id, key))
 }
 
-/// Finds the reservation that binds the payer of `key`. If there is none, it makes the one of `request`,
-/// which has whether that is of [`SOLE_ID_KIND`], and the payer's key.
+/// Finds the reservation that binds the payer of `key`. If there is none, `own` makes it with `secret_key`.
+/// A dry run, which has no key, goes on as if it had, unless `own` `is_refused`.
 async fn resolve_reservation(
     session: Arc<Session>,
     key: ReservationKey,
-    request: Option<(bool, SigningKey)>,
-) -> Result<(ReservationKey, ReservationState)> {
+    own: Holder,
+    secret_key: Option<SigningKey>,
+    is_refused: bool,
+) -> Result<(ReservationKey, Option<ReservationState>)> {
     let (mut reference, mut has_other_payer) = (key.reference.clone(), false);
-    let is_sole_id = loop {
+    let (holder, is_reserved) = loop {
         let details = PaymentDetails {
             member: key.member,
             reference: Some(reference.clone()),
             business_date: key.business_date,
             ..PaymentDetails::default()
         };
-        let first = match &request {
-            Some((is_sole_id, secret_key)) => {
-                let instruction = Instruction {
-                    payer: key.payer,
-                    operation: Operation::ReserveId,
-                    details: Some(&details),
-                    remittance: if *is_sole_id {
-                        SOLE_ID_KIND
-                    } else {
-                        OTHER_ID_KIND
-                    },
-                };
-                submit_reservation(&session, instruction, 0, secret_key, "InstrId").await?
+        match (own.reserve_reference(&session, details, secret_key.as_ref())).await? {
+            None if is_refused && !has_other_payer => return Ok((key, None)),
+            None => break (own, secret_key.is_some()),
+            Some(holder)
+                if !holder.is_sole_id
+                    || key.scope == ReservationScope::Transfer
+                    || holder.payer == key.payer =>
+            {
+                break (holder, true);
             }
-            None => {
-                let claim = create_claim(key.member, reference.clone());
-                session.find_settlement(claim, &details).await?
-            }
-        };
-        let Some(first) = first.map(|receipt| receipt.transaction) else {
-            break request.map(|(is_sole_id, _)| is_sole_id);
-        };
-        let is_sole_id = first.get_remittance() == SOLE_ID_KIND;
-        if !is_sole_id
-            || key.scope == ReservationScope::Transfer
-            || first.get_body().payer == key.payer
-        {
-            break Some(is_sole_id);
+            Some(_) => has_other_payer = true,
         }
-        has_other_payer = true;
         reference = derive_reference("instrid-payer", &encode(&(reference, key.payer)));
     };
-    Ok((
-        key,
-        ReservationState {
-            is_sole_id,
-            has_other_payer,
-        },
-    ))
+    let state = ReservationState {
+        holder,
+        has_other_payer,
+        is_reserved,
+    };
+    Ok((key, Some(state)))
 }
 
 /// Returns the status of `payment` if a transaction of the other kind has settled or can settle.
 async fn find_status(
     session: &Session,
     payment: &Payment,
-    instruction_id: Reference,
-    state: ReservationState,
-    options: RunOptions<'_>,
+    instruction_id: &Reference,
+    state: &ReservationState,
 ) -> Result<Option<Status>> {
-    let own = &payment.details;
-    let is_other_kind = state.is_sole_id == Some(!has_sole_id(own));
+    let (own, holder) = (&payment.details, &state.holder);
+    let is_other_kind =
+        holder.is_sole_id != has_sole_id(own) && !holder.shares_claim(payment, instruction_id);
     if !is_other_kind && (has_sole_id(own) || !state.has_other_payer) {
         return Ok(None);
     }
-    let own_status =
-        look_up_payment(session, payment.clone(), options.is_unpaid_before_upgrade).await?;
-    if (own_status.as_ref())
-        .is_some_and(|status| status.is_final() || status.get_original_id().is_some())
-    {
-        return Ok(own_status);
-    }
-    let claim = create_claim(own.member, instruction_id);
+    let claim = create_claim(own.member, instruction_id.clone());
     if !has_sole_id(own)
         && let Some(receipt) = session.find_settlement(claim, own).await?
     {
@@ -275,14 +329,24 @@ async fn find_status(
             first.transaction.get_body().operation == payment.get_instruction().operation;
         let is_paid =
             first.outcome == Outcome::Settled && (has_same_sender_ids || has_same_operation);
-        return Ok(
-            is_paid.then(|| payment.classify_substitute(&session.genesis, &first, "InstrId"))
-        );
+        return Ok(is_paid.then(|| {
+            match payment.classify_substitute(&session.genesis, &first, "InstrId") {
+                Status::Duplicate(_, description) => {
+                    let added_ids = payment.get_instruction().list_added_ids(first.transaction);
+                    Status::Duplicate(Duplication::from_added_ids(added_ids), description)
+                }
+                status => status,
+            }
+        }));
     }
     let other_ids = if has_sole_id(own) { "with" } else { "without" };
-    let description = format!(
-        "a transaction {other_ids} a UETR or a TxId has its InstrId, and may be this \
-         one; rerun that file to see its outcome or, if this one is new, give it another InstrId"
-    );
-    Ok(is_other_kind.then(|| Status::Duplicate(Duplication::Possible, description.into())))
+    Ok(is_other_kind.then(|| {
+        Status::from_version(
+            Some(holder.list_added_ids(payment, instruction_id)),
+            format_args!(
+                "a transaction {other_ids} a UETR or a TxId has its InstrId, and may be this \
+                 one; rerun that file to see its outcome"
+            ),
+        )
+    }))
 }

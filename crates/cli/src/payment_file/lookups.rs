@@ -6,35 +6,65 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_client::ReadError;
 use vatrena_payment_file::{Message, Transfer, TransferIds};
 use vatrena_types::{
-    AccountId, Claim, Genesis, Operation, Outcome, PaymentId, Reference, RoutingId, ValidatorIndex,
+    AccountId, Claim, Day, Genesis, Operation, Outcome, PaymentDetails, PaymentId, RoutingId,
+    SettlementReceipt,
 };
 
-use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status, is_undated_message};
+use super::payment::{
+    Duplication, Entry, FirstOutcome, Payment, Status, UnresolvedTransfer, is_undated_message,
+};
 use super::plan::MAX_READS_IN_FLIGHT;
+use crate::added_ids::AddedIds;
 use crate::output::print_diagnostic;
 use crate::session::Session;
+
+/// The transaction that has consumed an id.
+pub struct IdUse {
+    pub receipt: SettlementReceipt,
+    /// Whether the network still knows it, but would execute a payment with that id and the row's date.
+    pub is_lapsed: bool,
+}
+
+/// Returns the use of `id` at the member of `details`, even if it does not cover their business date.
+pub async fn find_use(
+    session: &Session,
+    details: &PaymentDetails,
+    id: PaymentId,
+) -> Result<Option<IdUse>, ReadError> {
+    let member = details.member;
+    let (claim, mut newest) = (Claim::Payment { member, id }, None);
+    if session.get_business_date(details).is_some() {
+        let lookup = session.get_reader().get_settlement_by_claim(claim.clone());
+        let Some(settled) = lookup.await? else {
+            return Ok(None);
+        };
+        newest = Some(settled.receipt);
+    }
+    let receipt = session.find_settlement(claim, details).await?;
+    let is_lapsed = receipt.is_none();
+    Ok((receipt.or(newest)).map(|receipt| IdUse { receipt, is_lapsed }))
+}
 
 /// Looks up the ids of `entries`, and sets the status of those that are used.
 pub async fn find_by_id(
     session: &Session,
     entries: impl Iterator<Item = &mut Entry>,
-    is_unpaid_before_upgrade: bool,
 ) -> Result<(), ReadError> {
-    let members = session.list_own_members();
     let look_up_entry = async |entry: &mut Entry| {
         let status = match (&entry.payment, &entry.unresolved_transfer) {
-            (Some(payment), _) => {
-                look_up_payment(session, payment.clone(), is_unpaid_before_upgrade).await?
+            (Some(payment), _) => look_up_payment(session, payment).await?,
+            (_, Some(unresolved)) => {
+                let (status, payment) = look_up_transfer(session, unresolved, entry).await?;
+                entry.payment = payment;
+                status
             }
-            (_, Some(transfer)) => look_up_transfer(session, transfer, &members).await?,
             _ => None,
         };
-        match status {
-            // The reason for not sending a row says more than that another payment has its id.
-            Some(Status::Duplicate(Duplication::OtherSettled | Duplication::OtherRejected, _))
-                if !entry.is_unsent() => {}
-            Some(status) => entry.status = status,
-            None => {}
+        // The reason for not sending a row says more than that another payment has its id.
+        let is_relevant =
+            |status: &Status| entry.is_unsent() || status.is_final() || status.may_be_paid();
+        if let Some(status) = status.filter(is_relevant) {
+            entry.status = status;
         }
         Ok(())
     };
@@ -45,44 +75,52 @@ pub async fn find_by_id(
         .await
 }
 
-/// Withholds each row that would be reported as rejected, although one of its ids leads to a settled payment
-/// that may be a version of it. After a failed lookup, the remaining such rows are reported as unknown.
-pub async fn withhold_rejections(
+/// Sets the status of each of `entries`, which repeat an id and the transfer of an earlier row, if a version
+/// before 0.5.0 has paid it under a UETR of its own. Any other outcome may be that of the earlier row.
+pub async fn find_by_own_uetr(
     session: &Session,
-    entries: &mut [Entry],
-    is_unpaid_before_upgrade: bool,
-) {
+    entries: impl Iterator<Item = &mut Entry>,
+) -> Result<(), ReadError> {
+    let look_up_entry = async |entry: &mut Entry| {
+        if let Some((payment, added_ids)) = entry.payment.as_ref().zip(entry.status.get_added_ids())
+            && let Some(id @ &PaymentId::Uetr(uetr)) = added_ids.ids.first()
+            && let Some(used) = find_use(session, &payment.details, id.clone()).await?
+            && let first = FirstOutcome::from_receipt(&used.receipt)
+            && (first.transaction.get_details()).is_some_and(|other| other.uetr == Some(uetr))
+            && let status @ Status::Final { .. } =
+                payment.classify_outcome(&session.genesis, &first)
+        {
+            entry.status = status;
+        }
+        Ok(())
+    };
+    stream::iter(entries)
+        .map(look_up_entry)
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect()
+        .await
+}
+
+/// Looks up every id of each row that would be reported as rejected on the receipt of one of them, since
+/// another may lead to a version of it. After a failed lookup, the remaining such rows are reported as unknown.
+pub async fn withhold_rejections(session: &Session, entries: &mut [Entry]) {
     let stop_cause = OnceLock::new();
     let check_entry = async |entry: &mut Entry| {
-        let is_duplicate = match entry.status {
-            Status::Duplicate(Duplication::OtherSettled | Duplication::OtherRejected, _) => true,
-            Status::Refused(_) => false,
-            Status::Final {
-                outcome,
-                is_repeated: true,
-                ..
-            } if outcome != Outcome::Settled => false,
-            _ => return,
-        };
-        // A row without a reference has one claim, which its status already reflects.
-        let Some(payment) = (entry.payment.as_ref()).filter(|own| own.details.reference.is_some())
-        else {
+        let is_rejected_by_one_id = matches!(
+            entry.status,
+            Status::Duplicate(..)
+                | Status::Final {
+                    is_repeated: true,
+                    ..
+                }
+        ) && !entry.status.may_be_paid();
+        let Some(payment) = entry.payment.as_ref().filter(|_| is_rejected_by_one_id) else {
             return;
         };
         if stop_cause.get().is_none() {
-            let lookup =
-                session.find_version(payment.get_instruction(), None, is_duplicate, |other| {
-                    payment.has_reused_reference(other, is_unpaid_before_upgrade)
-                });
-            match lookup.await {
-                Ok(None) => return,
-                Ok(Some(receipt)) => {
-                    let first = FirstOutcome::from_receipt(&receipt);
-                    return entry.withhold_row(format!(
-                        "one of its ids is that of a payment which may be this one: {}",
-                        first.describe_outcome(&session.genesis)
-                    ));
-                }
+            match look_up_payment(session, payment).await {
+                Ok(Some(status)) if status.may_be_paid() => return entry.status = status,
+                Ok(_) => return,
                 Err(error) => _ = stop_cause.set(format!("line {}: {error}", entry.line)),
             }
         }
@@ -94,47 +132,97 @@ pub async fn withhold_rejections(
     }
 }
 
-/// Returns the status that sending `payment` would give, or `None` if its ids are unused.
+/// Returns the status of `payment` by all of its ids, or `None` if it can be sent as a new payment.
 pub async fn look_up_payment(
     session: &Session,
-    mut payment: Payment,
-    is_unpaid_before_upgrade: bool,
+    payment: &Payment,
 ) -> Result<Option<Status>, ReadError> {
-    let mut status = None;
-    for claim in (payment.iter_claims()).filter(|claim| matches!(claim, Claim::Payment { .. })) {
-        let Some(receipt) = session.find_settlement(claim, &payment.details).await? else {
+    let (genesis, instruction) = (&session.genesis, payment.get_instruction());
+    let today = Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs());
+    // A derived id is claimed only while an own id is used, which is then known for every later date.
+    let mut may_have_derived_ids =
+        (session.get_business_date(&payment.details)).is_some_and(|date| date < today);
+    let mut rejection: Option<Status> = None;
+    for id in instruction.iter_ids() {
+        let Some(used) = find_use(session, &payment.details, id).await? else {
             continue;
         };
-        let first = FirstOutcome::from_receipt(&receipt);
-        if !payment.has_reused_reference(first.transaction, is_unpaid_before_upgrade) {
-            status = Some(payment.classify_outcome(&session.genesis, &first));
+        may_have_derived_ids = true;
+        match classify_use(genesis, payment, &used) {
+            status if status.may_be_paid() => return Ok(Some(status)),
+            _ if used.is_lapsed => {}
+            status if status.is_final() || rejection.is_none() => rejection = Some(status),
+            _ => {}
         }
-        // The row may be a later payment under the same TxId, even if it has lost its UETR.
-        if !status.as_ref().is_some_and(Status::is_final) && payment.is_reference_reusable {
-            payment.qualify_reference();
-            if let Some(claim) = payment.iter_claims().last()
-                && let Some(receipt) = session.find_settlement(claim, &payment.details).await?
-            {
-                let first = FirstOutcome::from_receipt(&receipt);
-                if status.is_none() || payment.has_same_transfer(first.transaction) {
-                    status = Some(payment.classify_outcome(&session.genesis, &first));
-                }
-            }
-        }
-        break;
     }
-    Ok(status)
+    if !may_have_derived_ids {
+        return Ok(None);
+    }
+    if let Some(id) = payment.derive_qualified_id()
+        && let Some(used) = find_use(session, &payment.details, id).await?
+        && let status = classify_use(genesis, payment, &used)
+        && status.may_be_paid()
+    {
+        return Ok(Some(status));
+    }
+    for marker in instruction.iter_markers() {
+        if let Some(used) = find_use(session, &payment.details, marker).await?
+            && (instruction.matches_reservation(&used.receipt.transaction)
+                || !rejection.as_ref().is_some_and(Status::is_final))
+        {
+            let subject = "one of its ids was sent with an equal payment, which may be this one";
+            return Ok(Some(create_withheld_status(
+                genesis, payment, &used, subject,
+            )));
+        }
+    }
+    Ok(rejection)
 }
 
-/// Looks up a transaction whose accounts cannot be determined today, as after a change of the directory.
+/// Returns the status of `payment`, given the use of one of its ids. A lapsed use is never its outcome.
+fn classify_use(genesis: &Genesis, payment: &Payment, used: &IdUse) -> Status {
+    let status = payment.classify_outcome(genesis, &FirstOutcome::from_receipt(&used.receipt));
+    if !used.is_lapsed || !status.may_be_paid() {
+        return status;
+    }
+    let subject = "an equal payment with an earlier date has one of its ids, and may be this one";
+    create_withheld_status(genesis, payment, used, subject)
+}
+
+/// Withholds `payment` because of `used`. The reservation of its ids renews those that have lapsed.
+pub fn create_withheld_status(
+    genesis: &Genesis,
+    payment: &Payment,
+    used: &IdUse,
+    subject: &str,
+) -> Status {
+    let (instruction, first) = (
+        payment.get_instruction(),
+        FirstOutcome::from_receipt(&used.receipt),
+    );
+    let added_ids =
+        (instruction.list_added_ids(first.transaction)).map(|added| match used.is_lapsed {
+            true => AddedIds {
+                ids: instruction.iter_ids().collect(),
+                ..added
+            },
+            false => added,
+        });
+    let description = first.describe_outcome(genesis);
+    Status::from_version(added_ids, format_args!("{subject}: {description}"))
+}
+
+/// Looks up the transaction of `entry`, whose accounts cannot be determined today, as after a change of the
+/// directory or at another member. If it may have been paid, the result has it with the accounts of then.
 async fn look_up_transfer(
     session: &Session,
-    transfer: &Transfer,
-    members: &[ValidatorIndex],
-) -> Result<Option<Status>, ReadError> {
+    UnresolvedTransfer { transfer, members }: &UnresolvedTransfer,
+    entry: &Entry,
+) -> Result<(Option<Status>, Option<Payment>), ReadError> {
     let Some(details) = &transfer.details else {
-        return Ok(None);
+        return Ok((None, None));
     };
+    let (mut rejection, mut unreadable_member) = (None, None);
     for id in details.iter_ids() {
         for &member in members {
             let claim = Claim::Payment {
@@ -142,26 +230,80 @@ async fn look_up_transfer(
                 id: id.clone(),
             };
             let receipt = match session.find_settlement(claim, details).await {
-                Err(error) if error.is_access_denied() => None,
+                Err(error) if error.is_access_denied() => {
+                    unreadable_member = Some(session.genesis.validators[member].name);
+                    continue;
+                }
                 result => result?,
             };
             let first = receipt.as_ref().map(FirstOutcome::from_receipt);
-            if let Some(status) =
-                first.and_then(|first| classify_transfer(&session.genesis, transfer, &first))
-            {
-                return Ok(Some(status));
+            match first.and_then(|first| classify_transfer(&session.genesis, transfer, &first)) {
+                Some((status, payment)) if status.may_be_paid() => {
+                    return Ok((Some(status), Some(payment)));
+                }
+                found => rejection = rejection.or(found.map(|(status, _)| status)),
             }
         }
     }
-    Ok(None)
+    let Some(member) = unreadable_member else {
+        return Ok((rejection, None));
+    };
+    let description = format!(
+        "the credential cannot read whether {member} has paid it; ask the debtor's bank.          It is not sent here: {}",
+        entry.status.get_reason().unwrap_or_default()
+    );
+    let status = Status::Duplicate(Duplication::Possible, description.into());
+    Ok((Some(status), None))
 }
 
-/// Returns the status of `transfer`, or `None` if `first` differs from it in an account or in the amount.
+/// Looks up each row that names no payer at the other members for whose settlement account the client has a
+/// key. An earlier directory may have given the debtor agent's id to one of them.
+pub async fn find_at_other_members(
+    session: &Session,
+    entries: &mut [Entry],
+) -> Result<(), ReadError> {
+    let genesis = &session.genesis;
+    let members = Vec::from_iter(session.iter_settlement_signers().map(|(member, _)| member));
+    let look_up_entry = async |entry: &mut Entry| {
+        let (Some(payment), Status::NotSent | Status::Refused(_)) = (&entry.payment, &entry.status)
+        else {
+            return Ok(());
+        };
+        let own = &payment.details;
+        for &member in members
+            .iter()
+            .filter(|&&member| payment.has_derived_payer && member != own.member)
+        {
+            for id in own.iter_ids() {
+                if let Some(receipt) = session
+                    .find_settlement(Claim::Payment { member, id }, own)
+                    .await?
+                    && let status =
+                        payment.classify_outcome(genesis, &FirstOutcome::from_receipt(&receipt))
+                    && (receipt.transaction.get_details())
+                        .is_some_and(|other| other.debtor_agent == own.debtor_agent)
+                    && status.may_be_paid()
+                {
+                    entry.status = status;
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    };
+    stream::iter(entries)
+        .map(look_up_entry)
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect()
+        .await
+}
+
+/// Returns the status and the payment of `transfer`, or `None` if `first` differs from it in an account or in the amount.
 fn classify_transfer(
     genesis: &Genesis,
     transfer: &Transfer,
     first: &FirstOutcome,
-) -> Option<Status> {
+) -> Option<(Status, Payment)> {
     let (body, other) = (
         first.transaction.get_body(),
         first.transaction.get_details()?,
@@ -183,8 +325,12 @@ fn classify_transfer(
         .ok()?,
         remittance: transfer.remittance.clone(),
         sequence: None,
-        details: transfer.details.clone()?,
-        is_reference_reusable: false,
+        details: Box::new(PaymentDetails {
+            member: other.member,
+            ..*transfer.details.clone()?
+        }),
+        has_derived_payer: false,
+        has_derived_payee: false,
     };
     if !payment.has_same_transfer(first.transaction) {
         return None;
@@ -207,23 +353,23 @@ fn classify_transfer(
         agents.map(|agents| &agents.creditor),
         &other.creditor_agent,
     );
-    match payment.classify_outcome(genesis, first) {
+    let status = match payment.classify_outcome(genesis, first) {
         Status::Final {
             outcome: Outcome::Settled,
             ..
-        } if !are_accounts_named => {
-            let description = format!(
+        } if !are_accounts_named => Status::from_version(
+            payment.get_instruction().list_added_ids(first.transaction),
+            format_args!(
                 "its id is that of a payment which may be this one: {}",
                 first.describe_outcome(genesis)
-            );
-            Some(Status::Duplicate(Duplication::Possible, description.into()))
-        }
-        status => Some(status),
-    }
+            ),
+        ),
+        status => status,
+    };
+    Some((status, payment))
 }
 
-/// Finds the transactions that version 0.2.0 paid while they had neither a `UETR` nor a `TxId`: under
-/// their `EndToEndId` or, without one, under their `InstrId`.
+/// Finds the transactions that version 0.2.0 paid under a reference that this version does not give them.
 pub async fn find_by_substitute_id(
     session: &Session,
     entries: &mut [Entry],
@@ -235,27 +381,20 @@ pub async fn find_by_substitute_id(
             return Ok(());
         };
         let own = &payment.details;
-        let (id_name, text) = match own.end_to_end_id.as_str() {
-            "" => ("InstrId", ids.instruction_id.as_deref().unwrap_or_default()),
-            text => ("EndToEndId", text),
-        };
-        let reference = Reference::parse_input(text).ok();
-        let Some(reference) = reference.filter(|id| own.reference.as_ref() != Some(id)) else {
-            return Ok(());
-        };
-        let claim = Claim::Payment {
-            member: own.member,
-            id: PaymentId::Reference(reference),
-        };
-        if let Some(receipt) = session.find_settlement(claim, own).await?
-            && let first = FirstOutcome::from_receipt(&receipt)
-            && let Some(other) = first.transaction.get_details()
-            && first.outcome == Outcome::Settled
-            && is_undated_message(other)
-            && other.uetr.is_none()
-            && other.end_to_end_id == own.end_to_end_id
-        {
-            entry.status = payment.classify_substitute(&session.genesis, &first, id_name);
+        for (id_name, reference) in ids.iter_legacy_references() {
+            if own.reference.as_ref() != Some(&reference)
+                && let Some(used) = find_use(session, own, PaymentId::Reference(reference)).await?
+                && let first = FirstOutcome::from_receipt(&used.receipt)
+                && let Some(other) = first.transaction.get_details()
+                && first.outcome == Outcome::Settled
+                && is_undated_message(other)
+                && (id_name == "TxId"
+                    || other.uetr.is_none()
+                        && other.end_to_end_id == ids.get_legacy_end_to_end_id())
+            {
+                entry.status = payment.classify_substitute(&session.genesis, &first, id_name);
+                break;
+            }
         }
         Ok(())
     };

@@ -6,21 +6,26 @@
 
 mod first_outcomes;
 mod identity;
+mod instruction_holders;
 mod instruction_ids;
 mod lookups;
 mod payment;
 mod plan;
+mod refused_rows;
 mod report;
+mod scopes;
 mod send;
 mod upgrade;
 mod withholding;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use vatrena_client::ReadError;
 use vatrena_payment_file::PaymentFile;
-use vatrena_types::BusinessDateError;
+use vatrena_types::{BusinessDateError, Day};
 
 pub use identity::{UnknownReservation, derive_reference};
 pub use payment::Entry;
+pub use plan::MAX_READS_IN_FLIGHT;
 pub use report::{Summary, write_report};
 
 use crate::session::{Session, explain_date_error};
@@ -49,21 +54,45 @@ pub async fn pay_rows(
     } = options;
     let is_csv = file.messages.is_empty();
     let mut plan = plan::create_plan(session, std::mem::take(&mut file.rows), is_csv).await?;
-    identity::mark_repeated_ids(&mut plan.entries, is_csv);
-    if is_csv {
-        plan.check_all_rows_valid()?;
-    }
-    let scheme = Scheme::select(&plan.entries, file, batch_id)?;
-    let reservation = scheme.assign_identities(&mut plan.entries, batch_id, file.title_digest);
-    check_business_dates(session, &mut plan.entries)?;
-    first_outcomes::find_by_sequence(session, &mut plan).await?;
+    identity::mark_repeated_ids(&mut plan.entries);
+    let repeats_row = Vec::from_iter(plan.entries.iter().map(|entry| entry.status.may_be_paid()));
+    let problems = plan.check_all_rows_valid().err().filter(|_| is_csv);
+    let is_identifiable = (plan.entries.iter())
+        .all(|entry| entry.payment.is_some() && !matches!(entry.status, Status::Duplicate(..)));
+    let mut identify_rows = async || {
+        let scheme = Scheme::select(&plan.entries, file, batch_id)?;
+        if let Scheme::Batch(batch_id) = scheme {
+            identity::select_date_reading(session, &mut plan.entries, batch_id).await?;
+        }
+        let reservation = scheme.assign_identities(&mut plan.entries, batch_id, file);
+        check_business_dates(session, &mut plan.entries, is_csv)?;
+        first_outcomes::find_by_sequence(session, &mut plan).await?;
+        anyhow::Ok((scheme, reservation))
+    };
+    let (scheme, reservation) = match problems {
+        None => identify_rows().await?,
+        Some(problems) if !is_identifiable => bail!(problems),
+        Some(problems) => {
+            let identities = match identify_rows().await {
+                Err(error) if !error.is::<ReadError>() => bail!(problems),
+                result => result?,
+            };
+            let reservation = identities.1.as_ref();
+            if !refused_rows::resolve_rows(session, &mut plan, reservation).await? {
+                bail!(problems);
+            }
+            identities
+        }
+    };
     if !session.genesis.has_only_checked_ids() && !is_unpaid_before_upgrade {
         lookups::find_by_substitute_id(session, &mut plan.entries, &file.messages).await?;
     }
     let was_duplicate = Vec::from_iter(
         (plan.entries.iter()).map(|entry| matches!(entry.status, Status::Duplicate(..))),
     );
-    if session.may_have_legacy_payments() {
+    // Version 0.2.0 paid a file with the column `reference` under its sequences, if it had any.
+    let may_lack_sequences = file.has_reference_column && !session.genesis.has_only_checked_ids();
+    if session.may_have_legacy_payments() || may_lack_sequences {
         upgrade::withhold_rows(session, &mut plan, &file.messages, options).await?;
     }
 
@@ -79,17 +108,25 @@ pub async fn pay_rows(
         withholding::withhold_batch_payers(session, &mut plan.entries).await?;
     }
     withholding::withhold_forgettable_rows(session, &mut plan.entries, &file.messages);
-    // A row that this run does not send may have been paid by a run that did.
-    let entries = plan.entries.iter_mut().zip(was_duplicate);
-    let unsent_entries = entries.filter(|(entry, was_duplicate)| match &entry.status {
-        Status::NotSent => (is_dry_run || plan.lacks_directory) && may_have_outcomes,
+    let repeated_rows = plan.entries.iter_mut().zip(&repeats_row);
+    let repeated_rows = repeated_rows.filter_map(|(entry, repeats)| repeats.then_some(entry));
+    lookups::find_by_own_uetr(session, repeated_rows).await?;
+    // A row that this run does not send may have been paid by a run that did. So may a row whose ids have
+    // lapsed for its date, which the ledger would pay again.
+    let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
+    let looks_up_unsent_rows = is_dry_run || plan.lacks_directory || forgets_ids;
+    let entries = (plan.entries.iter_mut()).zip(was_duplicate.into_iter().zip(repeats_row));
+    let unsent_entries = entries.filter(|(entry, (was_duplicate, repeats))| match &entry.status {
         // One outcome is never that of two equal rows.
+        _ if *repeats => false,
+        Status::NotSent => looks_up_unsent_rows && may_have_outcomes,
         Status::Duplicate(Duplication::Possible, _) => !was_duplicate && may_have_outcomes,
         Status::Duplicate(..) | Status::Refused(_) => true,
         Status::Unknown | Status::Final { .. } => false,
     });
-    let unsent_entries = unsent_entries.map(|(entry, _)| entry);
-    lookups::find_by_id(session, unsent_entries, is_unpaid_before_upgrade).await?;
+    lookups::find_by_id(session, unsent_entries.map(|(entry, _)| entry)).await?;
+    lookups::find_at_other_members(session, &mut plan.entries).await?;
+    plan.load_found_payers(session).await?;
     ensure!(
         !plan.lacks_directory || !plan.entries.iter().any(Entry::is_unsent),
         "the file names banks, which cannot be checked until the network has a directory of \
@@ -108,28 +145,37 @@ pub async fn pay_rows(
                 payment.details.creditor_agent = session.find_settling_agent(payment.payee).await?;
             }
         }
-        send::send_payments(session, &mut plan, is_unpaid_before_upgrade).await?;
+        send::send_payments(session, &mut plan).await?;
+    }
+    lookups::withhold_rejections(session, &mut plan.entries).await;
+    if !is_dry_run {
         send::reserve_added_ids(session, &mut plan).await;
     }
-    lookups::withhold_rejections(session, &mut plan.entries, is_unpaid_before_upgrade).await;
     Ok(plan.entries)
 }
 
-/// Fails if a row cannot be dated, or is so old that neither sending it nor a lookup would find its outcome.
-fn check_business_dates(session: &Session, entries: &mut [Entry]) -> Result<()> {
+/// Fails if a valid row cannot be dated. A row may be so old that neither sending it nor a lookup would find
+/// its outcome: that refuses a CSV file, and withholds a pacs.008 transaction.
+fn check_business_dates(session: &Session, entries: &mut [Entry], is_csv: bool) -> Result<()> {
+    let today = Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs());
     for entry in entries {
         let (line, is_unsent) = (entry.line, entry.is_unsent());
-        let date = entry
-            .get_details_mut()
-            .map(|details| session.select_business_date(details));
-        match date {
-            // The row is refused by itself, and no run can have paid it.
-            Some(Err(BusinessDateError::InFuture(_))) if !is_unsent => {}
-            Some(Err(error)) => {
+        let Some(details) = entry.get_details_mut() else {
+            continue;
+        };
+        match session.select_business_date(details) {
+            Ok(_) => {}
+            Err(error @ BusinessDateError::TooOld { .. }) if !is_csv => {
+                entry.withhold_row(error.to_string());
+            }
+            // The row is refused by itself. The date serves only to look up and to reserve its ids.
+            Err(BusinessDateError::InFuture(_) | BusinessDateError::Missing(_)) if !is_unsent => {
+                details.business_date = Some(today);
+            }
+            Err(error) => {
                 return Err(explain_date_error(error))
                     .context(format!("nothing was sent: line {line}"));
             }
-            _ => {}
         }
     }
     Ok(())

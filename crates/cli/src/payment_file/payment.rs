@@ -1,24 +1,24 @@
 //! A row's payment, and what became of it.
 
+use std::fmt::Display;
+
 use vatrena_payment_file::{
-    INSTRUCTION_ID_ATTRIBUTE, Refusal, SETTLEMENT_DATE_ATTRIBUTE, Transfer,
+    INSTRUCTION_ID_ATTRIBUTE, REUSED_REFERENCE_ATTRIBUTE, Refusal, SETTLEMENT_DATE_ATTRIBUTE,
+    Transfer,
 };
 use vatrena_types::{
     AccountId, Claim, CurrencyCode, Genesis, Height, Operation, Outcome, PaymentDetails, PaymentId,
-    SettlementReceipt, Transaction, encode,
+    SettlementReceipt, Transaction, ValidatorIndex, encode,
 };
 
 use super::identity::derive_reference;
-use crate::added_ids::parse_original_id;
+use crate::added_ids::{AddedIds, parse_original_id};
 use crate::describe::{describe_claims, describe_outcome, describe_transaction};
 use crate::output::format_timestamp;
-use crate::payment_versions::{compare_ids, may_reserve_ids};
 use crate::session::Instruction;
 
 /// The attribute that names the file or the message of a payment.
 pub const SOURCE_ATTRIBUTE: &str = "source";
-/// The attribute that holds a `TxId` which another payment has as its reference.
-const REUSED_REFERENCE_ATTRIBUTE: &str = "PmtId/TxId";
 const MAX_DESCRIPTION_CHARS: usize = 200;
 
 /// One row of a file.
@@ -28,8 +28,15 @@ pub struct Entry {
     /// `None` only if the row is refused.
     pub payment: Option<Payment>,
     /// What a refused row without a payment asks for, if it is legible.
-    pub unresolved_transfer: Option<Box<Transfer>>,
+    pub unresolved_transfer: Option<Box<UnresolvedTransfer>>,
     pub status: Status,
+}
+
+#[derive(Debug)]
+pub struct UnresolvedTransfer {
+    pub transfer: Transfer,
+    /// The members at which it can have been paid.
+    pub members: Vec<ValidatorIndex>,
 }
 
 impl Entry {
@@ -48,7 +55,7 @@ impl Entry {
     pub fn get_details_mut(&mut self) -> Option<&mut PaymentDetails> {
         match &mut self.payment {
             Some(payment) => Some(&mut payment.details),
-            None => self.unresolved_transfer.as_mut()?.details.as_deref_mut(),
+            None => (self.unresolved_transfer.as_mut()?.transfer.details).as_deref_mut(),
         }
     }
 }
@@ -65,8 +72,8 @@ pub enum Status {
         height: Height,
         /// Whether another run obtained the outcome.
         is_repeated: bool,
-        /// An id under which it has settled, if the row has one that it then lacked.
-        original_id: Option<Box<PaymentId>>,
+        /// The ids that it lacked when it settled, if there are any.
+        added_ids: Option<Box<AddedIds>>,
     },
     /// This run did not pay the row, because of the payment that is described here.
     Duplicate(Duplication, Box<str>),
@@ -79,22 +86,47 @@ pub enum Duplication {
     OtherSettled,
     /// It has one of the row's ids, and moved nothing.
     OtherRejected,
-    /// It may be the row's payment, so the row is neither settled nor rejected.
+    /// The row may have been paid, so it is neither settled nor rejected. It keeps its unused ids, since
+    /// the sender can show that it is new.
     Possible,
-    /// The same, and the row has an id that it lacks. It has settled under this id.
-    PossibleOriginal(Box<PaymentId>),
+    /// It may be the row's payment, and shares an id with it. No later run pays any id of the row.
+    PossibleOriginal(Box<AddedIds>),
+}
+
+impl Duplication {
+    pub fn from_added_ids(added_ids: Option<AddedIds>) -> Self {
+        added_ids.map_or(Self::Possible, |ids| Self::PossibleOriginal(ids.into()))
+    }
 }
 
 impl Status {
+    /// Returns the status of a row that `subject` may be a version of.
+    pub fn from_version(added_ids: Option<AddedIds>, subject: impl Display) -> Self {
+        let description =
+            format!("{subject}; if this one is another payment, replace each of its ids");
+        Self::Duplicate(Duplication::from_added_ids(added_ids), description.into())
+    }
+
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Final { .. })
     }
 
-    /// Returns an id of the settled payment to which the row has added one.
-    pub fn get_original_id(&self) -> Option<&PaymentId> {
+    /// Returns whether the row has settled, or is withheld since it may have.
+    pub fn may_be_paid(&self) -> bool {
+        matches!(
+            self,
+            Self::Final {
+                outcome: Outcome::Settled,
+                ..
+            } | Self::Duplicate(Duplication::Possible | Duplication::PossibleOriginal(_), _)
+        )
+    }
+
+    /// Returns the ids that must be reserved before the row is reported.
+    pub fn get_added_ids(&self) -> Option<&AddedIds> {
         match self {
-            Self::Final { original_id, .. } => original_id.as_deref(),
-            Self::Duplicate(Duplication::PossibleOriginal(id), _) => Some(id),
+            Self::Final { added_ids, .. } => added_ids.as_deref(),
+            Self::Duplicate(Duplication::PossibleOriginal(added_ids), _) => Some(added_ids),
             _ => None,
         }
     }
@@ -110,8 +142,9 @@ pub struct Payment {
     /// Present if a sequence identifies the payment. Otherwise the ids in `details` do.
     pub sequence: Option<u64>,
     pub details: Box<PaymentDetails>,
-    /// Whether the reference is a `TxId`, which a bank keeps unique only for an agreed period.
-    pub is_reference_reusable: bool,
+    /// Whether each account is the agent's settlement account by today's directory, since the row names none.
+    pub has_derived_payer: bool,
+    pub has_derived_payee: bool,
 }
 
 /// The transaction that consumed an identity, with its verified outcome.
@@ -152,61 +185,76 @@ impl Payment {
         self.get_instruction().has_same_transfer(transaction)
     }
 
+    /// Returns this payment as it was sent in `first`, if the directory has moved one of its agents since.
+    fn restore_accounts(&self, first: &Transaction) -> Option<Self> {
+        let (body, own, other) = (first.get_body(), &self.details, first.get_details()?);
+        let restores_payer = self.has_derived_payer && own.debtor_agent == other.debtor_agent;
+        let restores_payee = self.has_derived_payee && own.creditor_agent == other.creditor_agent;
+        let Operation::Pay { payee, .. } = body.operation else {
+            return None;
+        };
+        let payer = if restores_payer {
+            body.payer
+        } else {
+            self.payer
+        };
+        let payee = if restores_payee { payee } else { self.payee };
+        ((payer, payee) != (self.payer, self.payee)).then(|| Self {
+            payer,
+            payee,
+            ..self.clone()
+        })
+    }
+
     /// Returns the status of this payment, given that `first` has one of its ids.
     pub fn classify_outcome(&self, genesis: &Genesis, first: &FirstOutcome) -> Status {
-        let has_same_transfer = self.has_same_transfer(first.transaction);
-        if has_same_transfer
+        if let Some(payment) = self.restore_accounts(first.transaction) {
+            return payment.classify_outcome(genesis, first);
+        }
+        let (instruction, other) = (self.get_instruction(), first.transaction.get_details());
+        let added_ids = instruction.list_added_ids(first.transaction);
+        if self.has_same_transfer(first.transaction)
             && first.transaction.get_remittance() == self.remittance.as_bytes()
-            && (first.transaction.get_details()).is_some_and(|other| self.is_repetition(other))
+            && other.is_some_and(|other| self.is_repetition(other))
         {
+            let is_reserving =
+                |added: &AddedIds| first.outcome == Outcome::Settled && !added.ids.is_empty();
             return Status::Final {
                 outcome: first.outcome,
                 height: first.height,
                 is_repeated: true,
-                original_id: self.find_original_id(first),
+                added_ids: added_ids.filter(is_reserving).map(Box::new),
             };
         }
-        let (duplication, subject) = match first.outcome {
-            Outcome::Settled if has_same_transfer => (
-                (self.find_original_id(first))
-                    .map_or(Duplication::Possible, Duplication::PossibleOriginal),
-                "an equal payment from another file, or with other details, which may be this one",
-            ),
-            Outcome::Settled if parse_original_id(first.transaction).is_some() => (
-                Duplication::Possible,
-                "a version of a settled payment, which may be this one",
-            ),
-            Outcome::Settled => (Duplication::OtherSettled, "another payment"),
-            _ => (
-                Duplication::OtherRejected,
-                "a rejected payment, so this one needs a new id",
-            ),
-        };
-        let description = format!(
-            "already used by {subject}: {}",
-            first.describe_outcome(genesis)
-        );
-        Status::Duplicate(duplication, description.into())
-    }
-
-    /// Returns an id of `first` if that has settled, and lacks one of this payment's ids. A `TxId` with
-    /// another `EndToEndId` or date is such an id too, since a new UETR would then make it a new payment.
-    fn find_original_id(&self, first: &FirstOutcome) -> Option<Box<PaymentId>> {
-        let (own, other) = (&*self.details, first.transaction.get_details()?);
-        let other_references = [
-            other.reference.as_ref().map(|reference| reference.as_str()),
-            get_attribute(other, REUSED_REFERENCE_ATTRIBUTE),
-        ];
-        let has_other_scope = self.is_reference_reusable
-            && own.uetr.is_some()
-            && get_reference_scope(own) != get_reference_scope(other);
-        let has_added_reference = (own.reference.as_ref()).is_some_and(|reference| {
-            has_other_scope || !other_references.contains(&Some(reference.as_str()))
+        let description = first.describe_outcome(genesis);
+        let is_reservation = parse_original_id(first.transaction).is_some();
+        // Version 0.2.0 paid a further transaction with a TxId under its UETR alone.
+        let may_hide_payment = other.is_some_and(|other| {
+            is_undated_message(other) && other.uetr.is_some() && other.uetr != self.details.uetr
         });
-        let has_added_uetr = own.uetr.is_some() && other.uetr.is_none();
-        let has_added_id = may_reserve_ids(own, other) && (has_added_uetr || has_added_reference);
-        let original_id = other.iter_ids().next()?;
-        (has_added_id && first.outcome == Outcome::Settled).then(|| original_id.into())
+        let subject = match instruction.may_be_version(first.transaction, first.outcome) {
+            true if is_reservation => "a version of a payment, which may be this one",
+            true => {
+                "an equal payment from another file, or with other details, which may be this one"
+            }
+            false if may_hide_payment => {
+                "a payment of version 0.2.0, which may have paid this one under another UETR"
+            }
+            false => {
+                let (duplication, subject) =
+                    match first.outcome == Outcome::Settled || is_reservation {
+                        true => (Duplication::OtherSettled, "another payment"),
+                        false => (Duplication::OtherRejected, "a rejected payment"),
+                    };
+                let text =
+                    format!("already used by {subject}, so this one needs a new id: {description}");
+                return Status::Duplicate(duplication, text.into());
+            }
+        };
+        Status::from_version(
+            added_ids,
+            format_args!("already used by {subject}: {description}"),
+        )
     }
 
     /// Returns the status of this payment, given that `first` settled with `id_name` as its reference.
@@ -216,21 +264,17 @@ impl Payment {
         first: &FirstOutcome,
         id_name: &str,
     ) -> Status {
-        match self.classify_outcome(genesis, first) {
-            Status::Duplicate(duplication, _) => {
-                let (duplication, new_ids) = match duplication {
-                    Duplication::PossibleOriginal(_) => (duplication, "new ids".to_owned()),
-                    _ => (Duplication::Possible, format!("another {id_name}")),
-                };
-                let description = format!(
-                    "a payment without a TxId has its {id_name}, and may be this one: {}; \
-                     if this one is new, give it {new_ids}",
-                    first.describe_outcome(genesis)
-                );
-                Status::Duplicate(duplication, description.into())
-            }
-            status => status,
+        let status = self.classify_outcome(genesis, first);
+        if status.is_final() {
+            return status;
         }
+        Status::from_version(
+            status.get_added_ids().cloned(),
+            format_args!(
+                "a payment without a TxId has its {id_name}, and may be this one: {}",
+                first.describe_outcome(genesis)
+            ),
+        )
     }
 
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
@@ -253,50 +297,17 @@ impl Payment {
         is_identified && extract_content(own) == extract_content(other)
     }
 
-    /// Returns whether `first` has this payment's `TxId`, but the sender's other ids tell the two apart:
-    /// the UETRs, and also the `EndToEndId`s or, without those, the settlement dates.
-    ///
-    /// Version 0.2.0 recorded no date, and left no claim for a second payment under a `TxId`. So a `TxId`
-    /// that it has used is reused only with `is_unpaid_before_upgrade`.
-    pub fn has_reused_reference(
-        &self,
-        first: &Transaction,
-        is_unpaid_before_upgrade: bool,
-    ) -> bool {
-        let (own, Some(other)) = (&*self.details, first.get_details()) else {
-            return false;
-        };
-        let own_date = get_attribute(own, SETTLEMENT_DATE_ATTRIBUTE).unwrap_or_default();
-        let has_other_date = match get_attribute(other, SETTLEMENT_DATE_ATTRIBUTE) {
-            Some(other_date) => compare_ids(own_date, other_date).unwrap_or(false),
-            None if is_unpaid_before_upgrade && is_undated_message(other) => true,
-            None => return false,
-        };
-        self.is_reference_reusable
-            && (own.uetr.zip(other.uetr)).is_some_and(|(own, other)| own != other)
-            && compare_ids(&own.end_to_end_id, &other.end_to_end_id).unwrap_or(has_other_date)
-    }
-
-    /// Replaces the reference by one that claims the `TxId` within its `EndToEndId` or settlement date.
-    pub fn qualify_reference(&mut self) {
-        let details = &mut *self.details;
-        let Some(reference) = details.reference.take() else {
-            return;
-        };
-        let scope = match details.end_to_end_id.as_str() {
-            "" => get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE).unwrap_or_default(),
+    /// Returns the reference under which versions 0.3.0 and 0.4.0 paid a pacs.008 transaction whose `TxId`
+    /// was used: that `TxId` within the `EndToEndId` or the settlement date.
+    pub fn derive_qualified_id(&self) -> Option<PaymentId> {
+        let date = get_attribute(&self.details, SETTLEMENT_DATE_ATTRIBUTE)?;
+        let scope = match self.details.end_to_end_id.as_str() {
+            "" => date,
             end_to_end_id => end_to_end_id,
         };
-        details.reference = Some(derive_reference("txid", &encode(&(&reference, scope))));
-        (details.attributes).push((REUSED_REFERENCE_ATTRIBUTE.to_owned(), reference.to_string()));
-        self.is_reference_reusable = false;
+        let content = encode(&(self.details.reference.as_ref()?, scope));
+        Some(PaymentId::Reference(derive_reference("txid", &content)))
     }
-}
-
-/// Returns the `EndToEndId` and the settlement date, within which a reused `TxId` is unique.
-fn get_reference_scope(details: &PaymentDetails) -> (&str, Option<&str>) {
-    let date = get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE);
-    (&details.end_to_end_id, date)
 }
 
 pub fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Option<&'a str> {

@@ -1,17 +1,17 @@
 //! Resolves the rows of a file against the ledger's accounts and members.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_types::{
-    AccountId, AccountProof, Currency, MAX_TRANSACTION_BYTES, Role, RoutingId, SequenceSet,
-    ValidatorIndex, derive_settlement_account, encode,
+    AccountId, AccountProof, Currency, Directory, Genesis, MAX_TRANSACTION_BYTES, Role, RoutingId,
+    SequenceSet, ValidatorIndex, derive_settlement_account, encode,
 };
 
-use super::payment::{Entry, Payment, Status};
+use super::payment::{Entry, Payment, Status, UnresolvedTransfer};
 use crate::output::create_progress_bar;
 use crate::session::{Session, check_settlement_account};
 
@@ -39,6 +39,7 @@ struct NamedRow<'a> {
     payer: AccountId,
     payee: AccountId,
     agents: ResolvedAgents,
+    lacks_accounts: [bool; 2],
     /// Its texts move to the payment.
     transfer: &'a mut Transfer,
 }
@@ -47,11 +48,29 @@ struct NamedRow<'a> {
 struct Accounts {
     payers: HashMap<AccountId, Payer>,
     payer_refusals: HashMap<AccountId, Refusal>,
+    /// The refused payers that may be accounts at another member.
+    unreadable_payers: HashSet<AccountId>,
     /// `None` for a payee that does not exist. One that the credential may not read has no entry.
     payee_roles: HashMap<AccountId, Option<Role>>,
 }
 
+pub fn get_payer_key(payers: &HashMap<AccountId, Payer>, name: AccountId) -> Result<&SigningKey> {
+    let payer = (payers.get(&name)).with_context(|| format!("account {name} cannot be read"))?;
+    Ok(payer.key.as_ref().map_err(Clone::clone)?)
+}
+
 impl Plan {
+    /// Loads the payers that only the lookup of a row has revealed.
+    pub async fn load_found_payers(&mut self, session: &Session) -> Result<()> {
+        let payments = self.entries.iter().flat_map(|entry| &entry.payment);
+        let names = (payments.filter(|payment| session.can_read_ids(payment.details.member)))
+            .map(|payment| payment.payer)
+            .filter(|name| !self.payers.contains_key(name));
+        let accounts = read_accounts(session, &names.collect(), &BTreeSet::new()).await?;
+        self.payers.extend(accounts.payers);
+        Ok(())
+    }
+
     /// Fails with every refusal, since a CSV file is paid whole or not at all.
     pub fn check_all_rows_valid(&self) -> Result<(), Problems> {
         let mut problems = Problems::default();
@@ -85,6 +104,9 @@ pub async fn create_plan(
         _ => Ok(ResolvedAgents::default()),
     };
 
+    let lacks_accounts = Vec::from_iter(rows.iter().map(|row| {
+        (row.transfer.as_ref()).map_or([false; 2], |own| [own.payer.is_none(), own.payee.is_none()])
+    }));
     let (mut payer_names, mut payee_names) = (BTreeSet::new(), BTreeSet::new());
     for Row {
         transfer, refusals, ..
@@ -108,21 +130,35 @@ pub async fn create_plan(
     }
     let accounts = read_accounts(session, &payer_names, &payee_names).await?;
 
-    let resolve_row = |row: Row| {
+    let resolve_row = |(row, lacks_accounts): (Row, [bool; 2])| {
         let mut refusals = row.refusals;
         let (mut payment, mut unresolved_transfer) = (None, None);
         if let Some(mut transfer) = row.transfer {
             if let Some((payer, payee)) = transfer.payer.zip(transfer.payee) {
+                let agents = resolve_agents(&transfer);
+                let has_unknown_agent = agents.is_err();
                 let row = NamedRow {
                     payer,
                     payee,
-                    agents: resolve_agents(&transfer).unwrap_or_default(),
+                    agents: agents.unwrap_or_default(),
+                    lacks_accounts,
                     transfer: &mut transfer,
                 };
                 let result = accounts.create_payment(session, row, &mut refusals);
                 payment = result.map_err(|refusal| refusals.push(refusal)).ok();
+                // The agents are a part of a CSV row's identity, which no change of the directory may alter.
+                if let Some((payment, agents)) = payment.as_mut().zip(transfer.agents.as_ref())
+                    && has_unknown_agent
+                {
+                    payment.details.debtor_agent = agents.debtor.first().cloned();
+                    payment.details.creditor_agent = agents.creditor.first().cloned();
+                }
             }
-            unresolved_transfer = (payment.is_none() && !checks_payees).then(|| Box::new(transfer));
+            if payment.is_none() && !checks_payees {
+                let members =
+                    accounts.list_debtor_members(&session.genesis, directory.as_ref(), &transfer);
+                unresolved_transfer = Some(Box::new(UnresolvedTransfer { transfer, members }));
+            }
         }
         Entry {
             line: row.line,
@@ -135,7 +171,11 @@ pub async fn create_plan(
         }
     };
     Ok(Plan {
-        entries: rows.into_iter().map(resolve_row).collect(),
+        entries: rows
+            .into_iter()
+            .zip(lacks_accounts)
+            .map(resolve_row)
+            .collect(),
         payers: accounts.payers,
         lacks_directory: has_agents && directory.is_none(),
     })
@@ -186,6 +226,7 @@ async fn read_accounts(
             Err(error)
                 if error.is_access_denied() && session.keys.check_key_exists(name).is_err() =>
             {
+                accounts.unreadable_payers.insert(name);
                 let message = format_args!("payer {name} is not an account of this member");
                 (accounts.payer_refusals)
                     .insert(name, ReasonCode::InvalidDebtorAccount.with_message(message));
@@ -228,6 +269,23 @@ fn load_payer(session: &Session, name: AccountId, proof: Option<AccountProof>) -
 }
 
 impl Accounts {
+    /// Returns the members at which `transfer` can have been paid.
+    fn list_debtor_members(
+        &self,
+        genesis: &Genesis,
+        directory: Option<&Directory>,
+        transfer: &Transfer,
+    ) -> Vec<ValidatorIndex> {
+        if let Some(name) = (transfer.payer).filter(|name| !self.unreadable_payers.contains(name)) {
+            return Vec::from_iter(self.payers.get(&name).map(|payer| payer.member));
+        }
+        let mut agent_ids = transfer.agents.iter().flat_map(|agents| &agents.debtor);
+        match agent_ids.find_map(|id| genesis.find_member(&directory?.find_agent(id)?.name)) {
+            Some(member) => vec![member],
+            None => ValidatorIndex::iter_below(genesis.validators.len()).collect(),
+        }
+    }
+
     /// Fails if the row describes no payment. A payment that must not be sent gets `refusals`.
     fn create_payment(
         &self,
@@ -239,6 +297,7 @@ impl Accounts {
             payer: payer_name,
             payee,
             agents,
+            lacks_accounts: [has_derived_payer, has_derived_payee],
             transfer,
         } = row;
         let payer = (self.payers.get(&payer_name))
@@ -256,16 +315,18 @@ impl Accounts {
 
         let mut refuse =
             |code: ReasonCode, message: String| refusals.push(code.with_message(message));
-        let member_name = session.genesis.validators[payer.member].name;
-        if let Some((name, id)) = agents
-            .debtor
-            .as_ref()
-            .filter(|(name, _)| *name != member_name)
-        {
-            let message = format!(
-                "debtor agent {id} is {name}, but {payer_name} is an account at {member_name}"
-            );
-            refuse(ReasonCode::IncorrectBankIdentifier, message);
+        let mut roles = vec![("debtor", payer_name, payer.member, &agents.debtor)];
+        if let Some(&Some(Role::Customer { member, .. })) = self.payee_roles.get(&payee) {
+            roles.push(("creditor", payee, member, &agents.creditor));
+        }
+        for (role, account, member, agent) in roles {
+            let member_name = session.genesis.validators[member].name;
+            if let Some((name, id)) = agent.as_ref().filter(|(name, _)| *name != member_name) {
+                let message = format!(
+                    "{role} agent {id} is {name}, but {account} is an account at {member_name}"
+                );
+                refuse(ReasonCode::IncorrectBankIdentifier, message);
+            }
         }
         match self.payee_roles.get(&payee) {
             None => {}
@@ -303,7 +364,8 @@ impl Accounts {
             remittance: std::mem::take(&mut transfer.remittance),
             sequence: transfer.sequence,
             details,
-            is_reference_reusable: false,
+            has_derived_payer,
+            has_derived_payee,
         })
     }
 }

@@ -65,7 +65,15 @@ impl Summary {
     }
 
     pub fn get_exit(&self) -> Exit {
-        match (self.unknown + self.not_sent, self.rejected + self.duplicate) {
+        match self.not_sent {
+            0 => self.get_dry_run_exit(),
+            _ => Exit::Unknown,
+        }
+    }
+
+    /// Returns the exit code of a run that settles each row which is not sent.
+    pub fn get_dry_run_exit(&self) -> Exit {
+        match (self.unknown, self.rejected + self.duplicate) {
             (0, 0) => Exit::Success,
             (0, _) => Exit::Rejected,
             _ => Exit::Unknown,

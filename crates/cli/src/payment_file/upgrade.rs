@@ -53,7 +53,7 @@ fn is_reservation(transaction: &Transaction) -> bool {
 fn get_unresolved_payer(entry: &Entry) -> Option<AccountId> {
     let payer = match (&entry.payment, &entry.unresolved_transfer) {
         (Some(payment), _) if payment.sequence.is_none() => Some(payment.payer),
-        (_, Some(transfer)) => transfer.payer,
+        (_, Some(unresolved)) => unresolved.transfer.payer,
         _ => None,
     };
     payer.filter(|_| matches!(entry.status, Status::NotSent | Status::Refused(_)))
@@ -128,7 +128,7 @@ pub async fn withhold_rows(
                  or MsgId, with --unpaid-before-upgrade"
             )),
             Some(None) => entry.withhold_row(format!(
-                "{payer} has payments without ids, and version 0.1.0 may have paid this row as one; \
+                "{payer} has payments without ids, and an earlier version may have paid this row as one; \
                  if `vatrena statement {payer}` shows that it did not, pass --unpaid-before-upgrade"
             )),
             None => {}

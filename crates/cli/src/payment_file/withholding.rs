@@ -14,7 +14,7 @@ use vatrena_types::{
 };
 
 use super::identity::{convert_reservation, derive_reference};
-use super::instruction_ids::has_sole_id;
+use super::instruction_holders::has_sole_id;
 use super::payment::{Entry, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan};
 use crate::session::{Instruction, Resolution, Session};

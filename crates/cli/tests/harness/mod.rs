@@ -4,6 +4,7 @@
 #![allow(dead_code)]
 
 pub mod changes;
+pub mod clock;
 pub mod cluster;
 
 use std::fs::{self, File};
@@ -30,6 +31,7 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
         .current_dir(directory)
         .args(arguments.split_whitespace());
     command.env_remove("VATRENA_CONFIG").stdin(Stdio::null());
+    clock::apply_day_offset(directory, &mut command);
     command
 }
 

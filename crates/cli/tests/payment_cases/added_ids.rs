@@ -96,11 +96,66 @@ fn the_instruction_id_of_a_customer_with_its_own_key_blocks_no_other_payer() {
     network.assert_credits(&[("emma", 1)]);
 
     std::fs::remove_file(network.devnet.get_directory().join("keys/acme2.key")).unwrap();
+    network.assert_message(&[(&both_ids, 2)], "", &["PDNG"]);
     for _ in 0..2 {
-        network.assert_message(&[(&both_ids, 2)], "", &["ACSC"]);
+        network.assert_message(&[(&both_ids.replace("T-1", "T-2"), 3)], "", &["ACSC"]);
     }
-    network.assert_message(&[(sole_id, 2)], "", &["PDNG"]);
-    network.assert_credits(&[("emma", 2)]);
+    network.assert_message(&[(sole_id, 3)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 3)]);
+}
+
+#[test]
+fn an_id_that_a_frozen_payer_added_is_not_rejected() {
+    let mut network = Network::start();
+    network.assert_message(&[("<TxId>T-1</TxId>", 5)], "", &["ACSC"]);
+    (network.devnet.run_command("account freeze acme")).assert_exit(0);
+    network.assert_message(&[(&format_ids("T-1", 1), 5)], "", &["ACSC"]);
+    network.assert_message(&[(&format_ids("T-2", 1), 5)], "--dry-run", &["ACSC"]);
+    let resent = create_message(&[(&format_ids("T-1", 2), 5)]).replace(">E1<", ">E2<");
+    network.pay_text(&resent, "").assert_exit(3);
+    (network.devnet.run_command("account unfreeze acme")).assert_exit(0);
+    let uetr = create_uetr(2);
+    network.assert_message(&[(&format!("<UETR>{uetr}</UETR>"), 5)], "", &["PDNG"]);
+    let arguments = format!("pay --from acme --to emma --amount 5 --uetr {uetr}");
+    network.devnet.run_command(&arguments).assert_exit(4);
+    network.assert_credits(&[("emma", 5)]);
+}
+
+#[test]
+fn a_transaction_that_the_ledger_rejected_keeps_its_instruction_id() {
+    let mut network = Network::start();
+    let [first, second, third] = [1, 2, 3].map(|number| {
+        format!(
+            "<InstrId>I-1</InstrId>{}",
+            format_ids(&format!("T-{number}"), number)
+        )
+    });
+    network.assert_message(&[(&first, 150_000)], "", &["RJCT"]);
+    (network.devnet.run_command("issue acme --amount 200000")).assert_exit(0);
+    for (ids, status) in [
+        (&second, "ACSC"),
+        (&third, "PDNG"),
+        (&first, "RJCT"),
+        (&second, "ACSC"),
+    ] {
+        network.assert_message(&[(ids, 150_000)], "", &[status]);
+    }
+    network.assert_credits(&[("emma", 150_000)]);
+}
+
+#[test]
+fn a_batch_id_is_not_left_unreserved_because_of_an_unreadable_key() {
+    let mut network = Network::start();
+    (network.devnet.run_command("issue emma --amount 100")).assert_exit(0);
+    let rows = "payer,payee,amount\nacme,zoe,5";
+    network.pay_text(rows, "--batch-id january").assert_exit(0);
+    network
+        .devnet
+        .write_file("keys/member-0.EUR.key", "damaged");
+    (network.pay_text(&rows.replace("acme", "emma"), "--batch-id january"))
+        .assert_exit(1)
+        .assert_contains("the key of member-0.EUR");
+    network.assert_credits(&[("emma", 100), ("zoe", 5)]);
 }
 
 #[test]
@@ -157,7 +212,7 @@ fn add_a_reused_transaction_id(network: &mut Network) {
             "ACSC",
         ),
         (second.clone() + &format_ids("T-1", 2), 2, "ACSC"),
-        (format!("{second}<TxId>T-1</TxId>"), 2, "ACSC"),
+        (format!("{second}<TxId>T-1</TxId>"), 2, "PDNG"),
         (second + &format_ids("T-1", 3), 2, "PDNG"),
     ] {
         network.assert_message(&[(&ids, amount)], "", &[status]);
@@ -176,10 +231,11 @@ fn add_or_drop_the_end_to_end_id(network: &mut Network) {
             network.assert_message(&[(&versions[1 - number], 1)], options, &["PDNG"]);
         }
     }
-    // The next day's payment reuses T-1, and is resent with a new UETR.
+    // The next day's payment reuses T-1, gets another TxId, and is resent with a new UETR.
     for (ids, status) in [
-        (end_to_end_id + &format_ids("T-1", 4), "ACSC"),
-        (format_ids("T-1", 5), "PDNG"),
+        (end_to_end_id.clone() + &format_ids("T-1", 4), "RJCT"),
+        (end_to_end_id + &format_ids("T-1-2", 4), "ACSC"),
+        (format_ids("T-1-2", 5), "PDNG"),
     ] {
         let message = create_message(&[(&ids, 5)]).replace("2024-01-08", "2024-01-09");
         network.pay_text(&message, "");
@@ -217,11 +273,13 @@ fn report_no_outcome_for_an_unconfirmed_id(network: &mut Network) {
             .assert_exit(4))
         .assert_contains("may belong to the payment with reference \"P-6\"");
     }
-    // A transaction with another EndToEndId keeps its UETR, and is paid under a new TxId.
+    // A withheld transaction is paid only once it has replaced each of its ids.
     let [first, second] = [7, 8].map(format_end_to_end_id);
     network.assert_message(&[(&format!("{first}<TxId>T-7</TxId>"), 7)], "", &["ACSC"]);
-    for (transaction_id, status) in [("T-7", "PDNG"), ("T-8", "ACSC")] {
-        let ids = second.clone() + &format_ids(transaction_id, 8);
+    for (transaction_id, uetr_number, status) in
+        [("T-7", 8, "PDNG"), ("T-8", 8, "PDNG"), ("T-81", 81, "ACSC")]
+    {
+        let ids = second.clone() + &format_ids(transaction_id, uetr_number);
         network.assert_message(&[(&ids, 7)], "", &[status]);
     }
     network.assert_credits(&[("emma", 20)]);

@@ -112,14 +112,14 @@ fn transactions_are_told_apart_by_their_ids() {
     );
     let runs = [
         ("reused-txid-1.xml", 0),
-        ("reused-txid-2.xml", 0),
+        ("reused-txid-2.xml", 3),
         ("reused-txid-2-resent.xml", 3),
     ];
-    network.assert_runs(&runs, "", 33 + 34);
-    network.assert_runs(&runs[..2], "--dry-run", 0);
+    network.assert_runs(&runs, "", 33);
+    network.assert_runs(&runs, "--dry-run", 0);
     let uetr = "<UETR>00000000-0000-4000-8000-000000000113</UETR>";
     let without_uetr = read_case("reused-txid-2-resent.xml").replace(uetr, "");
-    (network.pay_text(&without_uetr, "").assert_exit(0)).assert_contains("this run moved nothing");
+    (network.pay_text(&without_uetr, "").assert_exit(3)).assert_contains("needs a new id");
 
     // A TxId that starts again in each message identifies nothing without an EndToEndId.
     let counted = without_uetr
@@ -133,10 +133,10 @@ fn transactions_are_told_apart_by_their_ids() {
     network.assert_credits(&[("emma", 34)]);
     let runs = [
         ("daily-counter-1.xml", 0),
-        ("daily-counter-2.xml", 0),
+        ("daily-counter-2.xml", 3),
         ("shared-end-to-end-id.xml", 0),
     ];
-    network.assert_runs(&runs, "", 67);
+    network.assert_runs(&runs, "", 67 - 32);
     network.assert_runs(&runs, "", 0);
     let with_transaction_ids = read_case("shared-end-to-end-id.xml")
         .replacen(

@@ -4,7 +4,10 @@ mod added_ids;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
+mod legacy_claims;
+mod reports;
 mod resending;
+mod retention;
 mod upgrade;
 
 use std::path::Path;
@@ -49,7 +52,10 @@ fn read_message(name: &str, number: u64) -> String {
 
 impl Network {
     fn start() -> Self {
-        let devnet = Devnet::start(3);
+        Self::open_accounts(Devnet::start(3))
+    }
+
+    fn open_accounts(devnet: Devnet) -> Self {
         for (member, accounts) in [
             (0, &["acme", "acme2"][..]),
             (1, &["emma", "finn", "zoe", IBAN, "55555555555"]),
@@ -332,13 +338,17 @@ fn resend_messages(network: &mut Network) {
         network.pay_text(&read_message(name, 2), "").assert_exit(0);
         network.assert_credits(&[("emma", 100)]);
     }
-    // A reused TxId is a new payment only under a new UETR and a new EndToEndId.
+    // No other id makes a reused TxId a new payment.
     let reused_id = original
         .replace(SHARED_UETR, &create_uetr(3))
         .replace("E2E-1", "E2E-3")
         .replace("100.00", "7.00");
     let first_day = without_uetr.replace("TX-1", "DAILY-1");
-    for text in [&reused_id, &reused_id, &first_day, &first_day] {
+    network.pay_text(&reused_id, "").assert_exit(3);
+    network.assert_statuses(&["RJCT"], &["AM05"]);
+    // The rejected transaction keeps its UETR.
+    let renumbered = reused_id.replace("TX-1", "TX-1-2");
+    for text in [&renumbered, &renumbered, &first_day, &first_day] {
         network.pay_text(text, "").assert_exit(0);
     }
     network
@@ -389,7 +399,8 @@ fn pay_ordinary_files(network: &mut Network) {
     network
         .pay_text(
             &two_bulks
-                .replace("TX14", "TX15")
+                .replacen("TX14", "TX15", 1)
+                .replace("TX14", "TX16")
                 .replacen("14</UETR>", "15</UETR>", 1)
                 .replace("14</UETR>", "16</UETR>"),
             "",

@@ -43,11 +43,16 @@ fn a_transaction_is_paid_once_whichever_ids_a_resending_keeps() {
 
 fn add_and_remove_ids(network: &mut Network) {
     let sole_id = "<InstrId>I-1</InstrId><EndToEndId>E-1</EndToEndId>";
-    // A sender that has UETRs may repeat an InstrId, within a message and between messages.
-    let [first, second, third] =
-        [1, 2, 3].map(|number| sole_id.to_owned() + &format_ids(&format!("T-{number}"), number));
-    network.assert_message(&[(&first, 1), (&second, 1)], "", &["ACSC", "ACSC"]);
-    network.assert_message(&[(&third, 1)], "", &["ACSC"]);
+    // A sender that has UETRs may repeat an InstrId, within a message and between messages, for other transfers.
+    let [first, second, third, fourth, fifth] = [1, 2, 3, 31, 32]
+        .map(|number| sole_id.to_owned() + &format_ids(&format!("T-{number}"), number));
+    let transactions = [(&*first, 1), (&second, 2), (&third, 1)];
+    network.assert_message(&transactions, "--dry-run", &["PDNG"; 3]);
+    assert_eq!(network.read_report_fields("Cd"), ["AM05"]);
+    for _ in 0..2 {
+        network.assert_message(&transactions, "", &["ACSC", "ACSC", "PDNG"]);
+    }
+    network.assert_message(&[(&fourth, 1), (&fifth, 3)], "", &["PDNG", "ACSC"]);
     for options in ["--dry-run", ""] {
         network.assert_message(&[(sole_id, 1)], options, &["PDNG"]);
     }
@@ -59,7 +64,7 @@ fn add_and_remove_ids(network: &mut Network) {
         .run_command(&format!("{arguments} --remittance Other"))
         .assert_exit(4)
         .assert_contains("which may be this one");
-    network.assert_credits(&[("emma", 3)]);
+    network.assert_credits(&[("emma", 6)]);
 
     // A rejected transaction has moved nothing, so it may be sent again under a new id.
     let sole_id = "<InstrId>I-2</InstrId>";
@@ -101,7 +106,15 @@ fn repeat_ids_within_a_message(network: &mut Network) {
     network.assert_message(&[(id, 7), (id, 6), (id, 6)], "", &["RJCT", "ACSC", "PDNG"]);
     let transactions = [(&*format_ids("T-7", 7), 7), ("<TxId>T-7</TxId>", 7)];
     network.assert_message(&transactions, "", &["ACSC", "PDNG"]);
-    network.assert_credits(&[("emma", 6 + 7)]);
+    let uetr = format!("<UETR>{}</UETR>", create_uetr(71));
+    let transactions = [
+        ("<TxId>T-71</TxId>", 7),
+        (&format_ids("T-71", 71), 7),
+        (&uetr, 7),
+    ];
+    network.assert_message(&transactions, "", &["ACSC", "PDNG", "PDNG"]);
+    network.assert_message(&[(&uetr, 7)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 6 + 7 + 7)]);
 }
 
 fn change_the_uetr(network: &mut Network) {

@@ -18,7 +18,7 @@ fn extract_archive(name: &str) -> tempfile::TempDir {
     directory
 }
 
-fn start_fixture(version: &str, validator_count: u16) -> Network {
+pub fn start_fixture(version: &str, validator_count: u16) -> Network {
     let directory = extract_archive(&format!("{version}/paid-files.tar.gz"));
     Network::observe_devnet(
         Devnet::start_in(directory, validator_count),

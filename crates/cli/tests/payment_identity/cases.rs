@@ -14,6 +14,21 @@ pub struct Family {
     pub varied_fields: &'static str,
     /// How many cases run without `VATRENA_IDENTITY_CASES`.
     pub default_case_count: usize,
+    pub environment: Environment,
+}
+
+/// What happens besides the submissions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Environment {
+    Plain,
+    /// The network forgets ids, and so many days pass before each step. A submission has the date of its day.
+    Retention(&'static [u16]),
+    /// The payer is frozen during some steps, in each combination.
+    FrozenPayers,
+    /// Files have the scopes `submit` and `read-own`, and commands only `submit`.
+    Scopes,
+    /// The last two steps run concurrently.
+    Race,
 }
 
 /// Lists each pattern of equal values once. An optional field may be absent, and any other has two values.
@@ -84,6 +99,11 @@ impl Family {
         ((0..case_count).map(decode_case))
             .filter(|case| case.iter().all(Submission::is_valid))
             .filter(|case| self.is_isolated() || !case.iter().any(Submission::lacks_ids))
+            // A network that forgets ids pays no transaction with only an InstrId.
+            .filter(|case| {
+                !matches!(self.environment, Environment::Retention(_))
+                    || case.iter().all(Submission::has_payment_id)
+            })
             .take(case_limit)
             .collect()
     }

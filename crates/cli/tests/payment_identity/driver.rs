@@ -1,10 +1,11 @@
 //! Runs the cases of a family on one network. Cases share files, and the amount tells which case moved money.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Mutex;
 
+use crate::cases::{Environment, Family};
 use crate::harness::Devnet;
-use crate::oracle::{Interface, Report, Step, Submission};
+use crate::oracle::{Interface, RETENTION_DAYS, Report, Step, Submission};
 
 const PROCESS_COUNT: usize = 6;
 const MAX_FILE_ROWS: usize = 4_000;
@@ -13,7 +14,12 @@ pub struct Driver {
     devnet: Devnet,
     /// Whether each case has its own payers and files, since a sequence or a batch id can refuse a whole file.
     is_isolated: bool,
+    environment: Environment,
+    step_count: usize,
 }
+
+/// The reports of a run, and of the dry run before it.
+type Reports = (Report, Option<Report>);
 
 /// A submission with the index of its case.
 type Row = (usize, Submission);
@@ -61,71 +67,142 @@ fn join_ids(row: &Row, names: [&str; 5], format_id: fn(&str, &str) -> String) ->
 }
 
 impl Driver {
-    pub fn start_network(is_isolated: bool) -> Self {
-        let devnet = Devnet::start(3);
+    pub fn start_network(family: &Family) -> Self {
+        let devnet = match family.environment {
+            Environment::Retention(_) => Devnet::start_with_retention(3, RETENTION_DAYS),
+            _ => Devnet::start(3),
+        };
         (devnet.run_command("account open payee --member member-1")).assert_exit(0);
+        for (name, scopes) in [("file", "submit,read-own"), ("command", "submit")] {
+            let mut config = String::new();
+            if family.environment == Environment::Scopes {
+                let arguments =
+                    format!("credential issue {name} --member member-0 --scope {scopes}");
+                devnet.run_command(&arguments).assert_exit(0);
+                config = format!("credential = \"{name}.pem\"");
+            }
+            devnet.write_file(&format!("{name}.toml"), config);
+        }
         Self {
             devnet,
-            is_isolated,
+            is_isolated: family.is_isolated(),
+            environment: family.environment,
+            step_count: family.step_count,
+        }
+    }
+
+    /// Returns a bit for each step during which the payers of a case are frozen.
+    fn get_frozen_steps(&self, case_index: usize) -> usize {
+        match self.environment {
+            Environment::FrozenPayers => case_index % (1 << self.step_count),
+            _ => 0,
         }
     }
 
     fn format_payer(&self, &(case_index, submission): &Row) -> String {
-        let owner_index = if self.is_isolated { case_index } else { 0 };
+        let owner_index = match self.is_isolated {
+            true => case_index,
+            false => self.get_frozen_steps(case_index),
+        };
         format!("payer{owner_index}x{}", submission.payer)
     }
 
-    /// Returns the steps of each case.
-    pub fn run_cases(&self, cases: &[Vec<Submission>]) -> Vec<Vec<Step>> {
-        let list_rows = |step_index: usize| {
-            Vec::from_iter(cases.iter().map(|case| case[step_index]).enumerate())
-        };
-        let mut payers = Vec::from_iter(
-            ((0..cases[0].len()).flat_map(list_rows)).map(|row| self.format_payer(&row)),
-        );
-        payers.sort();
-        payers.dedup();
-        map_in_parallel(payers, |payer| {
-            for arguments in [
-                format!("account open {payer} --member member-0"),
-                format!("issue {payer} --amount 1000000000000"),
-            ] {
-                self.devnet.run_command(&arguments).assert_exit(0);
+    fn format_date(&self, submission: &Submission) -> String {
+        match self.environment {
+            Environment::Retention(_) => self.devnet.get_today().to_string(),
+            _ => format!("2024-01-0{}", submission.date),
+        }
+    }
+
+    /// Runs each of `commands` once for each distinct payer of `rows`, whose name replaces `PAYER`.
+    fn run_for_payers<'a>(&self, rows: impl Iterator<Item = &'a Row>, commands: &[&str]) {
+        let payers = BTreeSet::from_iter(rows.map(|row| self.format_payer(row)));
+        map_in_parallel(Vec::from_iter(payers), |payer| {
+            for command in commands {
+                (self.devnet.run_command(&command.replace("PAYER", &payer))).assert_exit(0);
             }
         });
-        let (mut histories, mut credit_count) = (vec![Vec::new(); cases.len()], 0);
-        for step_index in 0..cases[0].len() {
-            let rows = list_rows(step_index);
-            let reports = self.submit_rows(&rows, step_index);
-            let mut credits = self.read_credits().split_off(credit_count);
-            credit_count += credits.len();
-            credits.sort();
-            let mut moved_count = 0;
-            for row @ (case_index, submission) in rows {
-                let credit = (self.format_payer(&row), format_amount(&row));
-                let has_moved = credits.binary_search(&credit).is_ok();
-                moved_count += usize::from(has_moved);
-                histories[case_index].push(Step {
-                    submission,
-                    report: reports[&case_index],
-                    has_moved,
-                });
+    }
+
+    /// Returns the steps of each case.
+    pub fn run_cases(&mut self, cases: &[Vec<Submission>]) -> Vec<Vec<Step>> {
+        let steps = Vec::from_iter((0..self.step_count).map(|step_index| {
+            let rows = cases.iter().map(|case| case[step_index]).enumerate();
+            (step_index, Vec::from_iter(rows))
+        }));
+        self.run_for_payers(
+            steps.iter().flat_map(|(_, rows)| rows),
+            &[
+                "account open PAYER --member member-0",
+                "issue PAYER --amount 1000000000000",
+            ],
+        );
+        let (mut histories, mut credit_count, mut day) = (vec![Vec::new(); cases.len()], 0, None);
+        let is_concurrent = |_: &_, (step_index, _): &(usize, _)| *step_index + 1 == steps.len();
+        let is_race = self.environment == Environment::Race;
+        for group in steps.chunk_by(|first, second| is_race && is_concurrent(first, second)) {
+            let (first_index, first_rows) = &group[0];
+            if let Environment::Retention(day_counts) = self.environment {
+                self.devnet.advance_days(day_counts[*first_index]);
+                *day.get_or_insert(0) += day_counts[*first_index];
             }
-            assert_eq!(moved_count, credits.len(), "a credit has no submission");
+            let is_frozen = |row: &Row| self.get_frozen_steps(row.0) >> first_index & 1 == 1;
+            let frozen_rows = first_rows.iter().filter(|row| is_frozen(row));
+            self.run_for_payers(frozen_rows.clone(), &["account freeze PAYER"]);
+            let reports: HashMap<_, _> = HashMap::from_iter(map_in_parallel(
+                Vec::from_iter(group),
+                |(step_index, rows)| (*step_index, self.submit_rows(rows, *step_index)),
+            ));
+            self.run_for_payers(frozen_rows, &["account unfreeze PAYER"]);
+            let credits = self.read_credits().split_off(credit_count);
+            credit_count += credits.len();
+            let mut unmatched = BTreeMap::<_, usize>::new();
+            for credit in credits {
+                *unmatched.entry(credit).or_default() += 1;
+            }
+            for (step_index, rows) in group {
+                for row @ &(case_index, submission) in rows {
+                    let source = is_race.then(|| format!("STEP{step_index}"));
+                    let count =
+                        unmatched.get_mut(&(self.format_payer(row), format_amount(row), source));
+                    let (report, dry_run_report) = reports[step_index][&case_index];
+                    histories[case_index].push(Step {
+                        submission,
+                        report,
+                        has_moved: count.map(|count| *count -= 1).is_some(),
+                        is_frozen: is_frozen(row),
+                        dry_run_report,
+                        day,
+                    });
+                }
+            }
+            assert!(
+                unmatched.values().all(|&count| count == 0),
+                "a credit has no submission"
+            );
         }
         histories
     }
 
-    /// Returns the payer and the amount of each credit of the payee, in the order of the log.
-    fn read_credits(&self) -> Vec<(String, String)> {
+    /// Returns the payer, the amount and, in a race, the `MsgId` of each credit of the payee, in the order of the log.
+    fn read_credits(&self) -> Vec<(String, String, Option<String>)> {
+        // The submissions have other configurations, so this client first makes a later block of its own.
+        (self.devnet.run_command("issue alice --amount 1")).assert_exit(0);
         let statement = self.devnet.run_command("statement payee").assert_exit(0);
         let records = csv::Reader::from_reader(statement.stdout.as_bytes()).into_records();
-        (records.map(Result::unwrap))
-            .map(|record| (record[3].to_owned(), record[4].to_owned()))
-            .collect()
+        let parse_credit = |record: csv::StringRecord| {
+            let message_id = (record[16].split(' ')).find(|word| word.starts_with("STEP"));
+            let source = message_id.filter(|_| self.environment == Environment::Race);
+            (
+                record[3].to_owned(),
+                record[4].to_owned(),
+                source.map(str::to_owned),
+            )
+        };
+        records.map(Result::unwrap).map(parse_credit).collect()
     }
 
-    fn submit_rows(&self, rows: &[Row], step_index: usize) -> HashMap<usize, Report> {
+    fn submit_rows(&self, rows: &[Row], step_index: usize) -> HashMap<usize, Reports> {
         let mut groups = BTreeMap::<_, Vec<Row>>::new();
         for &row @ (case_index, submission) in rows {
             let has_own_process = self.is_isolated || submission.interface == Interface::Command;
@@ -142,10 +219,19 @@ impl Driver {
         }
         let files = groups.values().flat_map(|rows| rows.chunks(MAX_FILE_ROWS));
         let reports = map_in_parallel(files.collect(), |rows| {
-            let reports = match rows[0].1.interface {
-                Interface::Pacs008 => self.submit_message(rows, step_index),
-                Interface::Csv => self.submit_csv(rows),
-                Interface::Command => vec![self.submit_command(&rows[0])],
+            let submit_file = |options| match rows[0].1.interface {
+                Interface::Pacs008 => self.submit_message(rows, step_index, options),
+                _ => self.submit_csv(rows, step_index, options),
+            };
+            let reports = match (rows[0].1.interface, self.environment) {
+                (Interface::Command, _) => vec![(self.submit_command(&rows[0]), None)],
+                (_, Environment::Race) => {
+                    Vec::from_iter(submit_file("").into_iter().map(|report| (report, None)))
+                }
+                _ => {
+                    let dry_run_reports = submit_file("--dry-run").into_iter().map(Some);
+                    submit_file("").into_iter().zip(dry_run_reports).collect()
+                }
             };
             assert_eq!(reports.len(), rows.len());
             Vec::from_iter(rows.iter().map(|row| row.0).zip(reports))
@@ -154,10 +240,17 @@ impl Driver {
     }
 
     /// Returns the report, or `None` if the file is refused for its batch id or a sequence.
-    fn pay_file(&self, rows: &[Row], text: &str, options: &str) -> Option<String> {
-        let name = format!("input-{}", rows[0].0);
+    fn pay_file(
+        &self,
+        rows: &[Row],
+        step_index: usize,
+        text: &str,
+        options: &str,
+    ) -> Option<String> {
+        let name = format!("input-{step_index}-{}", rows[0].0);
         self.devnet.write_file(&name, text);
-        let arguments = format!("pay-file {name} --report {name}.report {options}");
+        let arguments =
+            format!("pay-file {name} --config file.toml --report {name}.report {options}");
         let output = self.devnet.run_command(&arguments);
         if matches!(output.exit_code, Some(0 | 3)) {
             return Some(self.devnet.read_file(&format!("{name}.report")));
@@ -166,7 +259,7 @@ impl Driver {
         None
     }
 
-    fn submit_message(&self, rows: &[Row], step_index: usize) -> Vec<Report> {
+    fn submit_message(&self, rows: &[Row], step_index: usize, options: &str) -> Vec<Report> {
         let message_id = match rows[0].1.batch_id {
             0 => format!("STEP{step_index}"),
             batch_id => format!("BATCH{batch_id}"),
@@ -175,51 +268,57 @@ impl Driver {
             let names = ["UETR", "TxId", "EndToEndId", "InstrId", ""];
             format!(
                 "<CdtTrfTxInf><PmtId>{}</PmtId><IntrBkSttlmAmt Ccy=\"EUR\">{}</IntrBkSttlmAmt>\
-                 <IntrBkSttlmDt>2024-01-0{}</IntrBkSttlmDt>\
+                 <IntrBkSttlmDt>{}</IntrBkSttlmDt>\
                  <DbtrAcct><Id><Othr><Id>{}</Id></Othr></Id></DbtrAcct>\
                  <CdtrAcct><Id><Othr><Id>payee</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>\n",
                 join_ids(row, names, |name, id| format!("<{name}>{id}</{name}>")),
                 format_amount(row),
-                row.1.date,
+                self.format_date(&row.1),
                 self.format_payer(row),
             )
         }));
+        let creation_date = self.format_date(&Submission {
+            date: 1,
+            ..rows[0].1
+        });
         let text = format!(
             "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf>\
-             <GrpHdr><MsgId>{message_id}</MsgId><CreDtTm>2024-01-01T05:00:00Z</CreDtTm>\
+             <GrpHdr><MsgId>{message_id}</MsgId><CreDtTm>{creation_date}T05:00:00Z</CreDtTm>\
              <NbOfTxs>{}</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n\
              {transactions}</FIToFICstmrCdtTrf></Document>",
             rows.len()
         );
-        let report = self.pay_file(rows, &text, "").unwrap();
+        let report = self.pay_file(rows, step_index, &text, options).unwrap();
         let parse_status = |text: &str| match &text[..4] {
             "ACSC" => Report::Settled,
             "RJCT" => Report::Rejected,
-            _ => Report::Withheld,
+            _ if text.contains("AM05") => Report::Withheld,
+            // A dry run would send it.
+            _ => Report::Settled,
         };
         report.split("<TxSts>").skip(1).map(parse_status).collect()
     }
 
-    fn submit_csv(&self, rows: &[Row]) -> Vec<Report> {
+    fn submit_csv(&self, rows: &[Row], step_index: usize, options: &str) -> Vec<Report> {
         let names = ["uetr", "payment_id", "end_to_end_id", "", "sequence"];
         let headings = join_ids(&rows[0], names, |name, _| format!(",{name}"));
         let lines = String::from_iter(rows.iter().map(|row| {
             let ids = join_ids(row, names, |_, id| format!(",{id}"));
             let (payer, amount) = (self.format_payer(row), format_amount(row));
-            format!("{payer},payee,{amount},2024-01-0{}{ids}\n", row.1.date)
+            format!("{payer},payee,{amount},{}{ids}\n", self.format_date(&row.1))
         }));
         let owner_index = if self.is_isolated { rows[0].0 } else { 0 };
         let options = match rows[0].1.batch_id {
-            0 => String::new(),
-            batch_id => format!("--batch-id batch{owner_index}x{batch_id}"),
+            0 => options.to_owned(),
+            batch_id => format!("{options} --batch-id batch{owner_index}x{batch_id}"),
         };
         let text = format!("payer,payee,amount,date{headings}\n{lines}");
-        let Some(report) = self.pay_file(rows, &text, &options) else {
+        let Some(report) = self.pay_file(rows, step_index, &text, &options) else {
             return vec![Report::Withheld; rows.len()];
         };
         let records = csv::Reader::from_reader(report.as_bytes()).into_records();
         let parse_status = |record: csv::StringRecord| match &record[1] {
-            "settled" => Report::Settled,
+            "settled" | "not_sent" => Report::Settled,
             "duplicate" if record[2].contains("may be") => Report::Withheld,
             _ => Report::Rejected,
         };
@@ -229,7 +328,7 @@ impl Driver {
     fn submit_command(&self, row: &Row) -> Report {
         let names = ["uetr", "reference", "end-to-end-id", "", "sequence"];
         let output = self.devnet.run_command(&format!(
-            "pay --from {} --to payee --amount {}{}",
+            "pay --config command.toml --from {} --to payee --amount {}{}",
             self.format_payer(row),
             format_amount(row),
             join_ids(row, names, |name, id| format!(" --{name} {id}")),

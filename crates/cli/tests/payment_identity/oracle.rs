@@ -40,7 +40,16 @@ pub struct Step {
     pub report: Report,
     /// Whether the payee's statement gained the submission's transfer.
     pub has_moved: bool,
+    /// Whether the payer was frozen.
+    pub is_frozen: bool,
+    /// What a dry run reported just before. It is `Settled` also for a row that would be sent.
+    pub dry_run_report: Option<Report>,
+    /// The number of the day, on a network that forgets ids.
+    pub day: Option<u16>,
 }
+
+/// The `id_retention_days` of a network that forgets ids.
+pub const RETENTION_DAYS: u16 = 2;
 
 fn are_equal(first: u8, second: u8) -> bool {
     first != 0 && first == second
@@ -66,7 +75,7 @@ impl Submission {
         }
     }
 
-    fn has_payment_id(&self) -> bool {
+    pub fn has_payment_id(&self) -> bool {
         self.uetr != 0 || self.reference != 0
     }
 
@@ -89,115 +98,154 @@ impl Submission {
             && (self.interface, self.batch_id, self.payer) == (Interface::Csv, 0, earlier.payer)
     }
 
-    fn shares_id(&self, other: &Self) -> bool {
+    /// Returns whether the two have an id or a sequence that the ledger executes once.
+    fn shares_claim(&self, other: &Self) -> bool {
         are_equal(self.uetr, other.uetr)
             || are_equal(self.reference, other.reference)
             || are_equal(self.instruction_id, other.instruction_id)
+                && !self.has_payment_id()
+                && !other.has_payment_id()
             || are_equal(self.sequence, other.sequence) && self.payer == other.payer
-            || self.has_same_batch(other)
+    }
+
+    fn shares_id(&self, other: &Self) -> bool {
+        self.shares_claim(other) || are_equal(self.instruction_id, other.instruction_id)
+    }
+
+    fn is_related(&self, earlier: &Self) -> bool {
+        self.shares_id(earlier)
+            || self.has_same_batch(earlier)
+            || self.may_replace_batch_row(earlier)
+    }
+
+    fn is_equal_version(&self, other: &Self) -> bool {
+        self.has_same_transfer(other) && self.shares_id(other)
     }
 
     /// Returns whether the ids make `self` a version of `earlier`, so that at most one may move money.
     fn is_version(&self, earlier: &Self) -> bool {
-        let has_same_amount = self.amount == earlier.amount;
-        let is_transaction_id_reused = [self.interface, earlier.interface]
-            == [Interface::Pacs008; 2]
-            && are_different(self.uetr, earlier.uetr)
-            && match (self.end_to_end_id, earlier.end_to_end_id) {
-                (0, 0) => self.date != earlier.date,
-                (0, _) | (_, 0) => self.date != earlier.date || !has_same_amount,
-                (own, other) => own != other,
-            };
-        let is_instruction_id_binding = match [self, earlier].map(Self::has_payment_id) {
-            [true, true] => false,
-            [false, false] => true,
-            _ => self.end_to_end_id == earlier.end_to_end_id || has_same_amount,
-        };
+        let has_added_or_dropped_ids = are_equal(self.instruction_id, earlier.instruction_id)
+            && self.has_payment_id() != earlier.has_payment_id()
+            && (self.end_to_end_id == earlier.end_to_end_id || self.amount == earlier.amount);
         let has_other_scheme = (self.sequence == 0) != (earlier.sequence == 0);
-        are_equal(self.uetr, earlier.uetr)
-            || are_equal(self.reference, earlier.reference) && !is_transaction_id_reused
-            || are_equal(self.instruction_id, earlier.instruction_id) && is_instruction_id_binding
-            || are_equal(self.sequence, earlier.sequence) && self.payer == earlier.payer
+        self.is_equal_version(earlier)
+            || self.shares_claim(earlier)
+            || has_added_or_dropped_ids
             || self.has_same_batch(earlier)
                 && (self.lacks_ids() || earlier.lacks_ids() || has_other_scheme)
             || self.may_replace_batch_row(earlier)
     }
 }
 
-/// Returns the last submission of `history` if it has paid, or if its ids belong to an earlier one that has. One
-/// that keeps the `TxId` stands for the original, unless it is a pacs.008 transaction with a UETR: only that
-/// can give the `TxId` another `EndToEndId` or date.
-fn find_paid_version(history: &[Step]) -> Option<Submission> {
-    let (step, earlier_steps) = history.split_last()?;
-    let own = step.submission;
-    if step.has_moved {
-        return Some(own);
+impl Step {
+    /// Returns whether the step binds `later`: it is not older than the retention.
+    fn is_retained(&self, later: &Self) -> bool {
+        (self.day.zip(later.day))
+            .is_none_or(|(day, later_day)| later_day <= day + RETENTION_DAYS + 1)
     }
-    let paid_steps = earlier_steps.iter().filter(|step| step.has_moved);
-    let original = paid_steps.map(|step| &step.submission).find(|other| {
-        let has_only_added_ids = own.is_version(other)
-            && own.has_payment_id()
-            && !other.lacks_ids()
-            && other.sequence == 0
-            && !are_different(own.uetr, other.uetr)
-            && !are_different(own.end_to_end_id, other.end_to_end_id);
-        own.has_same_transfer(other)
-            && (are_equal(own.uetr, other.uetr)
-                || has_only_added_ids
-                || step.report == Report::Settled && own.shares_id(other))
-    });
-    match original {
-        Some(original)
-            if are_equal(own.reference, original.reference)
-                && original.uetr != 0
-                && (own.uetr == 0 || own.interface != Interface::Pacs008) =>
-        {
-            Some(Submission {
-                instruction_id: own.instruction_id,
-                ..*original
-            })
-        }
-        _ => (step.report == Report::Settled || original.is_some()).then_some(own),
+}
+
+/// Returns the promise that two concurrent steps break after the steps of `history`.
+pub fn find_race_violation(history: &[Step], [first, second]: &[Step; 2]) -> Option<&'static str> {
+    let (own, other) = (&first.submission, &second.submission);
+    if first.has_moved && second.has_moved && own.is_version(other) {
+        return Some("paid twice in a race");
     }
+    let is_new = |step: &Step| {
+        (history.iter()).all(|earlier| !step.submission.is_related(&earlier.submission))
+    };
+    if is_new(first)
+        && is_new(second)
+        && own.has_same_transfer(other)
+        && !first.has_moved
+        && !second.has_moved
+    {
+        return Some("neither was paid");
+    }
+    // Each may have seen any part of the other.
+    [(first, second), (second, first)]
+        .into_iter()
+        .find_map(|(step, other)| {
+            find_violation(history, step).and(find_violation(&[history, &[*other]].concat(), step))
+        })
 }
 
 /// Returns the promise that `step` breaks after the steps of `history`.
 pub fn find_violation(history: &[Step], step: &Step) -> Option<&'static str> {
     let own = &step.submission;
-    let paid_steps = history.iter().filter(|step| step.has_moved);
-    let paid = Vec::from_iter(paid_steps.map(|step| step.submission));
-    let settled = Vec::from_iter(
-        (1..=history.len()).filter_map(|count| find_paid_version(&history[..count])),
-    );
+    let dry_run_expectation = match step.report {
+        // The ledger rejects what a dry run would send.
+        Report::Rejected if step.is_frozen => step.dry_run_report,
+        report => step.dry_run_report.and(Some(report)),
+    };
+    if step.dry_run_report != dry_run_expectation {
+        return Some("the dry run disagrees");
+    }
+    let iter_retained = || history.iter().filter(|earlier| earlier.is_retained(step));
+    // A file that is refused, or that lacks its batch id, is corrected under the same ids.
+    let is_binding = |index: usize| {
+        let (earlier, is_csv) = (
+            &history[index],
+            history[index].submission.interface == Interface::Csv,
+        );
+        let may_be_corrected = earlier.submission.sequence != 0
+            || is_csv
+                && (history[..index].iter()).any(|first| {
+                    first.submission.lacks_ids()
+                        || first.submission.sequence != 0
+                        || earlier.submission.lacks_ids()
+                });
+        earlier.is_retained(step)
+            && (earlier.report == Report::Settled
+                || earlier.report == Report::Withheld && !may_be_corrected)
+    };
+    let has_equal_version = (0..history.len())
+        .any(|index| is_binding(index) && own.is_equal_version(&history[index].submission));
     if step.has_moved {
-        return match settled.iter().any(|other| own.is_version(other)) {
+        let is_paid =
+            iter_retained().any(|earlier| earlier.has_moved && own.is_version(&earlier.submission));
+        return match is_paid || has_equal_version {
             true => Some("paid twice"),
             false => {
                 (step.report != Report::Settled).then_some("paid, but not reported as settled")
             }
         };
     }
-    let is_related = |step: &Step| {
-        own.shares_id(&step.submission) || own.may_replace_batch_row(&step.submission)
-    };
-    if !history.iter().any(is_related) {
+    if !step.is_frozen
+        && !history
+            .iter()
+            .any(|earlier| own.is_related(&earlier.submission))
+    {
         return Some("a new payment was not paid");
     }
-    let is_original = |other: &Submission| {
-        own.has_same_transfer(other)
+    let is_original = |earlier: &Step| {
+        let other = &earlier.submission;
+        earlier.has_moved
+            && own.has_same_transfer(other)
             && !are_different(own.uetr, other.uetr)
             && !are_different(own.end_to_end_id, other.end_to_end_id)
     };
-    let is_equal_version =
-        |other: &Submission| own.is_version(other) && own.has_same_transfer(other);
+    let is_linked =
+        |earlier: &Step| earlier.report == Report::Settled && own.is_related(&earlier.submission);
+    // A new attempt, under new ids and the same InstrId, leaves the ledger's rejection of the first one true.
+    let repeats_rejection = |earlier: &Step| {
+        earlier.is_frozen
+            && earlier.report == Report::Rejected
+            && own.shares_claim(&earlier.submission)
+    };
+    let has_equal_claim = (0..history.len()).any(|index| {
+        let other = &history[index].submission;
+        is_binding(index) && own.has_same_transfer(other) && own.shares_claim(other)
+    });
     match step.report {
-        Report::Settled
-            if !paid.iter().any(is_original)
-                || !settled.iter().any(|other| own.shares_id(other)) =>
-        {
+        Report::Settled if !history.iter().any(is_original) || !history.iter().any(is_linked) => {
             Some("settled on another payment's receipt")
         }
-        Report::Rejected if settled.iter().any(is_equal_version) => Some("rejected, but paid"),
+        Report::Rejected
+            if has_equal_claim || has_equal_version && !history.iter().any(repeats_rejection) =>
+        {
+            Some("rejected, but paid")
+        }
         _ => None,
     }
 }
@@ -226,6 +274,15 @@ impl fmt::Display for Step {
             if *value != 0 {
                 write!(formatter, " {name}={value}")?;
             }
+        }
+        if let Some(day) = self.day {
+            write!(formatter, " on day {day}")?;
+        }
+        if self.is_frozen {
+            write!(formatter, " while frozen")?;
+        }
+        if let Some(report) = self.dry_run_report.filter(|&report| report != self.report) {
+            write!(formatter, " after a dry run with {report:?}")?;
         }
         let movement = if self.has_moved { " and moved" } else { "" };
         write!(formatter, ": {:?}{movement}", self.report)

@@ -10,6 +10,7 @@ mod xml;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use jiff::civil::Date;
+use vatrena_types::PaymentDetails;
 
 use crate::problems::quote_cell;
 use crate::row::{Row, RowList};
@@ -19,6 +20,16 @@ use xml::{Element, UnexpectedText, XmlReader};
 pub const SETTLEMENT_DATE_ATTRIBUTE: &str = "IntrBkSttlmDt";
 /// The attribute of a transaction whose reference is its `InstrId`.
 pub const INSTRUCTION_ID_ATTRIBUTE: &str = "PmtId/InstrId";
+/// The attribute in which versions 0.3.0 and 0.4.0 kept a `TxId` that another payment had as its reference.
+pub const REUSED_REFERENCE_ATTRIBUTE: &str = "PmtId/TxId";
+
+/// Returns the reference that the sender gave to the payment with `details`.
+pub fn get_sender_reference(details: &PaymentDetails) -> Option<&str> {
+    let reference = details.reference.as_ref()?.as_str();
+    let reused = (details.attributes.iter())
+        .find(|(name, _)| name == REUSED_REFERENCE_ATTRIBUTE && reference.starts_with("txid-"));
+    Some(reused.map_or(reference, |(_, text)| text))
+}
 
 const MESSAGE_ELEMENT: &str = "FIToFICstmrCdtTrf";
 
@@ -168,12 +179,29 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// Skips a header, unless a message is hidden in it.
+    /// Skips a header, unless it marks a test or a message is hidden in it.
     fn check_transport_header(&mut self, name: &str) -> Result<()> {
         let mut text = String::new();
         while let Some(element) = self.xml.read_content(&mut text)? {
             match element.name.as_str() {
                 "AppHdr" => self.check_application_header(&element)?,
+                // Swift's pilot services end in `!p`, `!pc` or `!pf`, and its test bed's in `!x`.
+                "Service" => {
+                    let service = self.xml.skip_element()?;
+                    ensure!(
+                        !service.contains('!'),
+                        "Service is {}: a message of a pilot or test service must move no money",
+                        quote_cell(&service)
+                    );
+                }
+                "TransmissionReport"
+                | "DeliveryNotification"
+                | "DeliveryReport"
+                | "HistoryReport"
+                | "MessageStatus" => bail!(
+                    "{name} has a {}: the copy of a message in a report must move no money",
+                    element.name
+                ),
                 "GrpHdr" | "Assgnmt" => bail!("there is a message inside {name}"),
                 _ => self.check_transport_header(name)?,
             }

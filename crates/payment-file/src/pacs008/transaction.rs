@@ -6,7 +6,7 @@ use vatrena_types::{AccountId, CurrencyCode, PaymentDetails, Reference, RoutingI
 use super::xml::{Leaf, Leaves};
 use super::{INSTRUCTION_ID_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE, TransferIds};
 use crate::agents::Agents;
-use crate::amount::{Decimal, DecimalSeparator};
+use crate::amount::{AmountError, Decimal, DecimalSeparator};
 use crate::dates::{check_is_due, normalize_date};
 use crate::problems::ReasonCode::{
     IncorrectBankIdentifier, InvalidAmount, InvalidCreditorAccount, InvalidDate,
@@ -200,10 +200,31 @@ fn get_provided(id: &Option<Box<str>>) -> Option<&str> {
         .filter(|&id| !id.eq_ignore_ascii_case(NOT_PROVIDED))
 }
 
+fn get_legacy_provided(id: &Option<Box<str>>) -> Option<&str> {
+    id.as_deref().filter(|&id| id != NOT_PROVIDED)
+}
+
 impl TransferIds {
     /// Returns the `InstrId`, if it could identify the transaction.
     pub fn parse_instruction_id(&self) -> Option<Reference> {
         Reference::parse_input(get_provided(&self.instruction_id)?).ok()
+    }
+
+    /// Returns the `EndToEndId` as version 0.2.0 read it.
+    pub fn get_legacy_end_to_end_id(&self) -> String {
+        normalize_text(get_legacy_provided(&self.end_to_end_id).unwrap_or_default())
+    }
+
+    /// Iterates over the references, each with the name of its element, that version 0.2.0 gave to the
+    /// transaction, or to a version of it without a `UETR` and a `TxId`. These are that version's rules.
+    pub fn iter_legacy_references(&self) -> impl Iterator<Item = (&'static str, Reference)> {
+        let get_named = |name, id| Some((name, get_legacy_provided(id)?));
+        let substitute = get_named("EndToEndId", &self.end_to_end_id)
+            .or_else(|| get_named("InstrId", &self.instruction_id));
+        (get_named("TxId", &self.transaction_id)
+            .into_iter()
+            .chain(substitute))
+        .filter_map(|(name, text)| Some((name, normalize_text(text).parse().ok()?)))
     }
 }
 
@@ -252,18 +273,19 @@ fn compose_remittance(end_to_end_id: &str, leaves: &Leaves) -> String {
     normalize_text(&Vec::from_iter(marked_id.into_iter().chain(texts)).join(" "))
 }
 
+/// Parses an amount or a sum. Either may be zero.
 pub fn parse_amount(leaf: &Leaf) -> Result<Decimal, String> {
     let text = quote_cell(&leaf.text);
-    if (leaf.text).contains(|character: char| !character.is_ascii_digit() && character != '.') {
+    // XML Schema allows a plus sign, and a point without decimals.
+    let number = leaf.text.strip_prefix('+').unwrap_or(&leaf.text);
+    if number.contains(|character: char| !character.is_ascii_digit() && character != '.') {
         return Err(format!("amount {text} is not like 1234.50"));
     }
-    // XML Schema allows a point without decimals.
-    let number = leaf
-        .text
-        .strip_suffix('.')
-        .filter(|rest| !rest.contains('.'));
-    Decimal::parse(number.unwrap_or(&leaf.text), Some(DecimalSeparator::Point))
-        .map_err(|error| format!("amount {text} {error}"))
+    let integer = number.strip_suffix('.').filter(|rest| !rest.contains('.'));
+    match Decimal::parse(integer.unwrap_or(number), Some(DecimalSeparator::Point)) {
+        Err(AmountError::NotPositive) => Ok(Decimal::from_control_units(0)),
+        result => result.map_err(|error| format!("amount {text} {error}")),
+    }
 }
 
 fn take_amount(
@@ -275,8 +297,13 @@ fn take_amount(
         return (None, None);
     };
     let currency = (leaf.currency.as_deref()).ok_or_else(|| "IntrBkSttlmAmt has no Ccy".to_owned());
+    let amount = refusals.check_result(InvalidAmount, parse_amount(&leaf));
+    if amount.and_then(Decimal::to_control_units) == Some(0) {
+        let (text, error) = (quote_cell(&leaf.text), AmountError::NotPositive);
+        refusals.add_refusal(InvalidAmount, format_args!("amount {text} {error}"));
+    }
     (
-        refusals.check_result(InvalidAmount, parse_amount(&leaf)),
+        amount,
         refusals.check_result(NotAllowedCurrency, currency.and_then(parse_currency)),
     )
 }

@@ -1,0 +1,217 @@
+//! Keeps two equal transfers with one `InstrId` from both being paid, whatever their other ids.
+//!
+//! The reservation of an `InstrId` within a payee and an amount names the ids of its holder, and only a
+//! transaction with the first of them is sent. So the ledger executes at most one. If that id can never pay
+//! the transfer, or if the holder has another payer, a successor reservation decides in the same way.
+
+use anyhow::Result;
+use vatrena_keys::SigningKey;
+use vatrena_payment_file::INSTRUCTION_ID_ATTRIBUTE;
+use vatrena_types::{
+    AccountId, Claim, Operation, Outcome, PaymentDetails, PaymentId, Reference, Transaction, encode,
+};
+
+use super::identity::{derive_reference, submit_reservation};
+use super::lookups::{create_withheld_status, find_use};
+use super::payment::{Duplication, Payment, Status, get_attribute};
+use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids};
+use crate::session::{Instruction, Session};
+
+/// The remittances of the two kinds of reservation. They are stored on the ledger.
+const SOLE_ID_KIND: &[u8] = b"transactions with only an InstrId";
+const OTHER_ID_KIND: &[u8] = b"transactions with a UETR or a TxId";
+/// A transfer that was rejected this often needs another `InstrId`.
+const MAX_HOLDER_COUNT: usize = 32;
+
+/// The transaction for which an `InstrId` is reserved.
+#[derive(Clone)]
+pub struct Holder {
+    pub payer: AccountId,
+    pub is_sole_id: bool,
+    /// Empty if a version before 0.5.0 made the reservation.
+    pub ids: Vec<PaymentId>,
+}
+
+/// Returns whether the `InstrId` is the only id of a transaction.
+pub fn has_sole_id(details: &PaymentDetails) -> bool {
+    get_attribute(details, INSTRUCTION_ID_ATTRIBUTE).is_some()
+}
+
+impl Holder {
+    pub fn from_payment(payment: &Payment) -> Self {
+        Self {
+            payer: payment.payer,
+            is_sole_id: has_sole_id(&payment.details),
+            ids: payment.details.iter_ids().collect(),
+        }
+    }
+
+    fn from_reservation(reservation: &Transaction) -> Self {
+        Self {
+            payer: reservation.get_body().payer,
+            is_sole_id: reservation.get_remittance() == SOLE_ID_KIND,
+            ids: iter_named_ids(reservation).collect(),
+        }
+    }
+
+    /// Returns the id that every transaction has which is sent under the reservation.
+    fn get_required_id(&self, instruction_id: &Reference) -> Option<PaymentId> {
+        match self.is_sole_id {
+            true => Some(PaymentId::Reference(instruction_id.clone())),
+            false => self.ids.first().cloned(),
+        }
+    }
+
+    /// Returns whether the ledger executes at most one of `payment` and the holder.
+    pub fn shares_claim(&self, payment: &Payment, instruction_id: &Reference) -> bool {
+        (self.get_required_id(instruction_id))
+            .is_some_and(|required_id| payment.details.iter_ids().any(|id| id == required_id))
+    }
+
+    /// Returns the ids of `payment` that the holder, which may be about to be sent, does not need.
+    pub fn list_added_ids(&self, payment: &Payment, instruction_id: &Reference) -> AddedIds {
+        let original_id = (self.get_required_id(instruction_id))
+            .unwrap_or_else(|| PaymentId::Reference(instruction_id.clone()));
+        let ids = payment.details.iter_ids();
+        AddedIds {
+            ids: ids.filter(|id| !self.ids.contains(id)).collect(),
+            original_id,
+        }
+    }
+
+    /// Returns the earlier holder of the reference in `details`. If there is none, this becomes the holder,
+    /// provided that there is a `key`.
+    pub async fn reserve_reference(
+        &self,
+        session: &Session,
+        mut details: PaymentDetails,
+        key: Option<&SigningKey>,
+    ) -> Result<Option<Self>> {
+        let first = match (key, details.iter_ids().next()) {
+            (None, Some(id)) => {
+                let member = details.member;
+                (session.find_settlement(Claim::Payment { member, id }, &details)).await?
+            }
+            (None, None) => None,
+            (Some(key), _) => {
+                details.attributes = self.ids.iter().map(format_id_attribute).collect();
+                let instruction = Instruction {
+                    payer: self.payer,
+                    operation: Operation::ReserveId,
+                    details: Some(&details),
+                    remittance: match self.is_sole_id {
+                        true => SOLE_ID_KIND,
+                        false => OTHER_ID_KIND,
+                    },
+                };
+                submit_reservation(session, instruction, 0, key, "InstrId").await?
+            }
+        };
+        Ok(first.map(|receipt| Self::from_reservation(&receipt.transaction)))
+    }
+}
+
+/// A payment's reservation of its `InstrId` within its payee and amount.
+pub struct TransferReservation<'a> {
+    pub payment: &'a Payment,
+    pub instruction_id: &'a Reference,
+    pub reference: &'a Reference,
+}
+
+impl TransferReservation<'_> {
+    /// Withholds the payment if the reservation has lapsed for its date. A new one would hide that.
+    pub async fn find_lapsed_holder(&self, session: &Session) -> Result<Option<Status>> {
+        let id = PaymentId::Reference(self.reference.clone());
+        let used = find_use(session, &self.payment.details, id).await?;
+        let subject =
+            "an equal transaction with an earlier date has its InstrId, and may be this one";
+        Ok(used
+            .filter(|used| used.is_lapsed)
+            .map(|used| create_withheld_status(&session.genesis, self.payment, &used, subject)))
+    }
+
+    /// Withholds the payment if an equal one has settled with the `InstrId` as its reference. Versions before
+    /// 0.5.0 did not reserve an `InstrId` that equals the `TxId`.
+    pub async fn find_unreserved_payment(&self, session: &Session) -> Result<Option<Status>> {
+        let (payment, id) = (
+            self.payment,
+            PaymentId::Reference(self.instruction_id.clone()),
+        );
+        if payment.details.iter_ids().any(|own| own == id) {
+            return Ok(None);
+        }
+        let used = find_use(session, &payment.details, id)
+            .await?
+            .filter(|used| {
+                payment.has_same_transfer(&used.receipt.transaction)
+                    && used.receipt.proof.outcome == Outcome::Settled
+            });
+        let subject = "an equal payment has its InstrId, and may be this one";
+        Ok(used.map(|used| create_withheld_status(&session.genesis, payment, &used, subject)))
+    }
+
+    /// Follows the reservations from `holder` on. Returns the payment's status if it must not be sent. With
+    /// `key`, the payment takes the first successor that is free.
+    pub async fn follow_holders(
+        &self,
+        session: &Session,
+        mut holder: Holder,
+        key: Option<&SigningKey>,
+        is_unpaid_before_upgrade: bool,
+    ) -> Result<Option<Status>> {
+        let (payment, instruction) = (self.payment, self.payment.get_instruction());
+        let mut reference = self.reference.clone();
+        for _ in 0..MAX_HOLDER_COUNT {
+            reference = match holder.get_required_id(self.instruction_id) {
+                Some(id) if holder.payer == payment.payer => {
+                    if holder.shares_claim(payment, self.instruction_id) {
+                        return Ok(None);
+                    }
+                    let Some(used) = find_use(session, &payment.details, id.clone()).await? else {
+                        break;
+                    };
+                    let receipt = &used.receipt;
+                    if instruction.may_be_version(&receipt.transaction, receipt.proof.outcome) {
+                        let subject = "an equal payment has its InstrId, and may be this one";
+                        let genesis = &session.genesis;
+                        return Ok(Some(create_withheld_status(
+                            genesis, payment, &used, subject,
+                        )));
+                    }
+                    if used.is_lapsed {
+                        break;
+                    }
+                    instruction.derive_marker(&id)
+                }
+                None if !is_unpaid_before_upgrade => {
+                    let description = "a version before 0.5.0 has sent a transaction with its \
+                        InstrId, payee and amount; if `vatrena statement` shows that this one is not \
+                        paid, pass --unpaid-before-upgrade";
+                    return Ok(Some(Status::Duplicate(
+                        Duplication::Possible,
+                        description.into(),
+                    )));
+                }
+                _ => derive_reference("instrid-next", &encode(&(reference, payment.payer))),
+            };
+            let details = PaymentDetails {
+                member: payment.details.member,
+                reference: Some(reference.clone()),
+                business_date: session.get_business_date(&payment.details),
+                ..PaymentDetails::default()
+            };
+            let own = Holder::from_payment(payment);
+            match own.reserve_reference(session, details, key).await? {
+                Some(successor) => holder = successor,
+                None => return Ok(None),
+            }
+        }
+        let added_ids = holder.list_added_ids(payment, self.instruction_id);
+        let subject = format!(
+            "an equal transaction with {} has its InstrId, and may be this one; rerun that file to \
+             see its outcome",
+            added_ids.original_id
+        );
+        Ok(Some(Status::from_version(Some(added_ids), subject)))
+    }
+}

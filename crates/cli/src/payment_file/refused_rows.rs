@@ -1,0 +1,54 @@
+//! Lets the rerun of a CSV file finish although some of its rows would be refused today, as after a change
+//! of a BIC, in another time zone, or on a machine without one payer's key.
+
+use anyhow::Result;
+use vatrena_client::ReadError;
+use vatrena_payment_file::{ReasonCode, Refusal};
+
+use super::identity::Reservation;
+use super::lookups::find_by_id;
+use super::payment::{Entry, Status};
+use super::plan::{MAX_READS_IN_FLIGHT, Plan};
+use crate::session::Session;
+
+/// Replaces each refusal by the row's earlier outcome. Returns `false` if a row stays refused.
+pub async fn resolve_rows(
+    session: &Session,
+    plan: &mut Plan,
+    reservation: Option<&Reservation<'_>>,
+) -> Result<bool> {
+    if let Some(reservation) = reservation.filter(|reservation| reservation.binds_rows()) {
+        match reservation.reserve_batch_id(session, plan, true).await {
+            Ok(true) => {}
+            Err(error) if error.is::<ReadError>() => return Err(error),
+            Ok(false) | Err(_) => return Ok(false),
+        }
+        // These rows cannot be corrected under their batch id. The ledger answers each with its first outcome,
+        // or rejects it for good, so that it can be sent in another batch.
+        for entry in &mut plan.entries {
+            if matches!(&entry.status, Status::Refused(refusals) if refusals.iter().all(concerns_agent))
+            {
+                entry.status = Status::NotSent;
+            }
+        }
+    }
+    let is_refused = |entry: &&mut Entry| matches!(entry.status, Status::Refused(_));
+    let mut entries = Vec::from_iter(plan.entries.iter_mut().filter(is_refused));
+    // A file that was never accepted fails with the first chunk.
+    for chunk in entries.chunks_mut(MAX_READS_IN_FLIGHT) {
+        find_by_id(session, chunk.iter_mut().map(|entry| &mut **entry)).await?;
+        if !chunk.iter().all(|entry| entry.status.is_final()) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn concerns_agent(refusal: &Refusal) -> bool {
+    matches!(
+        refusal.code,
+        ReasonCode::DebtorBankNotRegistered
+            | ReasonCode::CreditorBankNotRegistered
+            | ReasonCode::IncorrectBankIdentifier
+    )
+}

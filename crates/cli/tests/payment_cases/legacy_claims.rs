@@ -1,0 +1,173 @@
+//! Payments and reservations that only earlier versions make. The tests sign them as those versions did.
+
+use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_keys::SigningKey;
+use vatrena_types::testing::{get_euro, parse_account};
+use vatrena_types::{
+    Digest, Genesis, Operation, Outcome, PaymentDetails, Reference, Transaction, TransactionBody,
+    encode,
+};
+
+use crate::harness::Devnet;
+use crate::harness::clock::DAY_S;
+use crate::resending::{create_message, format_ids};
+use crate::retention::RETENTION_DAYS;
+use crate::upgrade::start_fixture;
+use crate::{Network, create_uetr};
+
+fn derive_reference(kind: &str, content: &[u8]) -> Option<Reference> {
+    let digest = Digest::hash_value("vatrena/2/payment-file/reference", &(kind, content));
+    format!("{kind}-{}", &digest.to_string()[..32]).parse().ok()
+}
+
+fn create_payment(euros: u64) -> Operation {
+    Operation::Pay {
+        payee: parse_account("emma"),
+        currency: get_euro(),
+        amount: 100 * euros,
+    }
+}
+
+fn create_details(reference: Option<Reference>, attributes: &[(&str, &str)]) -> PaymentDetails {
+    PaymentDetails {
+        reference,
+        attributes: Vec::from_iter(
+            attributes
+                .iter()
+                .map(|&(name, text)| (name.into(), text.into())),
+        ),
+        ..PaymentDetails::default()
+    }
+}
+
+impl Network {
+    /// Settles a transaction of acme.
+    fn settle_transaction(&self, operation: Operation, details: &PaymentDetails, remittance: &str) {
+        let genesis = Genesis::parse_toml(&self.devnet.read_file("genesis.toml")).unwrap();
+        let key =
+            SigningKey::read_file(&self.devnet.get_directory().join("keys/acme.key")).unwrap();
+        let body = TransactionBody {
+            chain_id: genesis.compute_chain_id(),
+            key: key.get_public_key(),
+            payer: parse_account("acme"),
+            sequence: 0,
+            expires_at_ms: u64::MAX,
+            operation,
+        };
+        let transaction = Transaction::sign_with_nonce(
+            body,
+            Some(details),
+            rand::random(),
+            remittance.as_bytes(),
+            &key,
+        );
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+            let mut submission = client.submit(transaction.unwrap());
+            let settled = submission.wait_for_settlement().await.unwrap();
+            assert!(!settled.is_other_transaction);
+            assert_eq!(settled.receipt.proof.outcome, Outcome::Settled);
+        });
+        // The commands accept no state from before a block of their own.
+        (self.devnet.run_command("issue acme --amount 1")).assert_exit(0);
+    }
+}
+
+#[test]
+fn what_version_0_2_0_paid_under_an_id_that_is_not_read_today_is_not_paid_again() {
+    let mut network = start_fixture("0.2.0", 2);
+    let transactions = [
+        (
+            "<InstrId>I-1</InstrId><EndToEndId>INVOICE&#160;17</EndToEndId>",
+            1,
+        ),
+        (
+            "<InstrId>I-2</InstrId><EndToEndId>notprovided</EndToEndId>",
+            2,
+        ),
+        (
+            "<InstrId>I-3</InstrId><EndToEndId>E-3</EndToEndId><TxId>NotProvided</TxId>",
+            3,
+        ),
+    ];
+    for (euros, reference, end_to_end_id) in [
+        (1, "INVOICE\u{a0}17", "INVOICE\u{a0}17"),
+        (2, "notprovided", "notprovided"),
+        (3, "NotProvided", "E-3"),
+    ] {
+        let details = PaymentDetails {
+            end_to_end_id: end_to_end_id.to_owned(),
+            ..create_details(reference.parse().ok(), &[("source", "message M")])
+        };
+        network.settle_transaction(create_payment(euros), &details, "");
+    }
+    network.assert_message(&transactions, "", &["PDNG"; 3]);
+    network.assert_credits(&[("emma", 6)]);
+
+    // That version read the column `reference` as the remittance.
+    let arguments = "pay --from acme --to emma --amount 4 --sequence 77 --remittance R-4";
+    network.devnet.run_command(arguments).assert_exit(0);
+    let rows = "sequence,payer,payee,amount,reference\n77,acme,emma,4,R-4";
+    (network.pay_text(rows, "").assert_exit(1)).assert_contains("or by a version before 0.3.0");
+    (network.pay_text(rows, "--ignore-column sequence --batch-id new")).assert_exit(3);
+    network.assert_credits(&[("emma", 4)]);
+}
+
+#[test]
+fn what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again() {
+    // The network reaches this process's clock before this process signs.
+    let offset_s = -i64::from(RETENTION_DAYS + 1) * DAY_S;
+    let mut network =
+        Network::open_accounts(Devnet::start_with_offset(3, RETENTION_DAYS, offset_s));
+    network.assert_current_message(&[(&format_ids("1", 1), 1)], &["ACSC"]);
+    network.devnet.advance_days(RETENTION_DAYS + 1);
+    let business_date = Some(network.devnet.get_today());
+    let details = PaymentDetails {
+        uetr: create_uetr(2).parse().ok(),
+        end_to_end_id: "E-2".to_owned(),
+        business_date,
+        ..create_details(
+            derive_reference("txid", &encode(&("1", "E-2"))),
+            &[("PmtId/TxId", "1")],
+        )
+    };
+    network.settle_transaction(create_payment(5), &details, "");
+    // One transaction with a TxId has an InstrId of its own, and one has the TxId as its InstrId.
+    let reference = derive_reference("instrid-transfer", &encode(&("I-6", create_payment(6))));
+    let kind = "transactions with a UETR or a TxId";
+    for (operation, reference, remittance) in [
+        (Operation::ReserveId, reference, kind),
+        (create_payment(7), "T-7".parse().ok(), ""),
+    ] {
+        let details = PaymentDetails {
+            business_date,
+            ..create_details(reference, &[])
+        };
+        network.settle_transaction(operation, &details, remittance);
+    }
+    network.assert_credits(&[("emma", 13)]);
+    (network.devnet.run_command("statement emma"))
+        .assert_contains(&format!(",{},1,E-2,", create_uetr(2)));
+
+    network.devnet.advance_days(1);
+    let transactions = [
+        (
+            &*format!("<EndToEndId>E-2</EndToEndId>{}", format_ids("1", 3)),
+            5,
+        ),
+        ("<InstrId>I-6</InstrId><TxId>T-6</TxId>", 6),
+        ("<InstrId>T-7</InstrId><TxId>T-8</TxId>", 7),
+    ];
+    network.assert_current_message(&transactions, &["PDNG"; 3]);
+    network.assert_credits(&[]);
+    let today = network.devnet.get_today().to_string();
+    let message = create_message(&transactions).replace("2024-01-08", &today);
+    for options in ["--unpaid-before-upgrade", ""] {
+        network.pay_text(&message, options);
+        assert_eq!(
+            network.read_report_fields("TxSts"),
+            ["PDNG", "ACSC", "PDNG"]
+        );
+    }
+    network.assert_credits(&[("emma", 6)]);
+}
