@@ -42,32 +42,39 @@ pub async fn find_by_sequence(session: &Session, plan: &mut Plan) -> Result<()> 
         }
     }
     let mut problems = Problems::default();
-    visit_outcomes(session, indexes.keys().copied().collect(), |key, first| {
-        let Entry {
-            line,
-            payment,
-            status,
-            ..
-        } = &mut entries[indexes[&key]];
-        let (sequence, payer) = key;
-        match payment.as_ref().zip(first) {
-            Some((payment, first)) if payment.has_same_transfer(first.transaction) => {
-                *status = payment.classify_outcome(&session.genesis, &first);
-            }
-            Some((_, first)) => {
-                let other = first.describe_outcome(&session.genesis);
-                problems.add_problem(
+    let forgotten_keys =
+        visit_outcomes(session, indexes.keys().copied().collect(), |key, first| {
+            let Entry {
+                line,
+                payment,
+                status,
+                ..
+            } = &mut entries[indexes[&key]];
+            let (sequence, payer) = key;
+            match payment.as_ref().zip(first) {
+                Some((payment, first)) if payment.has_same_transfer(first.transaction) => {
+                    *status = payment.classify_outcome(&session.genesis, &first);
+                }
+                Some((_, first)) => {
+                    let other = first.describe_outcome(&session.genesis);
+                    problems.add_problem(
+                        *line,
+                        format_args!("already used by another payment: {other}"),
+                    );
+                }
+                None => problems.add_problem(
                     *line,
-                    format_args!("already used by another payment: {other}"),
-                );
+                    format_args!("sequence {sequence} of {payer} is retired"),
+                ),
             }
-            None => problems.add_problem(
-                *line,
-                format_args!("sequence {sequence} of {payer} is retired"),
-            ),
-        }
-    })
-    .await?;
+        })
+        .await?;
+    for key @ (sequence, payer) in forgotten_keys {
+        entries[indexes[&key]].withhold_row(format!(
+            "sequence {sequence} of {payer} cannot be used again, and the network has forgotten its \
+             receipt; `vatrena statement {payer}` shows whether it paid this row, which can then be removed"
+        ));
+    }
     (problems.into_result()).context("a sequence identifies one payment for ever")
 }
 
@@ -119,31 +126,36 @@ pub async fn find_in_log(session: &Session, entries: &mut [Entry]) -> Result<(),
 }
 
 /// Calls `visit` once for each of the used sequences `pending`, with `None` if it is only retired.
+/// Returns the others, whose receipts the network has forgotten.
 async fn visit_outcomes(
     session: &Session,
     mut pending: BTreeSet<SequenceKey>,
     mut visit: impl FnMut(SequenceKey, Option<FirstOutcome>),
-) -> Result<(), ReadError> {
-    let client = session.get_reader();
+) -> Result<Vec<SequenceKey>, ReadError> {
+    let (client, mut forgotten_keys) = (session.get_reader(), Vec::new());
     let progress_bar = create_progress_bar(pending.len() as u64, "earlier payments");
     let mut may_read_log = true;
     while !pending.is_empty() {
         let keys =
             Vec::from_iter(std::iter::from_fn(|| pending.pop_first()).take(MAX_READS_IN_FLIGHT));
-        let lookups =
-            (keys.iter()).map(|&(sequence, payer)| client.get_settlement(payer, sequence));
-        let results = try_join_all(lookups).await?;
-        for (key, settled) in keys.into_iter().zip(&results) {
-            visit(
-                key,
-                settled
-                    .as_ref()
-                    .map(|settled| FirstOutcome::from_receipt(&settled.receipt)),
-            );
+        let look_up_key = async |&(sequence, payer): &SequenceKey| match client
+            .get_settlement(payer, sequence)
+            .await
+        {
+            Err(error) if error.is_forgotten() => Ok(None),
+            result => result.map(Some),
+        };
+        let results = try_join_all(keys.iter().map(look_up_key)).await?;
+        for (key, result) in keys.into_iter().zip(&results) {
+            match result {
+                Some(settled) => visit(
+                    key,
+                    (settled.as_ref()).map(|settled| FirstOutcome::from_receipt(&settled.receipt)),
+                ),
+                None => forgotten_keys.push(key),
+            }
         }
-        let first_height = results
-            .iter()
-            .flatten()
+        let first_height = (results.iter().flatten().flatten())
             .map(|settled| settled.get_height())
             .min();
         if let Some(height) =
@@ -169,7 +181,7 @@ async fn visit_outcomes(
                 .saturating_sub(pending.len() as u64),
         );
     }
-    Ok(())
+    Ok(forgotten_keys)
 }
 
 /// Passes final outcomes to `resolve_row`, which returns whether one belonged to a pending row, for as

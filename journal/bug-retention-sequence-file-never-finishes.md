@@ -1,0 +1,13 @@
+# With id retention, a growing file with sequences never finished
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** Once the first row was older than the retention, every run timed out, exited with 4 and paid no new row.
+
+**Cause.** The lookup of a forgotten sequence was taken for an outage.
+
+**Fix.** The client reports a forgotten receipt at once. That row is withheld, and the others are paid.
+
+**Tests.** `a_file_that_grows_is_paid_although_its_first_sequence_is_forgotten` in `crates/cli/tests/payment_cases`.
+
+**Cost.** The file exits with 3 until its old rows are removed.
