@@ -8,9 +8,9 @@ Found by a model that wrote none of the code.
 the previous one had already lowered.
 
 **Fix.** After a small queue, the previous estimate is tried again for 0.6 s. It stays lowered only if the queue returns in that time, or if it grew beyond Δ/2.
-The rate still falls during every delay. The limit for all traffic is unchanged.
+The rate still falls during every delay, but no further while the delay is constant. The limit for all traffic is unchanged.
 
-**Test.** `catch_up_keeps_its_share_while_control_delays_vary_within_delta`, with four patterns of delay on three links. In the reported pattern, catch-up used 5 to 23% of the spare rate, and uses 78 to 85%.
+**Test.** `catch_up_keeps_its_share_while_control_delays_vary_within_delta`, with four patterns of delay on three links. In the reported pattern, catch-up used 5 to 23% of the spare rate, and uses 80 to 91%.
 On real processes the validator caught up 45 s after the partition.
 
 **Cost.** On an overstated link a real queue builds twice before the estimate falls. In the model's runs of that test it stays below Δ/2.

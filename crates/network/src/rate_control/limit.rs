@@ -210,7 +210,15 @@ impl Limit {
                 drain.is_confirmed |= has_grown(0)
                     && has_grown(1)
                     && standing_delay_s - self.base_delay_s > self.max_retried_delay_s;
-                if target_ratio > 1.0 && (is_growing || drain.decrease_count < MAX_DECREASE_COUNT) {
+                // A limit without a filter reacts to every small delay. A queue would change with the
+                // rate, so a constant delay needs no further decrease.
+                let change_s = (self.history[0].delay_s - self.history[1].delay_s).abs();
+                let is_constant = self.tuning.filter_update_count == 1
+                    && !drain.is_confirmed
+                    && drain.update_count > 1
+                    && change_s < self.target_s / 4.0;
+                let may_decrease = is_growing || drain.decrease_count < MAX_DECREASE_COUNT;
+                if target_ratio > 1.0 && may_decrease && !is_constant {
                     drain.decrease_count += u32::from(!is_growing);
                     let recent_share = used_share.max(self.history[1].used_share);
                     drain.share = self.tuning.decrease_factor * drain.share.min(recent_share);

@@ -347,7 +347,7 @@ fn catch_up_keeps_its_share_while_control_delays_vary_within_delta() {
             let used_ratio = trace.get_mean(30..120, |step| step.sent_shares[2]) / spare_share;
             let queue_ms = trace.get_max(0..120, |step| step.queue_ms);
             assert!(
-                used_ratio > 0.25 && queue_ms < 50.0,
+                used_ratio > 0.7 && queue_ms < 50.0,
                 "{index} {response_ms} {capacity}: {used_ratio} {queue_ms}"
             );
         }
