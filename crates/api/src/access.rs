@@ -37,7 +37,6 @@ pub(crate) struct Member {
     pub in_flight_bytes: AtomicUsize,
     /// The credentials that have a transaction in flight.
     pub active_count: AtomicUsize,
-    pub unread_bytes: AtomicUsize,
     pub absence_permits: AssertionPermits,
     pub feed_permits: AssertionPermits,
     quota: SubmitterQuota,
@@ -272,7 +271,6 @@ impl Principals {
             index: ValidatorIndex::from_usize(index),
             in_flight_bytes: 0.into(),
             active_count: 0.into(),
-            unread_bytes: 0.into(),
             absence_permits: AssertionPermits::default(),
             feed_permits: AssertionPermits::default(),
             quota: SubmitterQuota::create_for_member(member_count),

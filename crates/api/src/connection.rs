@@ -31,7 +31,7 @@ use vatrena_types::MAX_TRANSACTION_BYTES;
 use crate::{
     ApiState,
     access::{AuthenticationError, Principal},
-    buffers::RequestBody,
+    buffers::{ConnectionBuffers, RequestBody},
     changes::{answer_node, find_readable_epoch},
     fair_pool::{Holder, Lease},
     paced_stream::{PacedStream, ReadBacklog},
@@ -80,6 +80,7 @@ pub(crate) struct Connection {
     pub principal: Arc<Principal>,
     pub holder: Holder,
     pub lease: Lease,
+    pub buffers: Arc<ConnectionBuffers>,
     /// Set to close the connection, with the cause.
     pub closure: SetOnce<&'static str>,
 }
@@ -128,6 +129,7 @@ pub(crate) async fn serve_connection(
         principal,
         holder,
         lease,
+        buffers: api.buffer_budget.register_connection(member),
         closure: SetOnce::new(),
     });
     serve_calls(api, &connection, stream)
@@ -279,9 +281,7 @@ async fn serve_calls(
             Ok::<_, Infallible>(response)
         }
     });
-    let buffers = api
-        .buffer_budget
-        .register_connection(connection.principal.member.index.into());
+    let buffers = connection.buffers.clone();
     let read_backlog = stream.get_ref().0.get_read_backlog();
     let unread_input = UnreadInput::new(&buffers);
     let stream = MeteredStream::new(stream, &buffers, unread_input.clone());

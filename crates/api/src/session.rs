@@ -17,15 +17,14 @@ use vatrena_client::proto::{
 };
 use vatrena_types::Height;
 
-use crate::{ApiState, access::Principal};
+use crate::{
+    ApiState,
+    access::Principal,
+    buffers::{Charge, ConnectionBuffers},
+};
 
 /// A stream is closed when this many bytes of its responses are unread.
 const MAX_SESSION_UNREAD_BYTES: usize = 32 << 20;
-/// Above this total over all streams, the limit per stream drops to the third value for a member
-/// whose streams exceed the second.
-const MAX_TOTAL_UNREAD_BYTES: usize = 256 << 20;
-const MAX_MEMBER_UNREAD_BYTES: usize = 4 << 20;
-const REDUCED_SESSION_UNREAD_BYTES: usize = 16 << 10;
 
 /// The streams of one client process. It remembers which certificates any of them was sent.
 #[derive(Default)]
@@ -82,7 +81,6 @@ pub(crate) struct SessionTotals {
     pub uncommitted_bytes: AtomicUsize,
     /// The members that have a ticket.
     pub active_count: AtomicUsize,
-    unread_bytes: AtomicUsize,
 }
 
 pub(crate) struct Session {
@@ -100,7 +98,16 @@ struct Outbox {
     /// Each with the bytes that it is charged.
     responses: VecDeque<(SubmitResponse, usize)>,
     unread_bytes: usize,
+    charge: Option<Charge>,
     waker: Option<Waker>,
+}
+
+impl Outbox {
+    fn update_charge(&self) {
+        if let Some(charge) = &self.charge {
+            charge.set_bytes(self.unread_bytes);
+        }
+    }
 }
 
 impl Session {
@@ -150,22 +157,14 @@ impl Session {
             event: Some(event),
         };
         let size_bytes = size_of::<SubmitResponse>() + response.encoded_len();
-        let total_bytes = self.totals.unread_bytes.fetch_add(size_bytes, Relaxed);
-        let member_bytes = self
-            .principal
-            .member
-            .unread_bytes
-            .fetch_add(size_bytes, Relaxed);
-        let limit_bytes =
-            if total_bytes > MAX_TOTAL_UNREAD_BYTES && member_bytes > MAX_MEMBER_UNREAD_BYTES {
-                REDUCED_SESSION_UNREAD_BYTES
-            } else {
-                MAX_SESSION_UNREAD_BYTES
-            };
         let mut outbox = self.outbox.lock();
         outbox.responses.push_back((response, size_bytes));
         outbox.unread_bytes += size_bytes;
-        let (waker, is_over_limit) = (outbox.waker.take(), outbox.unread_bytes > limit_bytes);
+        outbox.update_charge();
+        let (waker, is_over_limit) = (
+            outbox.waker.take(),
+            outbox.unread_bytes > MAX_SESSION_UNREAD_BYTES,
+        );
         drop(outbox);
         if is_over_limit {
             self.close_outbox();
@@ -179,16 +178,14 @@ impl Session {
         let mut outbox = self.outbox.lock();
         let (response, size_bytes) = outbox.responses.pop_front()?;
         outbox.unread_bytes -= size_bytes;
-        self.release_unread_bytes(size_bytes);
+        outbox.update_charge();
         Some(response)
     }
 
-    fn release_unread_bytes(&self, size_bytes: usize) {
-        self.totals.unread_bytes.fetch_sub(size_bytes, Relaxed);
-        self.principal
-            .member
-            .unread_bytes
-            .fetch_sub(size_bytes, Relaxed);
+    /// Makes the unread responses count toward the buffers of their connection.
+    pub fn charge_outbox(&self, buffers: &Arc<ConnectionBuffers>) {
+        let mut outbox = self.outbox.lock();
+        outbox.charge = Some(Charge::new(buffers, outbox.unread_bytes));
     }
 
     /// Wakes `waker` on the next [`Self::push_response`].
@@ -202,8 +199,7 @@ impl Session {
     /// Discards all present and future responses.
     pub fn close_outbox(&self) {
         self.is_closed.store(true, Relaxed);
-        let outbox = std::mem::take(&mut *self.outbox.lock());
-        self.release_unread_bytes(outbox.unread_bytes);
+        *self.outbox.lock() = Outbox::default();
     }
 }
 
@@ -348,5 +344,42 @@ impl<'a> Deliveries<'a> {
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use vatrena_client::proto::Settlement;
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::{access::Principals, buffers::BufferBudget};
+
+    #[tokio::test]
+    async fn unread_responses_close_only_the_connections_of_the_member_that_holds_the_most() {
+        let principal = Principals::new(TestNetwork::new(3).genesis.into()).create_anonymous();
+        let (budget, totals) = (
+            BufferBudget::new(300 << 20),
+            Arc::<SessionTotals>::default(),
+        );
+        let event = Event::Settlement(Settlement {
+            proof: vec![0; 1 << 20].into(),
+            ..Settlement::default()
+        });
+        let fill_session = |member, response_count| {
+            let buffers = budget.register_connection(member);
+            let session = Session::new(0, principal.clone(), Arc::default(), totals.clone());
+            session.charge_outbox(&buffers);
+            (0..response_count).for_each(|tag| session.push_response(tag, event.clone()));
+            (session, buffers)
+        };
+        let stalled: Vec<_> = (0..10).map(|_| fill_session(0, 30)).collect();
+        let (busy_session, busy_buffers) = fill_session(1, 8);
+        assert!(budget.clone().enforce_limit().now_or_never().is_none());
+        let is_evicted =
+            |buffers: &ConnectionBuffers| buffers.wait_for_eviction().now_or_never().is_some();
+        assert!(!busy_session.is_closed() && !is_evicted(&busy_buffers));
+        assert!(stalled.iter().any(|(_, buffers)| is_evicted(buffers)));
     }
 }

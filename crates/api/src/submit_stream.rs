@@ -16,7 +16,7 @@ use vatrena_client::Scope;
 use vatrena_client::proto::{
     Refusal, RefusalCause, SubmitRequest, SubmitResponse, submit_response::Event,
 };
-use vatrena_types::Transaction;
+use vatrena_types::{Transaction, TransactionError};
 
 use crate::{
     ApiState,
@@ -29,6 +29,11 @@ use crate::{
 const MIN_DELAY_CHANGE_MS: u32 = 100;
 
 pub(crate) type SubmitRequests = BoxStream<'static, Result<SubmitRequest, Status>>;
+
+/// Copies `bytes`, since a slice would keep its whole request allocated while only its own size is charged.
+fn decode_detached(bytes: &bytes::Bytes) -> Result<Transaction, TransactionError> {
+    Transaction::decode(bytes::Bytes::copy_from_slice(bytes))
+}
 
 pub(crate) struct SubmitStream {
     api: Arc<ApiState>,
@@ -51,6 +56,7 @@ impl SubmitStream {
         permit: OwnedSemaphorePermit,
     ) -> Self {
         let announced_delay_ms = api.get_expected_delay_ms();
+        session.charge_outbox(&connection.buffers);
         session.push_response(0, Event::ExpectedDelayMs(announced_delay_ms));
         let principal = connection.principal.clone();
         Self {
@@ -87,7 +93,7 @@ impl SubmitStream {
     }
 
     fn decode_transaction(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
-        let transaction = Transaction::decode(bytes)
+        let transaction = decode_detached(&bytes)
             .map_err(|error| refuse_permanently(RefusalCause::Malformed, error))?;
         let network_check = transaction.check_network(self.api.context.committee.get_chain_id());
         network_check.map_err(|error| refuse_permanently(RefusalCause::WrongNetwork, error))?;
@@ -200,5 +206,21 @@ impl ApiState {
             self.ingress_queue.get_fill(),
         )?;
         self.ingress_queue.push_transaction(transaction, ticket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn transaction_does_not_keep_its_request_allocated() {
+        let payment = TestNetwork::new(3).sign_payment("alice", 1, "bob", 1);
+        let request = bytes::Bytes::from([payment.get_bytes(), &[0; 100_000][..]].concat());
+        let transaction = decode_detached(&request.slice(..payment.get_bytes().len())).unwrap();
+        assert!(request.is_unique());
+        assert_eq!(transaction.get_bytes(), payment.get_bytes());
     }
 }
