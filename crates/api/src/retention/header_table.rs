@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, io};
 
-use super::{CONTINUATION, FrameHeader, HEADERS};
+use super::{CONTINUATION, FRAME_HEADER_BYTES, FrameHeader, HEADERS};
 
 const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
@@ -32,6 +32,7 @@ pub(super) struct HeaderTable {
     frame: Option<(FrameHeader, usize)>,
     block: Option<Vec<u8>>,
     largest_frame_bytes: usize,
+    input_bytes: usize,
     insertion_count: u64,
     /// Bit `i` is set if the entry before the last `i` insertions is a pseudo-header.
     pseudo_header_flags: u128,
@@ -45,7 +46,11 @@ impl HeaderTable {
     /// One read buffer is part of the fixed cost of a connection.
     pub fn get_retained_bytes(&self) -> usize {
         let block_bytes = self.block.as_ref().map_or(0, Vec::capacity);
-        self.table_bytes.saturating_sub(MIN_READ_BUFFER_BYTES)
+        // Blocks that arrive together share a buffer, so the input is a second bound.
+        let max_table_bytes = BLOCK_EXPANSION_FACTOR * self.input_bytes;
+        self.table_bytes
+            .saturating_sub(MIN_READ_BUFFER_BYTES)
+            .min(max_table_bytes)
             + BLOCK_EXPANSION_FACTOR * block_bytes
     }
 
@@ -54,6 +59,7 @@ impl HeaderTable {
     }
 
     pub fn begin_frame(&mut self, header: FrameHeader) -> io::Result<()> {
+        self.input_bytes += FRAME_HEADER_BYTES + header.payload_bytes;
         self.largest_frame_bytes = self.largest_frame_bytes.max(header.payload_bytes);
         if matches!(header.kind, HEADERS | CONTINUATION) {
             let block = self.block.get_or_insert_default();
@@ -207,6 +213,13 @@ mod tests {
         );
         add_frame(&mut table, CONTINUATION, END_HEADERS, b"\x01/");
         assert_eq!(table.retaining_blocks.len(), 5);
+        assert!(table.get_retained_bytes() < MIN_READ_BUFFER_BYTES);
+        add_frame(
+            &mut table,
+            super::super::DATA,
+            0,
+            &[0; 4 * MIN_READ_BUFFER_BYTES],
+        );
         assert!(table.get_retained_bytes() >= 4 * MIN_READ_BUFFER_BYTES);
 
         for _ in 0..MAX_ENTRY_COUNT {
