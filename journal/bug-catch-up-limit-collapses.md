@@ -11,7 +11,7 @@ the previous one had already lowered.
 The rate still falls during every delay, but no further while the delay is constant. The limit for all traffic is unchanged.
 
 **Test.** `catch_up_keeps_its_share_while_control_delays_vary_within_delta`, with four patterns of delay on three links. In the reported pattern, catch-up used 5 to 23% of the spare rate, and uses 80 to 91%.
-On real processes the validator caught up 45 s after the partition.
+On real processes on a busy machine, the validator caught up 45 to 85 s after the partition.
 
 **Cost.** On an overstated link a real queue builds twice before the estimate falls. In the model's runs of that test it stays below Δ/2.
 Delays that are less than 0.6 s apart still count as a queue, unless they are irregular enough to count as jitter.
