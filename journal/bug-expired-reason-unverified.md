@@ -6,7 +6,7 @@
 
 **Cause.** The command printed the last unproven report of any node as the reason.
 
-**Fix.** The reason is what is proven: `expired`, or `sequence_retired`. The Rust library also derived `NoEffect` from a denial and one `wrong_key` report; that is `Unknown`.
+**Fix.** The reason is what is proven: `expired`, or `sequence_retired`. The Rust library also derived `NoEffect` from a denial and one `wrong_key` report; that needs a quorum of reports.
 
 **Tests.** `reason_of_an_expiry_is_not_the_report_of_one_validator`.
 

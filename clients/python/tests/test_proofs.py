@@ -10,12 +10,14 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import run_devnet
+from conftest import REPOSITORY, run_devnet
 
 from vatrena import (
     AccessDeniedError,
     Client,
+    FormatError,
     Issue,
+    OpenAccount,
     Outcome,
     OutcomeUnknownError,
     PaymentDetails,
@@ -220,3 +222,57 @@ def test_lookups_after_the_retention(
         assert "no verified answer within" not in result.stderr
         monkeypatch.setattr(Connection, "call_method", replay_answer)
         assert client.find_payment("member-0", "REUSED") == newest.receipt
+
+
+def test_invalid_arguments_raise_format_errors(devnet: Path) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        with pytest.raises(FormatError):
+            client.find_receipt("alice", -1)
+        dated = {"details": PaymentDetails(0, reference="A"), "business_date": datetime.now(UTC)}
+        named = {"details": PaymentDetails(0, reference="A", debtor_name="\udc80")}
+        for arguments in ({"sequence": 1, "remittance": "\udc80"}, dated, named):
+            with pytest.raises(FormatError):
+                pay_bob(client, devnet, **arguments)
+
+
+def test_settlement_account_at_another_member_is_not_paid(binary: str, tmp_path: Path) -> None:
+    def run_command(arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [binary, *arguments.split()]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+
+    archive = REPOSITORY / "crates/cli/tests/fixtures/0.1.0/test-network.tar.gz"
+    subprocess.run(["tar", "-x", "--no-same-owner", "-f", archive], cwd=tmp_path, check=True)
+    for index in range(3):
+        run_command(f"member confirm-clock --dir validator-{index}").check_returncode()
+        path = tmp_path / f"validator-{index}/node.toml"
+        lines = [line for line in path.read_text().splitlines() if "anonymous_access" not in line]
+        path.write_text("\n".join(["anonymous_access = false", *lines]))
+    for member in ("member-0", "member-2"):
+        options = f"--scope submit,read-own --member {member}"
+        run_command(f"credential issue {member} {options}").check_returncode()
+    run_command("credential issue all --scope submit,read-all").check_returncode()
+    (tmp_path / "own.toml").write_text("credential = 'member-0.pem'")
+    genesis_path, key = tmp_path / "genesis.toml", SecretKey.load_file(tmp_path / "keys/alice.key")
+    with run_devnet(binary, tmp_path):
+        with Client(genesis_path, credential=tmp_path / "member-2.pem") as client:
+            member_key = SecretKey.load_file(tmp_path / "keys/member-2.key")
+            operation = OpenAccount("member-1.EUR", "EUR", member_key.public_key)
+            transaction = client.sign_operation(member_key, "member-2", 77, operation)
+            assert client.submit_transactions([transaction])[0].is_settled
+            height = client.high_water_mark
+        for name, error in (("all", FormatError), ("member-0", AccessDeniedError)):
+            credential = tmp_path / f"{name}.pem"
+            with (
+                Client(genesis_path, credential=credential, high_water_mark=height) as client,
+                pytest.raises(error),
+            ):
+                client.send_payment(
+                    key,
+                    payer="alice",
+                    payee="member-1.EUR",
+                    amount="1",
+                    currency="EUR",
+                    sequence=77,
+                )
+        result = run_command("pay --from alice --to member-1.EUR --amount 1 --config own.toml")
+        assert "cannot check which member holds member-1.EUR" in result.stderr

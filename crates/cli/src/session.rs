@@ -448,6 +448,15 @@ impl Session {
                     && let Ok(true) = self.is_sequence_retired(instruction.payer, sequence).await
                 {
                     Resolution::Expired(Outcome::SequenceRetired)
+                } else if validity.final_after_ms.is_some()
+                    && !is_expired
+                    && submission.has_wrong_key()
+                {
+                    bail!(
+                        "{} is not the current key of {}, so this attempt had no effect; only that key or the scope read-own shows the outcome of an earlier one",
+                        key.get_public_key(),
+                        instruction.payer
+                    );
                 } else if is_expired {
                     resolve_expiry(validity, submission.get_absence_timestamp_ms())
                 } else {

@@ -198,3 +198,66 @@ async fn retired_sequence_has_a_final_outcome() {
     );
     devnet.run_command(PAYMENT).assert_exit(0);
 }
+
+/// Starts a network that requires credentials. `gateway/` has a client of member-0 with `scopes`, and alice's key.
+fn start_with_gateway(scopes: &str) -> Cluster {
+    let mut cluster = Cluster::create_stopped(3);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.anonymous_access = false);
+    }
+    cluster.start_validators();
+    (cluster.run_command(&format!(
+        "credential issue gateway --scope {scopes} --member member-0"
+    )))
+    .assert_exit(0);
+    std::fs::create_dir_all(cluster.get_path("gateway/keys")).unwrap();
+    std::fs::copy(
+        cluster.get_path("keys/alice.key"),
+        cluster.get_path("gateway/keys/alice.key"),
+    )
+    .unwrap();
+    let config = "genesis = '../genesis.toml'\ncredential = '../gateway.pem'";
+    std::fs::write(cluster.get_path("gateway/client.toml"), config).unwrap();
+    cluster
+}
+
+#[test]
+fn submitter_pays_a_padded_reference_and_learns_that_its_key_is_replaced() {
+    let cluster = start_with_gateway("submit");
+    let payment = format!("{PAYMENT} --config gateway/client.toml");
+    let mut command = harness::create_command(&cluster.get_path("."), &payment);
+    harness::Output::capture_command(command.arg("--reference=INV-18 ")).assert_exit(0);
+
+    cluster
+        .run_command("account rotate-key alice")
+        .assert_exit(0);
+    let deadline = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    // Before the deadline, and after it.
+    for _ in 0..2 {
+        (cluster.run_command(&format!(
+            "{payment} --reference INV-19 --deadline {deadline}"
+        )))
+        .assert_exit(1)
+        .assert_contains("is not the current key of alice");
+    }
+}
+
+#[test]
+fn lookup_of_a_reference_ignores_the_payments_of_other_members() {
+    let cluster = start_with_gateway("submit,read-own");
+    let config = "--config gateway/client.toml";
+    let payment = "pay --from bob --to alice --amount 1 --reference INV-17";
+    cluster
+        .run_command("credential issue other --scope submit,read-own --member member-1")
+        .assert_exit(0);
+    std::fs::write(cluster.get_path("other.toml"), "credential = 'other.pem'").unwrap();
+    (cluster.run_command(&format!("{payment} --config other.toml"))).assert_exit(0);
+    let look_up =
+        |options| cluster.run_command(&format!("lookup --reference INV-17 {config} {options}"));
+    look_up("--member member-1")
+        .assert_exit(0)
+        .assert_contains("bob pays");
+    look_up("").assert_exit(4).assert_contains("pass --member");
+    (cluster.run_command(&format!("{PAYMENT} --reference INV-17 {config}"))).assert_exit(0);
+    look_up("").assert_exit(0).assert_contains("alice pays");
+}

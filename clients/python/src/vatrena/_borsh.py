@@ -53,6 +53,13 @@ class Codec(NamedTuple):
     """The `struct` format of a value that has a fixed size and needs no check."""
 
 
+def encode_text(text: str) -> bytes:
+    try:
+        return text.encode()
+    except UnicodeEncodeError as error:
+        raise FormatError(f"{text!r} cannot be encoded as UTF-8") from error
+
+
 def encode_value(value: object, value_type: Any = None) -> bytes:
     """Return the canonical encoding of `value`, as `value_type` or else as its own class."""
     encoded_type: Any = value_type or type(value)
@@ -109,13 +116,13 @@ def _create_text_codec(
     def check_text(text: str) -> str:
         if not expression.fullmatch(text):
             raise FormatError(f"invalid {description} {text!r}: expected {pattern}")
-        if max_bytes is not None and len(text.encode()) > max_bytes:
+        if max_bytes is not None and len(encode_text(text)) > max_bytes:
             raise FormatError(f"invalid {description} {text!r}: expected at most {max_bytes} bytes")
         return text
 
     return Codec(
         lambda reader: check_text(bytes_codec.read(reader).decode(errors="replace")),
-        lambda text: bytes_codec.write(check_text(text).encode()),
+        lambda text: bytes_codec.write(encode_text(check_text(text))),
     )
 
 

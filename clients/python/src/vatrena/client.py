@@ -31,7 +31,7 @@ from ._added_ids import (
     may_be_version,
     parse_original_claim,
 )
-from ._borsh import AccountName, Reference, decode_value, encode_value
+from ._borsh import U64, AccountName, Reference, decode_value, encode_text, encode_value
 from ._connection import Connection, load_credential
 from ._input import (
     check_uetr,
@@ -48,7 +48,7 @@ from ._retention import (
     is_future_date,
     is_receipt_final,
 )
-from .account import Account, AccountProof, Member
+from .account import Account, AccountProof, Customer, Member
 from .assertion import AccountAbsent, AccountSubject, ClaimUnused, FeedCursor, MemberSubject
 from .certificate import (
     ResultCertificate,
@@ -105,6 +105,8 @@ _MAX_TRANSACTIONS_IN_FLIGHT = 5_000
 _REQUEST_BATCH_BYTES = 60_000
 _REQUEST_OVERHEAD_BYTES = 64
 _NONCE_BYTES = 16
+# From this genesis version on, the validators accept only normalized ids.
+_CHECKED_IDS_VERSION = 3
 # A receipt needs the proof that it is current from this long before its id can be used again.
 _REUSE_MARGIN_S = 3_600
 _PAST_DEADLINE = datetime.fromtimestamp(0, UTC)
@@ -197,6 +199,7 @@ def _create_request_batches(
 def _create_lookup_request(claim: Claim) -> ledger_pb2.GetSettlementRequest:
     if isinstance(claim, SequenceClaim):
         encode_value(claim.payer, AccountName)
+        encode_value(claim.sequence, U64)
         return ledger_pb2.GetSettlementRequest(payer=claim.payer, sequence=claim.sequence)
     if isinstance(claim.id, str):
         encode_value(claim.id, Reference)
@@ -297,20 +300,22 @@ class Client:
         Repeating a payment with its key returns the first outcome and moves no more money. Do so
         after an `OutcomeUnknownError`. An id that a repetition adds is reserved for that payment.
 
-        With a `deadline`, the payment cannot take effect after that time, and the call waits until
-        its outcome is final either way; see `submit_until_final`.
+        With a `deadline`, only a block dated by then can execute the payment. The call waits
+        until its outcome is final either way; see `submit_until_final`.
 
         A network that forgets ids requires a `business_date` with them. A repetition must keep it.
         """
         if (sequence is None) != bool(details and details.list_claims()):
             raise FormatError("expected either a sequence, or details with a UETR or a reference")
         operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
+        if self.genesis.version == 1 and not (details and details.creditor_agent):
+            details = self._add_settling_agent(payer, normalize_account(payee), details)
         transaction = self.sign_operation(
             key,
             payer,
             sequence or 0,
             operation,
-            remittance.encode(),
+            encode_text(remittance),
             deadline=deadline,
             details=details,
             business_date=business_date,
@@ -327,6 +332,36 @@ class Client:
         if sequence is None and is_earlier_outcome and not settlement.is_settled:
             self._check_no_version_settled(key, transaction, settlement)
         return settlement
+
+    def _add_settling_agent(
+        self, payer: str, payee: str, details: PaymentDetails | None
+    ) -> PaymentDetails | None:
+        """Version 0.1.0 let any member open the settlement account of another.
+
+        With the owner as the creditor agent, the ledger checks who holds `payee`. Without a
+        directory, this client does.
+        """
+        names = [validator.name for validator in self.genesis.validators]
+        name, _, code = payee.rpartition(".")
+        if name not in names or all(entry.code != code for entry in self.genesis.currencies):
+            return details
+        owner, directory = names.index(name), self.get_directory()
+        if directory and (routing_ids := directory.members[owner].routing_ids):
+            details = details or PaymentDetails(self._get_member(payer))
+            return replace(details, creditor_agent=routing_ids[0])
+        with contextlib.suppress(UnknownAccountError):
+            if (holder := self._get_member(payee)) != owner:
+                raise FormatError(
+                    f"{payee} is an account at {names[holder]}, "
+                    f"and not the settlement account of {name}"
+                )
+        return details
+
+    def _get_member(self, account: str) -> int:
+        role = self.get_account(account).role
+        if not isinstance(role, Customer):
+            raise FormatError(f"{account} is not a customer account")
+        return role.member
 
     def _settle_transaction(self, transaction: Transaction) -> Settlement:
         (result,) = self._settle_group([transaction])
@@ -497,7 +532,10 @@ class Client:
             return details
         reference = normalize_reference(details.reference)
         # Version 0.2.0 took a reference as it was given, and may have paid under that spelling.
-        if reference == details.reference or self._find_id(details.member, details.reference):
+        is_legacy = self.genesis.version < _CHECKED_IDS_VERSION
+        if reference == details.reference or (
+            is_legacy and self._find_id(details.member, details.reference)
+        ):
             return details
         return replace(details, reference=reference)
 

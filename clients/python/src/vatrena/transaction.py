@@ -4,7 +4,7 @@ import functools
 import re
 import secrets
 from dataclasses import dataclass, replace
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 from typing import Annotated, Self
 
 from ._borsh import (
@@ -175,6 +175,8 @@ class Transaction:
         """
         if body.key != key.public_key:
             raise FormatError(f"body.key is {body.key.hex()}, but the signing key is {key!r}")
+        if isinstance(business_date, datetime):
+            raise FormatError(f"business_date is the datetime {business_date}, expected a date")
         _check_details(body, details, business_date)
         nonce = b""
         if not (details and details.list_claims()):

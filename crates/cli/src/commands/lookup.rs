@@ -38,7 +38,8 @@ pub struct Arguments {
         value_parser = ReferenceArgument::parse
     )]
     reference: Option<ReferenceArgument>,
-    /// The payer's member bank, to which the id belongs [default: every member]
+    /// The payer's member bank, to which the id belongs [default: every member for a UETR, and
+    /// this client's own for a reference]
     #[arg(long, value_name = "BANK", conflicts_with = "payer")]
     member: Option<AccountId>,
     /// Write the settlement receipt to this file
@@ -100,6 +101,15 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
                         None => "so far".to_owned(),
                     };
                     match is_partial {
+                        false
+                            if claims.len() < session.genesis.validators.len()
+                                && arguments.member.is_none()
+                                && arguments.payer.is_none() =>
+                        {
+                            format!(
+                                "unknown: no payment of this client's member has used {claim} {period}; pass --member for another bank's"
+                            )
+                        }
                         true => format!(
                             "unknown: no payment of this credential's member has used {claim} {period}; access to other members' payments is denied"
                         ),
@@ -140,6 +150,8 @@ async fn list_claims(
             Role::Customer { member, .. } => vec![member],
             _ => bail!("{payer} is not a customer account"),
         },
+        // Another member's payment can have the same reference, and be readable as a credit.
+        _ if matches!(id, PaymentId::Reference(_)) => list_own_members(session),
         _ => ValidatorIndex::iter_below(session.genesis.validators.len()).collect(),
     };
     let create_claim = |member| Claim::Payment {
@@ -147,6 +159,18 @@ async fn list_claims(
         id: id.clone(),
     };
     Ok(members.into_iter().map(create_claim).collect())
+}
+
+/// Returns the member of the credential and those whose administrative key the client holds, or all if
+/// there is none.
+fn list_own_members(session: &Session) -> Vec<ValidatorIndex> {
+    let granted = (session.get_reader().get_group().get_grant()).map(|grant| grant.member);
+    let members = ValidatorIndex::iter_below(session.genesis.validators.len());
+    let (own, others): (Vec<_>, Vec<_>) = members.partition(|&member| {
+        let name = session.genesis.validators[member].name;
+        granted == Some(name) || session.keys.check_key_exists(name).is_ok()
+    });
+    if own.is_empty() { others } else { own }
 }
 
 /// Returns the receipt of the one claim that is consumed. Sets `is_partial` if a claim is left out.

@@ -81,7 +81,10 @@ impl ReferenceArgument {
 
     /// Returns the normal spelling, unless a payment of `member` has used the other one.
     async fn select_spelling(self, session: &Session, member: ValidatorIndex) -> Result<Reference> {
-        let Some(verbatim) = self.verbatim else {
+        let Some(verbatim) = self
+            .verbatim
+            .filter(|_| !session.genesis.has_only_checked_ids())
+        else {
             return Ok(self.normal);
         };
         let claim = Claim::Payment {
@@ -97,12 +100,21 @@ impl ReferenceArgument {
     }
 }
 
-/// Checks who holds `payee`, if it has the name of a settlement account that the credential may read.
-async fn check_payee(session: &Session, payee: AccountId) -> Result<()> {
+/// Checks who holds `payee`, if it has the name of a settlement account. With `has_agent`, the ledger
+/// checks that too.
+async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Result<()> {
     if find_settling_member(&session.genesis, payee).is_none() {
         return Ok(());
     }
     let proof = match session.get_reader().get_account(payee).await {
+        // Only version 0.1.0 let another member open such an account.
+        Err(error)
+            if error.is_access_denied() && !has_agent && session.may_have_legacy_payments() =>
+        {
+            bail!(
+                "cannot check which member holds {payee}: {error}; adopt a directory, or use the scope read-all"
+            )
+        }
         Err(error) if error.is_access_denied() => None,
         result => result?,
     };
@@ -175,8 +187,13 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
     if arguments.details.creditor_agent.is_none() {
         arguments.details.creditor_agent = session.find_settling_agent(arguments.to).await?;
     }
+    check_payee(
+        &session,
+        arguments.to,
+        arguments.details.creditor_agent.is_some(),
+    )
+    .await?;
     let details = arguments.details.create_details(&session, &account).await?;
-    check_payee(&session, arguments.to).await?;
     let instruction = Instruction {
         details: details.as_ref(),
         payer: arguments.from,

@@ -7,7 +7,7 @@ use std::{
 
 use tokio::time::Instant;
 use vatrena_load_control::{Action, Attempts, FailoverPolicy, Stage};
-use vatrena_types::ValidatorIndex;
+use vatrena_types::{Outcome, ValidatorIndex};
 
 use super::{LiveCopy, Submission};
 use crate::{
@@ -66,6 +66,42 @@ impl Submission {
             }
             _ => None,
         }
+    }
+
+    /// Sends a copy to each validator that has not reported, since the lookup has ended with `denial`.
+    pub(super) fn request_reports(&mut self, denial: NodeError) {
+        self.lookup_denial = Some(denial);
+        let group = self.client.get_group().clone();
+        let reporters = [self.wrong_key_reporters, self.id_conflict_reporters]
+            .map(|witnesses| witnesses.get_nodes(&group));
+        for index in group
+            .iter_nodes()
+            .filter(|&index| group.context.get_endpoint(index).is_ok())
+        {
+            if !reporters
+                .iter()
+                .any(|nodes| nodes.contains(ValidatorIndex(index)))
+            {
+                self.send_copy_to(ValidatorIndex(index));
+            }
+        }
+    }
+
+    /// After [`Self::request_reports`], returns the error once a quorum reports `wrong_key`, or no quorum can agree.
+    pub(super) fn conclude_reports(&mut self) -> Option<SubmitError> {
+        self.lookup_denial.as_ref()?;
+        if self.has_wrong_key() {
+            self.lookup_denial = None;
+            return Some(SubmitError::NoEffect {
+                reported_outcome: Some(Outcome::WrongKey),
+                is_expired: false,
+            });
+        }
+        let group = self.client.get_group();
+        let report_count = (self.wrong_key_reporters.get_nodes(group).len())
+            .max(self.id_conflict_reporters.get_nodes(group).len());
+        let is_undecidable = report_count + self.copies.len() < group.get_witness_count();
+        (self.lookup_denial.take_if(|_| is_undecidable)).map(SubmitError::AccessDenied)
     }
 
     /// Counts each objection as a lost copy, after the transaction has moved money.

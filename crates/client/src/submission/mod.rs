@@ -56,6 +56,10 @@ pub struct Submission {
     quota_refusers: Witnesses,
     /// Those that report its id as used by a payment that the credential may not read.
     id_conflict_reporters: Witnesses,
+    /// Those that report `wrong_key`.
+    wrong_key_reporters: Witnesses,
+    /// Set while all validators are asked for their reports, because the lookup is denied.
+    lookup_denial: Option<NodeError>,
     committed: Option<Box<Committed>>,
     settled: Option<Box<Settled>>,
     /// When every correct node refuses the credentials that the settlement has ended.
@@ -107,6 +111,8 @@ impl Submission {
             denials: Denials::default(),
             quota_refusers: Witnesses::default(),
             id_conflict_reporters: Witnesses::default(),
+            wrong_key_reporters: Witnesses::default(),
+            lookup_denial: None,
             history: SubmissionHistory {
                 started_at: now,
                 first_validator: None,
@@ -147,6 +153,11 @@ impl Submission {
     /// expires later than that.
     pub fn get_absence_timestamp_ms(&self) -> u64 {
         self.absence_timestamp_ms
+    }
+
+    /// Returns whether a quorum reports that the transaction is not signed with its payer's current key.
+    pub fn has_wrong_key(&self) -> bool {
+        self.wrong_key_reporters.has_quorum(self.client.get_group())
     }
 
     /// Replaces the time at which the waits end with [`SubmitError::Unknown`]. If nothing can be sent
@@ -202,8 +213,9 @@ impl Submission {
     /// Like [`Self::wait_for_settlement`], but waits until the outcome is final either way: there is
     /// a receipt, or the transaction's `expires_at_ms` has passed without one, which is reported as
     /// [`SubmitError::NoEffect`] with `is_expired`. The result is [`SubmitError::Unknown`] only if the
-    /// network finalizes nothing within the client's timeout after that time, if it may have forgotten
-    /// the claim, or if the credential may not read the claim's absence.
+    /// network finalizes nothing within the client's timeout after that time, or if it may have forgotten
+    /// the claim. A credential with only the scope `submit` cannot prove an expiry without the payer's
+    /// current key; it gets [`SubmitError::NoEffect`] with [`Self::has_wrong_key`] after that time.
     ///
     /// The expiry binds this signed copy. See [`Self::get_absence_timestamp_ms`] if there are others.
     pub async fn wait_for_final_outcome(&mut self) -> Result<&Settled, SubmitError> {
@@ -268,7 +280,12 @@ impl Submission {
                 self.quota_refusers = Witnesses::default();
                 return Err(error);
             }
-            let lookup_at = self.get_lookup_time().filter(|_| lookup.is_none());
+            if let Some(error) = self.conclude_reports() {
+                return Err(error);
+            }
+            let lookup_at = self
+                .get_lookup_time()
+                .filter(|_| lookup.is_none() && self.lookup_denial.is_none());
             if lookup_at.is_some_and(|time| time <= Instant::now()) {
                 lookup = Some(self.start_lookup());
                 continue;
@@ -276,7 +293,9 @@ impl Submission {
             // While a lookup runs, it hedges by itself.
             let is_looking_up = lookup.is_some() && self.committed.is_some();
             let attempt_at = (self.attempts.get_deadline())
-                .filter(|_| !is_looking_up && !self.is_waiting_for_expiry)
+                .filter(|_| {
+                    !is_looking_up && !self.is_waiting_for_expiry && self.lookup_denial.is_none()
+                })
                 .map(|time| self.get_context().get_instant(time));
             let give_up_at = (!self.inbox.is_sent()).then_some(self.send_deadline);
             let wake_at = [attempt_at, lookup_at, give_up_at]
@@ -356,6 +375,10 @@ impl Submission {
             Event::Settled(settled) => self.accept_settlement(settled),
             Event::NotFinal(outcome) => {
                 self.reported_outcome = Some(outcome);
+                if outcome == Outcome::WrongKey {
+                    self.wrong_key_reporters
+                        .add_node(self.client.get_group(), validator_index);
+                }
                 if outcome == Outcome::IdUsed {
                     self.id_conflict_reporters
                         .add_node(self.client.get_group(), validator_index);
@@ -427,21 +450,20 @@ impl Submission {
                 self.is_waiting_for_expiry = true;
                 self.copies.clear();
             }
-            // The scope `submit` learns no absence without the payer's key.
-            Err(error)
-                if error.is_access_denied() && self.reported_outcome == Some(Outcome::WrongKey) =>
-            {
-                let message = "a validator reports wrong_key, which the credential may not verify";
-                return Err(self.create_unknown_error(
-                    error.validator_index,
-                    NodeError::Inconclusive(message.to_owned()),
-                ));
+            // The scope `submit` learns no absence without the payer's key, nor another payer's receipt.
+            Err(error) if error.is_access_denied() => {
+                self.is_waiting_for_expiry = self.needs_final_outcome
+                    && self.reported_outcome == Some(Outcome::WrongKey)
+                    && self.expires_at.is_some_and(|time| time > Instant::now());
+                if self.is_waiting_for_expiry {
+                    self.copies.clear();
+                    self.wrong_key_reporters = Witnesses::default();
+                } else {
+                    self.request_reports(error.last_error);
+                }
             }
             Err(error) if error.is_forgotten() => {
                 return Err(self.create_unknown_error(error.validator_index, error.last_error));
-            }
-            Err(error) if error.is_access_denied() => {
-                return Err(SubmitError::AccessDenied(error.last_error));
             }
             Err(error) => self.last_error = (error.validator_index, error.last_error),
         }

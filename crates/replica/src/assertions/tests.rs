@@ -189,7 +189,7 @@ fn flood_of_a_peer_or_of_a_member_is_bounded_and_delays_others_by_one_turn() {
 }
 
 #[test]
-fn absence_waits_for_its_height_and_briefly_for_the_finalized_height() {
+fn absence_waits_for_its_height_and_for_the_finalized_height() {
     let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
     for (height, finalized_height) in [(1, 1), (2, 3), (3, 9), (9, 0)] {
         push_request(
@@ -202,7 +202,8 @@ fn absence_waits_for_its_height_and_briefly_for_the_finalized_height() {
     for (now, certified_height, expected) in [
         (START, 2, &[1][..]),
         (START, 3, &[2]),
-        (REQUEST_TIMEOUT / 2, 3, &[3]),
+        (REQUEST_TIMEOUT / 2, 3, &[]),
+        (REQUEST_TIMEOUT / 2, 8, &[]),
         (REQUEST_TIMEOUT, 9, &[]),
     ] {
         queue.release_requests(now, create_progress(certified_height));

@@ -8,8 +8,8 @@ use vatrena_types::{Height, PeerIndex, Predicate, ValidatorIndex};
 
 use super::{MAX_PEER_REQUESTS, Message, Query, REQUEST_TIMEOUT, Request, quota::RequestQuota};
 
-/// How long an absence waits for this node to execute the blocks that it has finalized.
-const MAX_EXECUTION_WAIT: Duration = Duration::from_secs(1);
+/// How often waiting requests are checked for their timeout while the node makes no progress.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A peer that has used less than its share may catch up by this much, so it goes first.
 const MAX_TIME_CREDIT: Duration = Duration::from_millis(100);
@@ -30,16 +30,15 @@ struct Entry {
 
 impl Entry {
     /// An absence also waits for the blocks that were finalized before the request, so that it is as
-    /// current as this node. If execution lags for long, the asserted height suffices.
-    fn is_ready(&self, now: Duration, progress: Progress) -> bool {
+    /// current as this node.
+    fn is_ready(&self, progress: Progress) -> bool {
         let (certified_height, assertion) = match &self.request.query {
             Query::Block { height, .. } => return progress.indexed_height >= *height,
             Query::Check(assertion) => (progress.certified_height, assertion),
         };
         certified_height >= assertion.height
             && (certified_height >= self.finalized_height
-                || matches!(assertion.predicate, Predicate::FeedRange { .. })
-                || now >= self.received_at + MAX_EXECUTION_WAIT)
+                || matches!(assertion.predicate, Predicate::FeedRange { .. }))
     }
 }
 
@@ -104,9 +103,9 @@ impl WitnessQueue {
         }
     }
 
-    /// Releases the waiting requests that `progress` or the time has made ready.
+    /// Releases the waiting requests that `progress` has made ready, and drops those that have timed out.
     pub fn release_requests(&mut self, now: Duration, progress: Progress) {
-        if progress == self.progress && now < self.released_at + MAX_EXECUTION_WAIT {
+        if progress == self.progress && now < self.released_at + EXPIRY_CHECK_INTERVAL {
             return;
         }
         (self.progress, self.released_at) = (progress, now);
@@ -145,7 +144,7 @@ impl WitnessQueue {
         let queue = &mut self.peers[peer];
         if now >= entry.received_at + REQUEST_TIMEOUT {
             queue.quota.release_slot(entry.request.requester);
-        } else if entry.is_ready(now, self.progress) {
+        } else if entry.is_ready(self.progress) {
             queue.used_time =
                 (queue.used_time).max(self.virtual_time.saturating_sub(MAX_TIME_CREDIT));
             queue.ready.push_item(entry.request.requester, 1, entry);

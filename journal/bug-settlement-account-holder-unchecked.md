@@ -1,0 +1,13 @@
+# A settlement account that another member held received payments
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** On a network that version 0.1.0 launched, Python paid `bank-b.EUR` whoever had opened it. So did `pay`, if there was no directory and the credential could not read the account.
+
+**Cause.** Only the commands named the owner as the creditor agent, and `pay` took a denial for a passed check.
+
+**Fix.** `send_payment` names the agent too. Without a directory, both check the holder, and refuse after a denial. A program that signs its own transactions must set `creditor_agent`: a ledger rule would change the replay of stored logs.
+
+**Tests.** `test_settlement_account_at_another_member_is_not_paid`.
+
+**Cost.** On such networks, up to two more reads per Python payment to a settlement account.
