@@ -40,7 +40,6 @@ Assertions now have [test vectors](../test-vectors/assertions.json) and the fuzz
 
 ## Open
 
-- An assertion covers positions. A quorum of retired keys, with one lying node, can replace the content of an entry of its own epoch. Covering the result headers would cost each validator a read per block of the page.
 - f faulty validators and one honest one that lags can sign an absence that is up to `max_answer_age` old. Paying again under the same id is safe, and an expiry is decided only by a later block.
 - Unsigned absences, which clients of 0.3.0 ask for, still have the first defect between the execution and the certification of the reuse.
 - The collector verifies signatures in order of arrival. A follower with 1,024 true assertions in progress delays its upstream's other answers, by an estimated second with 64 validators.

@@ -27,4 +27,5 @@ What is attainable is done: empty disks wait, [a restore of `data/` reopens no e
 
 A verifier that knows only epoch e must accept what q keys of e sign, or it could not follow a network without changes. So those keys can show it any continuation, or state. An offline verifier of a receipt of epoch e
 is in that position even if it knows the later changes, unless each receipt is linked to the boundary, which a receipt issued before the change cannot be. Expiring the trust in a genesis file would only
-move the decision to a channel outside the protocol, which `change list` already offers. The remedy is to destroy retired keys, and E6 ensures that the keys in force do not suffice.
+move the decision to a channel outside the protocol, which `change list` already offers. The remedy is to destroy retired keys, and E6 ensures that tolerated faults do not suffice.
+A client that knows the change can be protected, and [its feeds are](bug-retired-keys-replace-feed-entry.md).

@@ -20,8 +20,55 @@ from vatrena import (
     verify_receipt_file,
 )
 from vatrena._borsh import U64, decode_value, encode_value
-from vatrena.certificate import ResultCertificate, ValidatorSignature
+from vatrena.certificate import ResultCertificate, ResultHeader, ValidatorSignature
+from typing import Any
+from vatrena.assertion import AccountSubject, FeedCursor
+from vatrena.feed import verify_page
+from vatrena.merkle import hash_leaf
+from vatrena.receipt import Outcome, hash_result
+from vatrena._connection import Connection
 from vatrena.change import CertifiedChange, apply_changes
+
+
+def check_forged_entry_is_refused(client: Client, devnet: Path) -> None:
+    """Alter the outcome of bob's first entry, and certify that with the retired keys of epoch 0."""
+    responses, call_method = [], Connection.call_method
+
+    def call_and_record(connection: Connection, *arguments: Any) -> Any:
+        responses.append(call_method(connection, *arguments))
+        return responses[-1]
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(Connection, "call_method", call_and_record)
+        entry = next(client.read_feed(account="bob")).entries[0]
+    genesis, response = client.genesis, responses[-1]
+    assert genesis.find_epoch(entry.position.height).epoch == 0
+    verify_page(AccountSubject("bob"), FeedCursor(), response, genesis)
+
+    proof = replace(entry.build_receipt(genesis).proof, outcome=Outcome.INSUFFICIENT_FUNDS)
+    batch_root = proof.result_path.compute_root(hash_result(entry.transaction.id, proof.outcome))
+    results_root = proof.batch_path.compute_root(hash_leaf(batch_root))
+    header = replace(proof.header, results_root=results_root)
+    certificate = certify_results(devnet, "node.key", genesis.find_epoch(0), header)
+    response.entries[0].proof = encode_value(replace(proof, header=header))
+    response.entries[0].certificate = encode_value(certificate)
+    if response.entries[1:] and not response.entries[1].certificate:
+        response.entries[1].certificate = encode_value(entry.certificate)
+    with pytest.raises(VerificationError, match="not certified as complete"):
+        verify_page(AccountSubject("bob"), FeedCursor(), response, genesis)
+
+
+def certify_results(
+    devnet: Path, key_name: str, genesis: Genesis, header: ResultHeader
+) -> ResultCertificate:
+    """Sign `header` in the epoch of `genesis`, with the keys of the first two validators."""
+    message = genesis.chain_id + encode_value(genesis.epoch, U64) + encode_value(header)
+    keys = [SecretKey.load_file(devnet / f"validator-{index}" / key_name) for index in (0, 1)]
+    signatures = tuple(
+        ValidatorSignature(index, key.sign_message(ResultCertificate.DOMAIN, message))
+        for index, key in enumerate(keys)
+    )
+    return ResultCertificate(header, signatures)
 
 
 def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path) -> None:
@@ -71,6 +118,7 @@ def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path
     with client, ThreadPoolExecutor() as pool:
         payments = pool.submit(pay_until_stopped)
         try:
+            assert has_paid.wait(timeout=100)
             for index, member in enumerate(members):
                 voting_key = run_command(f"key generate validator-{index}/node-2.key")
                 transport_key = run_command(f"key generate validator-{index}/transport-2.key")
@@ -98,17 +146,12 @@ def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path
                 break
         assert approval_count >= 8
         receipts = [client.find_receipt("alice", sequence) for sequence in (1, payment_count)]
+        check_forged_entry_is_refused(client, devnet)
 
     # The last committee certifies the first results again, as after their loss on every node.
     assert receipts[0]
-    statement = receipts[0].certificate.statement
-    message = genesis.chain_id + encode_value(genesis.epoch, U64) + encode_value(statement)
-    keys = [SecretKey.load_file(devnet / f"validator-{index}/node-2.key") for index in (0, 1)]
-    new_signatures = tuple(
-        ValidatorSignature(index, key.sign_message(ResultCertificate.DOMAIN, message))
-        for index, key in enumerate(keys)
-    )
-    receipts.append(replace(receipts[0], certificate=ResultCertificate(statement, new_signatures)))
+    certificate = certify_results(devnet, "node-2.key", genesis, receipts[0].certificate.statement)
+    receipts.append(replace(receipts[0], certificate=certificate))
 
     for receipt in receipts:
         assert receipt

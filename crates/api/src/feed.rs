@@ -16,7 +16,7 @@ use vatrena_client::{
 use vatrena_ledger::SettledBlock;
 use vatrena_types::{
     Assertion, FeedCursor, FeedSubject, Height, MAX_FEED_PAGE_ENTRIES, MAX_FEED_PAGE_RANGES,
-    Predicate, ValidatorIndex, encode,
+    MAX_FEED_RANGE_RESULTS, Predicate, ResultHeader, ValidatorIndex, encode,
 };
 
 use crate::{
@@ -41,6 +41,8 @@ const PREPARED_BLOCK_COUNT: u64 = 8;
 /// The entries of a page while they are read.
 struct PageBuilder {
     positions: Vec<FeedCursor>,
+    /// Those of the blocks of `entries`.
+    results: Vec<ResultHeader>,
     /// Those of the first positions.
     entries: Vec<Settlement>,
     remaining_bytes: usize,
@@ -69,6 +71,9 @@ impl PageBuilder {
             let mut certificate = previous_block
                 .is_none_or(|block| block.get_height() != proven.block.get_height())
                 .then(|| encode(proven.block.get_certificate()));
+            if certificate.is_some() {
+                self.results.push(proven.block.get_certificate().statement);
+            }
             for proof in proven.proofs {
                 let transaction =
                     &proven.batch.get_transactions()[proof.result_path.index as usize];
@@ -238,8 +243,16 @@ pub(crate) async fn read_page(
     } = listing;
     let permit = reserve_page(&principal.member.feed_permits, &mut positions).await;
     let max_entry_count = permit.num_permits() * PERMIT_ENTRY_COUNT;
+    let first_height = match request.covers_results {
+        true => api.context.committee.get_first_height(),
+        false => Height(0),
+    };
+    let entry_count = (FeedCursor::iter_ended_blocks(&positions, first_height))
+        .nth(MAX_FEED_RANGE_RESULTS)
+        .map_or(positions.len(), |(index, _)| index);
     let mut page = PageBuilder {
-        positions: positions[..positions.len().min(max_entry_count)].to_vec(),
+        positions: positions[..entry_count.min(max_entry_count)].to_vec(),
+        results: Vec::new(),
         entries: Vec::new(),
         remaining_bytes: max_entry_count << 10,
         block: None,
@@ -255,7 +268,9 @@ pub(crate) async fn read_page(
 
     let (included, excluded) = positions.split_at(page.entries.len());
     let block_ranges = match find_followed_member(principal, request, subject, start, height) {
-        Some(member) if excluded.is_empty() && end.height > height => {
+        Some(member)
+            if excluded.is_empty() && end.height > height && start.height >= first_height =>
+        {
             certify_blocks(api, principal, member, start.height..=height).await
         }
         _ => None,
@@ -267,11 +282,12 @@ pub(crate) async fn read_page(
             (Some(last), [_, ..]) => last.get_successor(),
             _ => end,
         };
+        page.results.retain(|header| header.height < first_height);
         let predicate = Predicate::FeedRange {
             subject,
             start,
             end,
-            positions_digest: FeedCursor::hash_positions(included),
+            positions_digest: FeedCursor::hash_entries(included, &page.results),
         };
         let assertion = Assertion {
             height,

@@ -116,6 +116,7 @@ impl FeedReader {
             start: Some(start.into()),
             minimum_height: client.get_high_water_mark(),
             waits,
+            covers_results: true,
             ..GetFeedRequest::from_subject(subject)
         };
         let freshness = client.get_freshness(request.get_minimum_height().0);
@@ -174,8 +175,7 @@ async fn verify_page(
     let proofs = (response.entries.iter())
         .map(|entry| decode(&entry.proof))
         .collect::<Result<Vec<SettlementProof>, _>>()?;
-    let positions: Vec<_> = proofs.iter().map(FeedCursor::from_proof).collect();
-    let (certificates, end) = verify_ranges(context, subject, start, &response.ranges, &positions)?;
+    let (certificates, end) = verify_ranges(context, subject, start, &response.ranges, &proofs)?;
     let mut page = FeedPage {
         entries: Vec::with_capacity(proofs.len()),
         next_cursor: end,
@@ -208,13 +208,13 @@ async fn verify_page(
     Ok(page)
 }
 
-/// Checks that `ranges` have exactly the entries at `positions`. Returns their certificates and their end.
+/// Checks that `ranges` have exactly the entries of `proofs`. Returns their certificates and their end.
 fn verify_ranges(
     context: &GroupContext,
     subject: FeedSubject,
     mut start: FeedCursor,
     ranges: &[FeedRange],
-    mut positions: &[FeedCursor],
+    mut proofs: &[SettlementProof],
 ) -> Result<(Vec<AssertionCertificate>, FeedCursor), NodeError> {
     if !(1..=MAX_FEED_PAGE_RANGES).contains(&ranges.len()) {
         return Err(NodeError::create_invalid_answer(format!(
@@ -222,15 +222,20 @@ fn verify_ranges(
             ranges.len()
         )));
     }
-    let mut certificates = Vec::new();
+    let (mut certificates, committee) = (Vec::new(), context.get_committee());
     for range in ranges {
         let end = FeedCursor::from(range.end.unwrap_or_default());
         let is_last = certificates.len() + 1 == ranges.len();
-        let entry_count = (positions
-            .iter()
-            .take_while(|&&position| is_last || position < end))
-        .count();
-        let positions_digest = FeedCursor::hash_positions(&positions[..entry_count]);
+        let positions: Vec<_> = (proofs.iter().map(FeedCursor::from_proof))
+            .take_while(|&position| is_last || position < end)
+            .collect();
+        let entry_count = positions.len();
+        // Entries of one height may have different certificates, so each distinct header counts.
+        let headers = proofs[..entry_count].iter().map(|proof| proof.header);
+        let mut results =
+            Vec::from_iter(headers.filter(|header| header.height < committee.get_first_height()));
+        results.dedup();
+        let positions_digest = FeedCursor::hash_entries(&positions, &results);
         let certificate = Certificate {
             statement: Assertion {
                 height: Height(range.height),
@@ -244,13 +249,13 @@ fn verify_ranges(
             },
             signatures: decode_signatures(&range.signatures, &range.remaining_signatures)?,
         };
-        (certificate.verify_quorum(context.get_committee())).map_err(|error| {
+        (certificate.verify_quorum(committee)).map_err(|error| {
             NodeError::create_invalid_answer(format!(
                 "the {entry_count} entries of {subject} from {start} to {end} are not certified as complete: {error}"
             ))
         })?;
         certificates.push(certificate);
-        (start, positions) = (end, &positions[entry_count..]);
+        (start, proofs) = (end, &proofs[entry_count..]);
     }
     Ok((certificates, start))
 }

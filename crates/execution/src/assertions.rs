@@ -20,7 +20,7 @@ use vatrena_replica::{
 use vatrena_runtime::{QueueReceiver, QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_types::{
     Assertion, AssertionCertificate, Day, Digest, FeedCursor, FeedSubject, Height,
-    MAX_FEED_PAGE_ENTRIES, PeerIndex, Predicate, Signer, ValidatorIndex,
+    MAX_FEED_PAGE_ENTRIES, MAX_FEED_RANGE_RESULTS, PeerIndex, Predicate, Signer, ValidatorIndex,
 };
 
 use crate::{ExecutionContext, LookupError, Settlements, feeds::MAX_PAGE_RUN_COUNT};
@@ -106,32 +106,53 @@ impl Settlements {
         };
         let [start, end] = [height, height + 1].map(FeedCursor::from_height);
         Ok(self
-            .hash_feed_range(subject, start, end)?
-            .map(|positions_digest| Assertion {
+            .list_range_positions(subject, start, end)?
+            .map(|positions| Assertion {
                 height,
                 timestamp_ms: header.timestamp_ms,
                 predicate: Predicate::FeedRange {
                     subject,
                     start,
                     end,
-                    positions_digest,
+                    positions_digest: FeedCursor::hash_positions(&positions),
                 },
             }))
     }
 
     /// Returns `None` if the range has more entries or more runs than a page.
-    fn hash_feed_range(
+    fn list_range_positions(
         &self,
         subject: FeedSubject,
         start: FeedCursor,
         end: FeedCursor,
-    ) -> Result<Option<Digest>, LookupError> {
+    ) -> Result<Option<Vec<FeedCursor>>, LookupError> {
         if (self.shared.feed_index).find_prefix_end(start..end, MAX_WITNESS_RUN_COUNT) < end {
             return Ok(None);
         }
         let positions = self.list_feed_positions(subject, start..end, MAX_FEED_PAGE_ENTRIES + 1)?;
-        Ok((positions.len() <= MAX_FEED_PAGE_ENTRIES)
-            .then(|| FeedCursor::hash_positions(&positions)))
+        Ok((positions.len() <= MAX_FEED_PAGE_ENTRIES).then_some(positions))
+    }
+
+    /// Returns whether `digest` is that of `positions`, with or without the results of ended epochs.
+    fn check_feed_digest(
+        &self,
+        positions: &[FeedCursor],
+        digest: Digest,
+    ) -> Result<bool, LookupError> {
+        if FeedCursor::hash_positions(positions) == digest {
+            return Ok(true);
+        }
+        let blocks = FeedCursor::iter_ended_blocks(positions, self.shared.first_height);
+        let mut results = Vec::new();
+        for (_, height) in blocks.take(MAX_FEED_RANGE_RESULTS + 1) {
+            match self.get_block(height)? {
+                Some(block) if results.len() < MAX_FEED_RANGE_RESULTS => {
+                    results.push(block.get_certificate().statement)
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(FeedCursor::hash_entries(positions, &results) == digest)
     }
 
     /// Returns whether `assertion` is true of the certified log. Blocks.
@@ -163,7 +184,10 @@ impl Settlements {
             } => {
                 start <= end
                     && end <= FeedCursor::from_height(assertion.height + 1)
-                    && self.hash_feed_range(subject, start, end)? == Some(positions_digest)
+                    && match self.list_range_positions(subject, start, end)? {
+                        Some(positions) => self.check_feed_digest(&positions, positions_digest)?,
+                        None => false,
+                    }
             }
         })
     }

@@ -64,6 +64,8 @@ const BACKLOG_QUEUE_BYTES: usize = 16 << 20;
 
 /// What the execution threads and the [`Settlements`] handles share.
 struct Shared {
+    /// That of the node's epoch.
+    first_height: Height,
     /// The newest executed state. The executor locks it for one batch at a time.
     ledger: RwLock<Ledger>,
     index: SequenceIndex,
@@ -132,6 +134,7 @@ pub fn start_threads(
     context.metrics.certified_height.set(u64::from(height));
 
     let shared = Arc::new(Shared {
+        first_height: context.committee.get_first_height(),
         index: SequenceIndex::open(
             context.directory.get_sequence_index_directory(),
             (height + 1, Day::from_timestamp_ms(timestamp_ms)),

@@ -24,7 +24,7 @@ pub enum Predicate {
         business_date: Day,
     },
     /// The entries of the feed of `subject` in `start..end` are exactly those whose positions have this
-    /// [digest](FeedCursor::hash_positions).
+    /// [digest](FeedCursor::hash_positions), with or without [their results](FeedCursor::hash_entries).
     FeedRange {
         subject: FeedSubject,
         start: FeedCursor,

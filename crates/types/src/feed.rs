@@ -5,11 +5,14 @@ use std::{fmt, str::FromStr};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Digest, Height, SettlementProof, ValidatorIndex, crypto::implement_serde_as_text,
+    AccountId, Digest, Height, ResultHeader, SettlementProof, ValidatorIndex,
+    crypto::implement_serde_as_text,
 };
 
 /// The most entries that one [`Predicate::FeedRange`](crate::Predicate::FeedRange) covers.
 pub const MAX_FEED_PAGE_ENTRIES: usize = 8_192;
+/// The most blocks of ended epochs whose results one range covers. Each costs every signer a read.
+pub const MAX_FEED_RANGE_RESULTS: usize = 512;
 /// The most assertions that cover one page.
 pub const MAX_FEED_PAGE_RANGES: usize = 32;
 /// Bounds the encoding of one response of `GetFeed`.
@@ -84,6 +87,26 @@ impl FeedCursor {
     /// Returns the digest of a list of positions.
     pub fn hash_positions(positions: &[Self]) -> Digest {
         Digest::hash_value("vatrena/4/feed-positions", &positions)
+    }
+
+    /// Like [`Self::hash_positions`], and also covers `results`: those of each block of an ended epoch
+    /// that has one of the positions, in ascending height. Retired keys can certify other results.
+    pub fn hash_entries(positions: &[Self], results: &[ResultHeader]) -> Digest {
+        match results {
+            [] => Self::hash_positions(positions),
+            _ => Digest::hash_value("vatrena/5/feed-entries", &(positions, results)),
+        }
+    }
+
+    /// Iterates over the heights of `positions` below `first_height`, each with the index of its first position.
+    pub fn iter_ended_blocks(
+        positions: &[Self],
+        first_height: Height,
+    ) -> impl Iterator<Item = (usize, Height)> {
+        let heights = positions.iter().map(|position| position.height).enumerate();
+        heights.filter(move |&(index, height)| {
+            height < first_height && (index == 0 || positions[index - 1].height != height)
+        })
     }
 }
 

@@ -71,7 +71,7 @@ pub use execution::{
 };
 pub use feed::{
     FeedCursor, FeedCursorError, FeedSubject, MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_ENTRIES,
-    MAX_FEED_PAGE_RANGES,
+    MAX_FEED_PAGE_RANGES, MAX_FEED_RANGE_RESULTS,
 };
 pub use genesis::{
     Currency, GENESIS_VERSION, Genesis, GenesisError, LegacyCommitRule, Parameters, Validator,

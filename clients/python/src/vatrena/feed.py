@@ -7,6 +7,7 @@ proofs are checked in their encoded form, and a transaction is decoded when it i
 
 import bisect
 import functools
+import itertools
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ from .transaction import Pay, Transaction, compute_transaction_id
 from .v1 import ledger_pb2
 
 _POSITIONS_DOMAIN = "vatrena/4/feed-positions"
+_ENTRIES_DOMAIN = "vatrena/5/feed-entries"
 # The index, the leaf count and the sibling count of a Merkle path.
 _PATH_PREFIX = struct.Struct("<III")
 _POSITION = struct.Struct("<QII")
@@ -93,7 +95,7 @@ def create_request(
     encode_value(subject)
     encode_value(start)
     cursor = ledger_pb2.Cursor(**vars(start))
-    request = ledger_pb2.GetFeedRequest(start=cursor, minimum_height=minimum_height, waits=waits)
+    request = ledger_pb2.GetFeedRequest(start=cursor, minimum_height=minimum_height, waits=waits, covers_results=True)
     if isinstance(subject, MemberSubject):
         request.member = subject.member
     else:
@@ -146,11 +148,22 @@ def _verify_ranges(
     range_count = len(response.ranges)
     if not 1 <= range_count <= _MAX_RANGE_COUNT:
         raise FormatError(f"the page has {range_count} ranges, expected 1 to {_MAX_RANGE_COUNT}")
+    unchecked_entries = iter(response.entries)
     for number, item in enumerate(response.ranges, 1):
         fields = (item.end.height, item.end.batch_index, item.end.transaction_index)
         count = len(positions) if number == range_count else bisect.bisect_left(positions, fields)
         encoding = b"".join(_POSITION.pack(*position) for position in positions[:count])
-        digest = hash_message(_POSITIONS_DOMAIN, encode_value(count, U32) + encoding)
+        domain, message = _POSITIONS_DOMAIN, encode_value(count, U32) + encoding
+        # Retired keys can certify other results, so the assertion covers those of ended epochs.
+        headers = [
+            entry.proof[-_RESULT_HEADER_BYTES:]
+            for position, entry in zip(positions[:count], unchecked_entries, strict=False)
+            if position[0] < genesis.first_height
+        ]
+        if results := [header for header, _ in itertools.groupby(headers)]:
+            domain = _ENTRIES_DOMAIN
+            message += encode_value(len(results), U32) + b"".join(results)
+        digest = hash_message(domain, message)
         end = FeedCursor(*fields)
         try:
             verify_assertion(item, FeedRange(subject, start, end, digest), genesis)
