@@ -8,6 +8,7 @@ Found by a model that wrote none of the code.
 
 **Fix.** A change is compared with the blocks at and around its boundary before it is stored, and at every start. A conflict is a fork whose evidence has the change. The own chain's certificate may be
 of the ended epoch at a later height, so `evidence` tries each epoch's committee, the same for both proofs. With two committees, padding would pass for a fork.
+The header of an offered snapshot was stored in the same way, and is compared too; only the comparison has a test there.
 
 **Test.** `fork_across_a_change_has_valid_evidence_and_the_minority_chain_continues` in `crates/cli/tests/epoch_recovery`.
 

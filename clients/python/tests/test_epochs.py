@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -20,14 +21,13 @@ from vatrena import (
     verify_receipt_file,
 )
 from vatrena._borsh import U64, decode_value, encode_value
-from vatrena.certificate import ResultCertificate, ResultHeader, ValidatorSignature
-from typing import Any
+from vatrena._connection import Connection
 from vatrena.assertion import AccountSubject, FeedCursor
+from vatrena.certificate import ResultCertificate, ResultHeader, ValidatorSignature
+from vatrena.change import CertifiedChange, apply_changes
 from vatrena.feed import verify_page
 from vatrena.merkle import hash_leaf
 from vatrena.receipt import Outcome, hash_result
-from vatrena._connection import Connection
-from vatrena.change import CertifiedChange, apply_changes
 
 
 def check_forged_entry_is_refused(client: Client, devnet: Path) -> None:

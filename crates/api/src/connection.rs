@@ -34,6 +34,7 @@ use crate::{
     buffers::{ConnectionBuffers, RequestBody},
     changes::{answer_node, find_readable_epoch},
     fair_pool::{Holder, Lease},
+    handover::is_handover_call,
     paced_stream::{PacedStream, ReadBacklog},
     retention::{MeteredStream, TrackedBody, UnreadInput},
     service::LedgerService,
@@ -180,13 +181,16 @@ async fn authenticate_client(
     let metrics = api.context.metrics.clone();
     let reason = status.message().to_owned();
     let routes = api.standard_services.routes.clone();
-    let genesis = &api.context.genesis;
+    let (genesis, handover) = (&api.context.genesis, api.handover.clone());
     let readable_epoch = certificate
         .and_then(|der| find_readable_epoch(genesis, der))
         .map(|epoch| Arc::new(epoch.clone()));
     let refuse_call = service_fn(move |request: Request<RequestBody>| {
         if is_health_call(&request) {
             return Either::Left(routes.clone().call(request).boxed());
+        }
+        if is_handover_call(&request) {
+            return Either::Left(handover.clone().call(request));
         }
         if let Some(genesis) = &readable_epoch
             && find_method(&request) == "GetChanges"
@@ -229,6 +233,8 @@ async fn authenticate_client(
 fn find_method<B>(request: &Request<B>) -> &'static str {
     if is_standard_call(request) {
         return "standard";
+    } else if is_handover_call(request) {
+        return "OfferChange";
     }
     let name = request.uri().path().strip_prefix("/vatrena.v1.Ledger/");
     METHODS
@@ -246,7 +252,7 @@ async fn serve_calls(
     let server = LedgerServer::new(LedgerService::new(api.clone(), connection.clone()));
     let (caller, metrics) = (connection.clone(), api.context.metrics.clone());
     let routes = api.standard_services.routes.clone();
-    let epoch = api.context.committee.get_epoch();
+    let (epoch, handover) = (api.context.committee.get_epoch(), api.handover.clone());
     let service = service_fn(move |request: Request<RequestBody>| {
         let method = find_method(&request);
         let limit_bytes = if matches!(method, "Submit" | "SubmitBatches" | "GetSettlement") {
@@ -259,6 +265,9 @@ async fn serve_calls(
         let call = validity.map(|()| {
             if is_standard_call(&request) {
                 return Either::Left(routes.clone().call(request));
+            }
+            if is_handover_call(&request) {
+                return Either::Right(handover.clone().call(request));
             }
             let mut server = server.clone().max_decoding_message_size(limit_bytes);
             Either::Right(server.call(request))

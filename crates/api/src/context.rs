@@ -35,6 +35,7 @@ pub struct ApiContext {
     pub committee: Arc<Committee>,
     pub transport_key: SecretKey,
     pub role: Role,
+    pub enter_epoch: vatrena_execution::EnterEpoch,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
     pub link_budget: LinkBudget,

@@ -23,6 +23,7 @@ mod fair_pool;
 mod feed;
 mod filter;
 mod finality;
+mod handover;
 mod ingress;
 mod listener;
 mod log_stream;
@@ -58,6 +59,7 @@ use self::{
     commits::SealedBatches,
     fair_pool::FairPool,
     finality::RecentBlocks,
+    handover::HandoverService,
     ingress::IngressQueue,
     log_stream::LogPermits,
     monitor::{DiskShortage, Freshness},
@@ -104,6 +106,7 @@ struct ApiState {
     committed_batches: CommittedBatches,
     log_permits: LogPermits,
     standard_services: StandardServices,
+    handover: vatrena_client::proto::handover_server::HandoverServer<HandoverService>,
     shards: Vec<tokio::runtime::Handle>,
 }
 
@@ -138,6 +141,10 @@ pub fn start_threads(
         sealed_batches: SealedBatches::default(),
         committed_batches: CommittedBatches::default(),
         log_permits: LogPermits::default(),
+        handover: HandoverService::create_server(
+            context.genesis.clone(),
+            context.enter_epoch.clone(),
+        ),
         standard_services: (StandardServices::new().now_or_never())
             .expect("nothing else holds the new reporter's lock")?,
         shards: runtimes

@@ -28,9 +28,10 @@ use vatrena_types::PublicKey;
 use crate::{
     Credential, NodeError,
     call_stream::CallStream,
-    proto::{CertificateGroupId, ledger_client::LedgerClient},
+    proto::{CertificateGroupId, handover_client::HandoverClient, ledger_client::LedgerClient},
 };
 
+const ORIGIN: &str = "https://vatrena";
 /// The ALPN identifier of HTTP/2.
 pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 
@@ -96,10 +97,17 @@ impl Endpoint {
 
     /// Opens a connection, which stays open until the client and all its calls are dropped.
     pub async fn connect(&self) -> Result<RpcClient, NodeError> {
-        let origin = http::Uri::from_static("https://vatrena");
         Ok(LedgerClient::with_origin(
             self.open_channel().await?,
-            origin,
+            http::Uri::from_static(ORIGIN),
+        ))
+    }
+
+    /// Like [`Self::connect`], for the service by which validators pass changes on.
+    pub async fn connect_handover(&self) -> Result<HandoverClient<Http2Channel>, NodeError> {
+        Ok(HandoverClient::with_origin(
+            self.open_channel().await?,
+            http::Uri::from_static(ORIGIN),
         ))
     }
 

@@ -4,6 +4,8 @@
 //! API of the others, whichever key they have. It does so while finality has stalled with a peer disconnected,
 //! and at once if it lacks a quorum of peers and its directory has a key that is not yet in force.
 //! A node that fails to start asks in the same way.
+//!
+//! The one that is behind may know no validator that is up, so the thread also offers the changes to the others.
 
 use std::{
     sync::Arc,
@@ -12,12 +14,16 @@ use std::{
 
 use anyhow::Result;
 use tokio::task::JoinSet;
-use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
+use vatrena_client::{
+    Credential, Grant,
+    proto::{GetChangesRequest, OfferChangeRequest},
+    transport::Endpoint,
+};
 use vatrena_runtime::{
     Supervisor, WatchReader,
     watch::{ConnectedValidatorCount, FinalizedHeight},
 };
-use vatrena_types::{Genesis, SecretKey, Validator, decode};
+use vatrena_types::{Genesis, SecretKey, Validator, ValidatorIndex, decode, encode};
 
 use crate::{
     config::NodeDirectory,
@@ -29,6 +35,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An idle network finalizes a block each second.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// While blocks are finalized without some validator, one peer is called this often.
+const OFFER_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) fn start_thread(
     supervisor: &Supervisor,
@@ -47,21 +55,28 @@ pub(crate) fn start_thread(
             .filter(|&(member, _)| member != own_member)
             .collect();
         let (mut height, mut finalized_at) = (finalized_height.get_value(), Instant::now());
-        for (_, validator) in peers.iter().cycle() {
+        for &(member, validator) in peers.iter().cycle() {
+            let offer_at = Instant::now() + OFFER_INTERVAL;
             loop {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 if std::mem::replace(&mut height, finalized_height.get_value()) != height {
                     finalized_at = Instant::now();
                 }
                 let count = connected_count.get_value().0;
-                if (count < committee.get_voter_count() && finalized_at.elapsed() >= STALL_TIMEOUT)
+                let is_due = finalized_at.elapsed() >= STALL_TIMEOUT
+                    || (genesis.get_epoch() > 0 && Instant::now() >= offer_at);
+                if (count < committee.get_voter_count() && is_due)
                     || (count < committee.get_quorum() && has_unused_key(&directory, &genesis))
                 {
                     break;
                 }
             }
             let request = fetch_changes(&genesis, validator, &transport_key);
-            if let Ok(Ok(next)) = tokio::time::timeout(REQUEST_TIMEOUT, request).await
+            let (result, _) = tokio::join!(
+                tokio::time::timeout(REQUEST_TIMEOUT, request),
+                tokio::time::timeout(REQUEST_TIMEOUT, offer_change(&genesis, member))
+            );
+            if let Ok(Ok(next)) = result
                 && next.get_epoch() > genesis.get_epoch()
             {
                 return restart.request_restart(next);
@@ -82,6 +97,30 @@ pub(crate) fn start_thread(
         runtime.shutdown_background();
         Ok(())
     })
+}
+
+/// Gives the validator of `member` its next change, if it is in an earlier epoch and proves its key of that one.
+async fn offer_change(genesis: &Genesis, member: ValidatorIndex) -> Result<()> {
+    if genesis.get_epoch() == 0 {
+        return Ok(());
+    }
+    let validator = &genesis.validators[member];
+    let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
+    endpoint.unpin_key();
+    let mut client = endpoint.connect_handover().await?;
+    let response = client.offer_change(OfferChangeRequest::default()).await?;
+    let epoch = response.get_ref().epoch;
+    if let Some(change) = genesis.list_changes(epoch).first()
+        && let validators = &genesis.find_epoch(change.boundary.height).validators
+        && let Some(earlier) = validators.get(usize::from(member))
+    {
+        let endpoint = Endpoint::new(earlier.get_transport_key(), &validator.api_address);
+        let change = encode(change).into();
+        (endpoint.connect_handover().await?)
+            .offer_change(OfferChangeRequest { change })
+            .await?;
+    }
+    Ok(())
 }
 
 /// Asks every validator once, with each transport key of `directory`. Returns the first later epoch.

@@ -39,8 +39,16 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// `genesis` is that of `directory`, in the last known epoch.
-    pub fn read_directory(directory: &NodeDirectory, genesis: Genesis) -> Result<Self> {
-        let config = NodeConfig::read_file(&directory.get_config_path())?;
+    pub fn read_directory(
+        directory: &NodeDirectory,
+        config: NodeConfig,
+        genesis: Genesis,
+    ) -> Result<Self> {
+        for path in [directory.get_key_path(), directory.get_transport_key_path()] {
+            read_later_keys_with(&path, |error| {
+                tracing::warn!(error = format!("{error:#}"), "ignoring a key file");
+            })?;
+        }
         let committee = Arc::new(genesis.build_committee());
         let missing_change = MissingChange {
             known_epoch: genesis.get_epoch(),
@@ -124,6 +132,14 @@ fn contains_path(directory: &Path, name: &str) -> Result<bool> {
 
 /// Reads the keys that replace the one in `first_path`: those in `STEM-*.key` beside it.
 fn read_later_keys(first_path: &Path) -> Result<Vec<SecretKey>> {
+    read_later_keys_with(first_path, drop)
+}
+
+/// Like [`read_later_keys`], and passes the error of each unusable file to `report_error`.
+fn read_later_keys_with(
+    first_path: &Path,
+    report_error: impl Fn(anyhow::Error),
+) -> Result<Vec<SecretKey>> {
     let directory = first_path.parent().expect("a key is in a node directory");
     let stem = first_path.file_stem().unwrap_or_default().to_string_lossy();
     let list_paths = || -> std::io::Result<Vec<PathBuf>> {
@@ -134,9 +150,13 @@ fn read_later_keys(first_path: &Path) -> Result<Vec<SecretKey>> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         name.starts_with(&format!("{stem}-")) && name.ends_with(".key")
     };
-    (paths.iter().filter(is_later_key))
-        .map(|path| read_secret_key(path))
-        .collect()
+    // A file that is prepared for a later change must not stop the node.
+    let read_key = |path: &PathBuf| read_secret_key(path).map_err(&report_error).ok();
+    Ok(paths
+        .iter()
+        .filter(is_later_key)
+        .filter_map(read_key)
+        .collect())
 }
 
 /// Returns whether the directory has a key that a coming change may put in force.

@@ -51,12 +51,18 @@ impl Node {
     /// Recovers the data in `directory` and starts every thread.
     pub fn start_threads(directory: &Path, hooks: Hooks) -> Result<Self> {
         let directory = NodeDirectory(directory.to_owned());
-        Self::start_in_epoch(&directory, read_known_genesis(&directory)?, hooks)
+        let config = NodeConfig::read_file(&directory.get_config_path())?;
+        Self::start_in_epoch(&directory, config, read_known_genesis(&directory)?, hooks)
     }
 
-    fn start_in_epoch(directory: &NodeDirectory, genesis: Genesis, hooks: Hooks) -> Result<Self> {
+    fn start_in_epoch(
+        directory: &NodeDirectory,
+        config: NodeConfig,
+        genesis: Genesis,
+        hooks: Hooks,
+    ) -> Result<Self> {
         ensure_no_fork(directory)?;
-        let identity = Identity::read_directory(directory, genesis)?;
+        let identity = Identity::read_directory(directory, config, genesis)?;
         let socket_budget = SocketBudget::reserve_descriptors(
             identity.config.max_api_connections,
             identity.peers.len(),
@@ -109,12 +115,12 @@ impl Node {
         self.finish_run().map(drop)
     }
 
-    /// Like [`Self::stop_threads`]. Returns whether the threads stopped in order to start again.
-    fn finish_run(self) -> Result<bool> {
+    /// Like [`Self::stop_threads`]. Returns the next epoch if the threads stopped in order to start again.
+    fn finish_run(self) -> Result<Option<Genesis>> {
         self.request_stop();
         let result = self.supervisor.join_threads();
         let Some(genesis) = self.restart.take_request() else {
-            return result.map(|()| false);
+            return result.map(|()| None);
         };
         // This may be the only copy of the change, so it is stored even if a thread has failed.
         let directory = &self.identity.directory;
@@ -129,7 +135,7 @@ impl Node {
         while self.log.strong_count() > 0 {
             std::thread::sleep(Duration::from_millis(1));
         }
-        Ok(true)
+        Ok(Some(genesis))
     }
 }
 
@@ -203,21 +209,22 @@ fn bind_data_directory(directory: &NodeDirectory, chain_id: Digest) -> Result<()
 /// asks the validators for those. Returns `None` if a signal ends the wait for them.
 fn start_node(
     directory: &NodeDirectory,
+    config: &NodeConfig,
+    mut next_epoch: Option<Genesis>,
     create_hooks: &impl Fn() -> Hooks,
     runtime: &Runtime,
     signals: &mut StopSignals,
 ) -> Result<Option<Node>> {
     let (mut fetched_changes, mut has_warned) = (Vec::new(), false);
     loop {
-        let mut genesis = read_known_genesis(directory)?;
+        let mut genesis = (next_epoch.take()).map_or_else(|| read_known_genesis(directory), Ok)?;
         genesis.apply_changes(&fetched_changes)?;
-        let start_in_epoch = || Node::start_in_epoch(directory, genesis.clone(), create_hooks());
+        let start_in_epoch =
+            || Node::start_in_epoch(directory, config.clone(), genesis.clone(), create_hooks());
         let error = match start_with_archive(runtime, signals, start_in_epoch) {
             Err(error) if !error.is::<ChainForked>() => error,
             result => return result,
         };
-        // No change repairs this file.
-        NodeConfig::read_file(&directory.get_config_path())?;
         if let Some(next) = runtime.block_on(fetch_later_epoch(directory, &genesis)) {
             tracing::info!(epoch = next.get_epoch(), "a validator has supplied changes");
             fetched_changes = next.list_changes(0);
@@ -250,7 +257,16 @@ pub fn run_node(
     let mut signals = runtime.block_on(async { StopSignals::install_handlers() })?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let (directory, mut handle_start) = (NodeDirectory(directory.to_owned()), Some(handle_start));
-    while let Some(node) = start_node(&directory, &create_hooks, &runtime, &mut signals)? {
+    // An unfinished edit of a file must not stop the node at a change, so it keeps what it has read.
+    let (config, mut next_epoch) = (NodeConfig::read_file(&directory.get_config_path())?, None);
+    while let Some(node) = start_node(
+        &directory,
+        &config,
+        next_epoch,
+        &create_hooks,
+        &runtime,
+        &mut signals,
+    )? {
         if let Some(handle_start) = handle_start.take() {
             handle_start(&node);
         }
@@ -269,7 +285,8 @@ pub fn run_node(
                 () = node.supervisor.wait_for_stop() => false,
             }
         });
-        if !node.finish_run()? || is_signaled {
+        next_epoch = node.finish_run()?;
+        if next_epoch.is_none() || is_signaled {
             break;
         }
     }

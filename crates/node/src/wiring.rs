@@ -225,6 +225,7 @@ pub(crate) fn start_subsystems(
         restart.clone(),
     )?;
     let api_context = ApiContext {
+        enter_epoch: execution_context.enter_epoch.clone(),
         supervisor: supervisor.clone(),
         config: ApiConfig {
             api_listen: config.api_listen,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
     BlockHeader, CertificateError, CertifiedChange, CommitCertificate, Committee, Digest,
-    FinalizedBlock, Height, ResultCertificate,
+    FinalizedBlock, Height, ResultCertificate, StateCertificate,
 };
 
 /// Far above the longest run of blocks without a certificate.
@@ -89,6 +89,8 @@ pub enum ConflictingProof {
     Results(Arc<ResultCertificate>),
     /// Like `Results` for its boundary block, whose header also proves the parent.
     Change(Arc<CertifiedChange>),
+    /// Like `Results`, for the state of a snapshot.
+    State(Arc<StateCertificate>),
 }
 
 impl ConflictingProof {
@@ -103,7 +105,11 @@ impl ConflictingProof {
                 certificate.verify_quorum(committee)?;
                 Ok(certificate.statement.block_hash)
             }
-            Self::Results(_) => Err(ForkEvidenceError::BrokenChain(height)),
+            Self::State(certificate) if certificate.statement.height == height => {
+                certificate.verify_quorum(committee)?;
+                Ok(certificate.statement.block_hash)
+            }
+            Self::Results(_) | Self::State(_) => Err(ForkEvidenceError::BrokenChain(height)),
             Self::Change(change) => {
                 let (boundary, results) = (&change.boundary, change.certificate.clone());
                 let hash = Self::Results(results).verify_hash(committee, boundary.height)?;

@@ -5,6 +5,7 @@ mod harness;
 
 mod ended_epochs;
 mod forks;
+mod handover;
 mod lost_files;
 
 use std::{fs, path::Path, process::Command};

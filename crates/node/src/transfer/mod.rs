@@ -21,6 +21,7 @@ use vatrena_execution::{Settlements, StoredLog, StoredRecords};
 use vatrena_ledger::StateChunk;
 use vatrena_replica::{
     Peer,
+    header_sync::{HeaderStore as _, find_state_conflict},
     routing::{BulkInput, HeapSize, PeerEvent},
     state_transfer::{
         Download, DownloadAction, RecordFetcher,
@@ -35,7 +36,7 @@ use vatrena_storage::{
 use vatrena_types::{Committee, FinalizedBlock, Genesis, Height, PeerIndex};
 
 use self::backfill::Backfill;
-use crate::status::Status;
+use crate::{chain::StoredHeaders, fork::record_fork, status::Status};
 
 /// How often requests are renewed while any data is missing.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -185,7 +186,16 @@ impl TransferThread {
                 match action {
                     DownloadAction::Bulk(input) => context.push_bulk(input),
                     // Header sync then completes the chain above this block first.
-                    DownloadAction::Started(header) => {
+                    DownloadAction::Started(Offer {
+                        header,
+                        certificate,
+                    }) => {
+                        let headers = StoredHeaders(context.log.get_block_store().clone());
+                        if let Some(fork) =
+                            find_state_conflict(&certificate, |height| headers.get_block(height))
+                        {
+                            return Err(record_fork(&context.directory, &context.committee, *fork));
+                        }
                         height = header.height;
                         tracing::info!(height = height.0, "downloading a snapshot from the peers");
                         let certificate = None;

@@ -1,6 +1,8 @@
 //! Comparison of finalized blocks with the stored chain.
 
-use vatrena_types::{BlockHeader, Committee, Digest, FinalizedBlock, Height};
+use std::sync::Arc;
+
+use vatrena_types::{BlockHeader, Committee, Digest, FinalizedBlock, Height, StateCertificate};
 
 use crate::fork_evidence::{ConflictingProof, FinalityProof, ForkEvidence};
 
@@ -53,4 +55,16 @@ pub fn find_change_conflict(
         .or_else(|| find_conflict(&BlockHeader::create_genesis(committee), &get_stored))?;
     let conflicting = ConflictingProof::Change(change.clone());
     Some(create_evidence(height, conflicting, get_stored))
+}
+
+/// Returns the evidence if the verified `certificate` of a snapshot contradicts the stored chain.
+pub fn find_state_conflict(
+    certificate: &StateCertificate,
+    get_stored: impl Fn(Height) -> Option<FinalizedBlock>,
+) -> Option<Box<ForkEvidence>> {
+    let state = certificate.statement;
+    (find_finalized_hash(state.height, &get_stored)? != state.block_hash).then(|| {
+        let conflicting = ConflictingProof::State(Arc::new(certificate.clone()));
+        create_evidence(state.height, conflicting, get_stored)
+    })
 }

@@ -26,12 +26,15 @@ use vatrena_types::{
     BlockHeader, CommitCertificate, Committee, Digest, FinalizedBlock, Height, HeightSet, PeerIndex,
 };
 
-pub use self::{conflict::find_change_conflict, server::Server};
 use self::{
     conflict::{create_evidence, find_conflict, find_finalized_hash},
     fetcher::Fetcher,
     message::{Message, Query, Request, get_chunk_length},
     verify::{ResponseError, verify_response},
+};
+pub use self::{
+    conflict::{find_change_conflict, find_state_conflict},
+    server::Server,
 };
 use crate::{
     Peer, Role,

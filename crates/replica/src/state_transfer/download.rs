@@ -10,7 +10,7 @@ use std::{
 
 use vatrena_flow::Outcome;
 use vatrena_ledger::{AccountIndex, MAX_CHUNK_ACCOUNTS, StateChunk, create_state_header};
-use vatrena_types::{BlockHeader, Committee, Height, PeerIndex, StatementScope, decode};
+use vatrena_types::{Committee, Height, PeerIndex, StatementScope, decode};
 
 use super::{
     message::{MAX_OFFER_COUNT, Message, Offer, Request},
@@ -35,7 +35,7 @@ const MAX_FAILURE_COUNT: u32 = 3;
 pub enum DownloadAction {
     Bulk(BulkInput),
     /// The download of the state after this finalized block has begun.
-    Started(BlockHeader),
+    Started(Offer),
     /// The verified chunks of all accounts, in order. The machine emits nothing after this.
     Completed(Offer, Vec<StateChunk>),
     /// The sources have no snapshot, so execution starts at height 1. The machine emits nothing after this.
@@ -265,7 +265,7 @@ impl Download {
         };
         let offer = survey.offers[&height].clone();
         self.actions
-            .push_back(DownloadAction::Started(offer.header.clone()));
+            .push_back(DownloadAction::Started(offer.clone()));
         let (chunks, missing) = match self.expired_attempt.take() {
             Some(attempt) if attempt.offer.header.height == height => {
                 (attempt.chunks, attempt.missing)

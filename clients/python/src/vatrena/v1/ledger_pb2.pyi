@@ -213,18 +213,20 @@ class Cursor(_message.Message):
     def __init__(self, height: _Optional[int] = ..., batch_index: _Optional[int] = ..., transaction_index: _Optional[int] = ...) -> None: ...
 
 class GetFeedRequest(_message.Message):
-    __slots__ = ("member", "account", "start", "minimum_height", "waits")
+    __slots__ = ("member", "account", "start", "minimum_height", "waits", "covers_results")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
+    COVERS_RESULTS_FIELD_NUMBER: _ClassVar[int]
     member: int
     account: str
     start: Cursor
     minimum_height: int
     waits: bool
-    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ...) -> None: ...
+    covers_results: bool
+    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., covers_results: _Optional[bool] = ...) -> None: ...
 
 class GetFeedResponse(_message.Message):
     __slots__ = ("entries", "ranges")
@@ -335,3 +337,15 @@ class GetChangesResponse(_message.Message):
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedScalarFieldContainer[bytes]
     def __init__(self, changes: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class OfferChangeRequest(_message.Message):
+    __slots__ = ("change",)
+    CHANGE_FIELD_NUMBER: _ClassVar[int]
+    change: bytes
+    def __init__(self, change: _Optional[bytes] = ...) -> None: ...
+
+class OfferChangeResponse(_message.Message):
+    __slots__ = ("epoch",)
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    def __init__(self, epoch: _Optional[int] = ...) -> None: ...

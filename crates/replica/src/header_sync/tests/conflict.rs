@@ -158,3 +158,32 @@ fn violation_above_the_stored_chain_has_both_certificates_in_its_evidence() {
     });
     assert_halts(simulation, chains);
 }
+
+#[test]
+fn snapshot_of_another_chain_yields_valid_evidence() {
+    use vatrena_types::{BlockHeader, CommitVote, Digest, StateHeader, testing};
+
+    let network = testing::TestNetwork::new(3);
+    let header = testing::extend_block(&BlockHeader::create_genesis(&network.committee), &[]);
+    let block = vatrena_types::FinalizedBlock {
+        certificate: Some(
+            network
+                .certify_statement(CommitVote(header.get_ref()))
+                .into(),
+        ),
+        header: header.clone(),
+    };
+    let find_conflict = |block_hash| {
+        let certificate = network.certify_statement(StateHeader {
+            height: header.height,
+            block_hash,
+            timestamp_ms: 1,
+            accounts_root: Digest::ZERO,
+        });
+        let get_stored = |height| (height == header.height).then(|| block.clone());
+        crate::header_sync::find_state_conflict(&certificate, get_stored)
+    };
+    assert_eq!(find_conflict(header.get_hash()), None);
+    let hashes = (find_conflict(Digest::ZERO).unwrap()).verify_evidence(&network.committee);
+    assert_eq!(hashes, Ok([header.get_hash(), Digest::ZERO]));
+}
