@@ -7,8 +7,12 @@ use std::time::Instant;
 
 use harness::Signal;
 use harness::cluster::{Cluster, overwrite_range};
+use vatrena_node::config::read_genesis;
+use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{FindingCode, StatusReport};
 use vatrena_node::scan::DataKind;
+use vatrena_storage::BatchStore;
+use vatrena_types::{Batch, Digest, Signer, testing::TestNetwork};
 
 const NODE: &str = "validator-0";
 
@@ -212,4 +216,42 @@ fn idle_descriptors_of_segments_are_closed() {
             paths.iter().filter(|path| path.ends_with(&suffix)).count() == 1
         })
     });
+}
+
+#[test]
+fn a_pass_ends_although_thousands_of_records_cannot_be_repaired() {
+    const BATCH_COUNT: u64 = 5_000;
+    let mut cluster = Cluster::create_stopped(1);
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let network = TestNetwork {
+        committee: genesis.build_committee().into(),
+        genesis,
+        signers: Vec::new(),
+    };
+    let key = read_secret_key(&cluster.get_path("validator-0/node.key")).unwrap();
+    let owner = Signer::new(network.committee.clone(), key).unwrap();
+    let (mut writer, ..) =
+        BatchStore::open(&cluster.get_path("validator-0/data/batches"), 1).unwrap();
+    let (payment, mut parent) = (network.sign_payment("nobody", 1, "nobody", 1), Digest::ZERO);
+    for height in 1..=BATCH_COUNT {
+        let batch = Batch::seal_transactions(&owner, height, parent, vec![payment.clone()]);
+        writer.append_batch(&batch).unwrap();
+        parent = batch.get_id().digest;
+    }
+    writer.sync_batches().unwrap();
+    drop(writer);
+    cluster.start_validators();
+    cluster.wait_for_report(NODE, "the batches are ordered", |report| {
+        (report.members.first()).is_some_and(|member| member.lane_finalized_height == BATCH_COUNT)
+    });
+    cluster.send_payments(1);
+    cluster.cover_payments(NODE);
+    cluster.stop_node(NODE, Signal::TERM);
+    fs::remove_file(&cluster.list_files("validator-0/data/batches/segments")[0]).unwrap();
+    fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
+
+    cluster.start_node(NODE);
+    let report =
+        cluster.wait_for_report(NODE, "the pass ends", |report| report.scan.pass_count > 0);
+    assert!(report.scan.damage[&DataKind::Batch].unrepaired_count >= 4_096);
 }

@@ -194,6 +194,24 @@ fn lone_validator_restarts_without_its_archive() {
 }
 
 #[test]
+fn segments_become_archivable_before_a_small_disk_is_full() {
+    const SMALL: &str = "validator-2";
+    let mut cluster = Cluster::create_stopped(3);
+    // No space is usable. The other validators take the payments.
+    cluster.edit_config(SMALL, |config| config.min_free_disk_mib = Some(1 << 30));
+    cluster.start_validators();
+    cluster.wait_for_report(SMALL, "the scan runs", |report| report.scan.pass_count > 0);
+    cluster.send_payments(400);
+    harness::wait_until("a segment is archived", || {
+        cluster.send_payments(5);
+        (cluster.run_command(&format!("archive --dir {SMALL} --to archive --keep 0")))
+            .assert_exit(0);
+        let segments = cluster.list_files("validator-2/data/batches/segments");
+        segments[0].is_symlink()
+    });
+}
+
+#[test]
 fn rebuild_of_an_index_waits_for_the_archive() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();

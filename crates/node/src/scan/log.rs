@@ -14,6 +14,8 @@ use super::{DataKind, PositionFile, ScanContext};
 
 /// The pass waits while this many records await their repair.
 const MAX_UNREPAIRED_COUNT: usize = 4_096;
+/// After this long without a repair it continues, and requests further repairs without tracking them.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
 const RECHECK_COUNT: usize = 128;
 
@@ -42,6 +44,8 @@ struct LogScan<'a> {
     /// The members of `unrepaired`, in the order in which they are checked again.
     rechecks: VecDeque<(Height, Record)>,
     rechecked_at: Instant,
+    /// When a member of `unrepaired` was last added or removed.
+    progressed_at: Instant,
 }
 
 pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
@@ -55,6 +59,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
         unrepaired: BTreeSet::new(),
         rechecks: VecDeque::new(),
         rechecked_at: Instant::now(),
+        progressed_at: Instant::now(),
     };
     while !context.supervisor.is_stopping() {
         let stored_height = context.log.get_block_store().get_contiguous_height();
@@ -77,7 +82,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
                 file.save_position(&scan.get_resume_height(height));
             }
             scan.recheck_records();
-            if scan.unrepaired.len() >= MAX_UNREPAIRED_COUNT {
+            if scan.unrepaired.len() >= MAX_UNREPAIRED_COUNT && !scan.is_stalled() {
                 std::thread::sleep(STOP_CHECK_INTERVAL);
             } else {
                 scan.verify_height(height + 1);
@@ -92,6 +97,11 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
 }
 
 impl LogScan<'_> {
+    fn is_stalled(&self) -> bool {
+        self.unrepaired.len() >= MAX_UNREPAIRED_COUNT
+            && self.progressed_at.elapsed() >= REPAIR_TIMEOUT
+    }
+
     /// A restart forgets the unrepaired records, so the pass resumes below them.
     fn get_resume_height(&self, height: Height) -> Height {
         (self.unrepaired.first()).map_or(height, |(lowest, _)| height.min(*lowest - 1))
@@ -154,7 +164,8 @@ impl LogScan<'_> {
                 "the scan found damage, and has it repaired"
             );
         }
-        if self.unrepaired.insert((height, record)) {
+        if !self.is_stalled() && self.unrepaired.insert((height, record)) {
+            self.progressed_at = Instant::now();
             self.rechecks.push_back((height, record));
             self.context.record_damage(record.get_kind(), 1);
         }
@@ -183,6 +194,7 @@ impl LogScan<'_> {
             };
             if is_repaired {
                 self.unrepaired.remove(&(height, record));
+                self.progressed_at = Instant::now();
                 context.record_repair(record.get_kind(), 1);
             } else {
                 self.rechecks.push_back((height, record));

@@ -3,6 +3,7 @@
 //! `scan-log` walks the log by height, and `scan-state` the files that execution derives from it. They
 //! are two threads because a pass over a long log takes far longer than one over the state.
 
+mod archive_window;
 mod log;
 mod state;
 

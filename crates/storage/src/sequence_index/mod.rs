@@ -108,6 +108,7 @@ struct Contents {
     runs: Vec<Arc<Run>>,
     /// Merges drop the entries that expired before this day.
     first_kept_day: Day,
+    is_run_requested: bool,
 }
 
 impl Contents {
@@ -213,6 +214,7 @@ impl SequenceIndex {
                 frozen: None,
                 runs,
                 first_kept_day: Day::MIN,
+                is_run_requested: false,
             }),
             table_frozen: Condvar::new(),
             merges: Mutex::default(),
@@ -249,17 +251,30 @@ impl SequenceIndex {
         contents.frozen.is_some() && contents.active.count_entries() >= TABLE_ENTRY_COUNT
     }
 
+    /// Has the entries in memory written as a run at the next block, however few they are.
+    pub fn request_run(&self) {
+        self.contents.lock().is_run_requested = true;
+    }
+
     /// Inserts the entries of the block at `height`. Heights must be consecutive; a replayed block
     /// that precedes the active table is ignored.
     pub fn insert_block(&self, height: Height, entries: &[Entry]) {
         let mut contents = self.contents.lock();
-        let Contents { active, frozen, .. } = &mut *contents;
+        let Contents {
+            active,
+            frozen,
+            is_run_requested,
+            ..
+        } = &mut *contents;
         if height < active.first_height {
             return;
         }
         assert_eq!(height, active.next_height, "the index skipped a height");
         let block_count = height - active.first_height;
-        if frozen.is_none() && is_run_complete(active.count_entries(), block_count) {
+        let is_due = is_run_complete(active.count_entries(), block_count)
+            || *is_run_requested && block_count > 0;
+        if frozen.is_none() && is_due {
+            *is_run_requested = false;
             let next = Table::new(height, active.count_entries().min(TABLE_ENTRY_COUNT));
             *frozen = Some(Arc::new(std::mem::replace(active, next)));
             self.table_frozen.notify_one();

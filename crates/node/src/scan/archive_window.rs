@@ -1,0 +1,75 @@
+//! Bounds the part of the log that `archive` must keep, by the free space of the disk.
+//!
+//! `archive` keeps what a restart reads: the log above the older snapshot and the last run of the sequence
+//! index. Both are due after a number of blocks or entries, which a small disk may not hold.
+
+use vatrena_api::compute_min_free_bytes;
+use vatrena_storage::LocalSegmentMeter;
+
+use super::ScanContext;
+
+/// A run and new snapshots are due once the log has grown by this fraction of the usable space.
+const GROWTH_DIVISOR: u64 = 16;
+/// The first snapshot may precede the blocks that order the new batches. The others replace both files.
+const SNAPSHOT_COUNT: usize = 3;
+
+pub(super) struct ArchiveWindow {
+    meter: LocalSegmentMeter,
+    /// The smallest size of the local batch segments since the last request.
+    base_bytes: u64,
+    remaining_snapshot_count: usize,
+    /// The height of the newest snapshot when the next one was requested.
+    snapshot_height: u64,
+}
+
+impl ArchiveWindow {
+    pub fn new(context: &ScanContext) -> Self {
+        Self {
+            meter: LocalSegmentMeter::new(&context.directory.get_batches_directory()),
+            base_bytes: u64::MAX,
+            remaining_snapshot_count: 0,
+            snapshot_height: 0,
+        }
+    }
+
+    /// Requests the next snapshot and a run if they are due.
+    pub fn advance_if_due(&mut self, context: &ScanContext) {
+        let snapshot_height = context.status.snapshot_height.get();
+        if self.remaining_snapshot_count == 0 && self.has_log_grown(context) {
+            self.remaining_snapshot_count = SNAPSHOT_COUNT;
+        } else if self.remaining_snapshot_count > 0 && snapshot_height > self.snapshot_height {
+            self.remaining_snapshot_count -= 1;
+        } else {
+            return;
+        }
+        self.snapshot_height = snapshot_height;
+        if self.remaining_snapshot_count > 0 {
+            context.settlements.request_snapshot();
+        } else {
+            context.settlements.get_stores().1.request_run();
+        }
+    }
+
+    /// After a failed measurement, the next segment causes another.
+    fn has_log_grown(&mut self, context: &ScanContext) -> bool {
+        let Ok(Some(size_bytes)) = self.meter.measure_after_change() else {
+            return false;
+        };
+        let growth_bytes = size_bytes.saturating_sub(self.base_bytes);
+        let has_grown = measure_usable_bytes(context)
+            .is_some_and(|bytes| growth_bytes > bytes / GROWTH_DIVISOR);
+        if has_grown || size_bytes < self.base_bytes {
+            self.base_bytes = size_bytes;
+        }
+        has_grown
+    }
+}
+
+/// Returns the free space above the level at which the node refuses payments.
+fn measure_usable_bytes(context: &ScanContext) -> Option<u64> {
+    let disk = rustix::fs::statvfs(context.directory.get_batches_directory()).ok()?;
+    let [total_bytes, free_bytes] =
+        [disk.f_blocks, disk.f_bavail].map(|count| count.saturating_mul(disk.f_frsize));
+    let min_free_bytes = compute_min_free_bytes(context.config.min_free_disk_mib, total_bytes);
+    Some(free_bytes.saturating_sub(min_free_bytes))
+}
