@@ -5,8 +5,9 @@
 #     --cap-drop ALL --ulimit nofile=262144 --ulimit nice=35 --ulimit core=0 \
 #     --volume /var/lib/vatrena:/var/lib/vatrena vatrena
 #
-# The volume holds node.key, transport.key, node.toml and genesis.toml, and must belong to user 7400. Host networking
-# keeps address translation off the control path. Set no CPU limit: throttling is a pause.
+# The volume holds node.key, transport.key, node.toml, genesis.toml, descriptor.toml and the directory data/, which
+# `vatrena member join` creates and without which a new network never starts. It must belong to user 7400.
+# Host networking keeps address translation off the control path. Set no CPU limit: throttling is a pause.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./

@@ -41,5 +41,4 @@ With nine validators, Δ = 100 ms and 3,000 payments a second, a parameter chang
 
 - The target of 1 s is missed in these runs, and always when a validator moves.
 - A member's command line that has not connected since epoch 0 reports only a refused connection once all first validators are gone. It needs the output of `change export`.
-- One member can block an addition by opening an account with the new member's or issuer's name first.
 - Power loss while the next epoch starts was only read, not tested. "Address already in use" did not recur, and every listener belongs to a thread that the restart joins.

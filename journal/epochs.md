@@ -47,6 +47,5 @@ The history checker's only finding is the three approvals, which none of its cli
 
 - The pause was not measured at 150,000 payments a second, or on a ledger with many accounts. At Δ = 100 ms it will be over 1 s.
 - The simulator ends at the handover certificate, and the model checker has no boundary.
-- A follower whose only upstream replaces its transport key stops until it gets a new genesis file, and its log only says that the key is unexpected.
 - The pause grows with the replay since the last snapshot. Keeping the executed state across the restart would remove that.
 - A validator that is down costs `startup_timeout_ms` at every change. Keeping the control connections open across the boundary would let C7 end early.

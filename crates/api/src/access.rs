@@ -20,8 +20,8 @@ use vatrena_client::{CredentialCertificate, Grant, Scope, proto::Refusal};
 use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
-    AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role, Transaction,
-    ValidatorIndex,
+    AccountId, AccountStatus, Claim, Digest, Genesis, Height, MemberStatus, PublicKey, Role,
+    Transaction, ValidatorIndex,
 };
 
 use crate::{
@@ -99,11 +99,14 @@ impl Principal {
     }
 
     pub fn owns_account(&self, ledger: &Ledger, name: &AccountId) -> bool {
-        let account = ledger.find_account(name);
-        account.is_some_and(|(_, account)| match account.role {
+        (ledger.find_account(name)).is_some_and(|(_, account)| self.owns_role(account.role))
+    }
+
+    fn owns_role(&self, role: Role) -> bool {
+        match role {
             Role::Customer { member, .. } | Role::Member { member } => member == self.member.index,
             Role::Issuer { .. } => false,
-        })
+        }
     }
 
     pub fn owns_claim(&self, ledger: &Ledger, claim: &Claim) -> bool {
@@ -133,18 +136,24 @@ impl Principal {
         self.can_read_own(ledger, name) || (!with_sequences && is_member())
     }
 
-    /// Whether an account that the principal may read signed `transaction`, or is its target. A
-    /// failed transaction concerns only its signer.
+    /// Whether an account that the principal may read signed `transaction`, which is in the block at
+    /// `height`, or is its target. A failed transaction concerns only its signer.
     pub fn can_read_transaction(
         &self,
         ledger: &Ledger,
+        genesis: &Genesis,
+        height: Height,
         transaction: &Transaction,
         is_settled: bool,
     ) -> bool {
         let body = transaction.get_body();
         let target = body.operation.get_target();
         let mut names = std::iter::once(&body.payer).chain(target.filter(|_| is_settled));
-        names.any(|name| self.can_read_own(ledger, name))
+        let is_own = |name| {
+            (ledger.find_earlier_account(genesis, name, height))
+                .is_some_and(|(_, account)| self.owns_role(account.role))
+        };
+        self.has_scope(Scope::ReadAll) || (self.has_scope(Scope::ReadOwn) && names.any(is_own))
     }
 
     /// Whether the principal may learn why `submitted` consumed nothing. Anyone can sign a

@@ -20,7 +20,7 @@ use vatrena_client::{
     proto::{GetChangesRequest, GetChangesResponse, SmallBufferCodec},
 };
 use vatrena_replica::change_sync::MAX_CHANGES_PER_MESSAGE;
-use vatrena_types::{Genesis, MemberStatus, encode};
+use vatrena_types::{Genesis, MemberStatus, PublicKey, encode};
 
 use crate::{buffers::RequestBody, connection::MAX_READ_REQUEST_BYTES};
 
@@ -34,12 +34,18 @@ pub(crate) fn list_changes(genesis: &Genesis, request: &GetChangesRequest) -> Ge
 
 /// If a transport key that a member has, or has had, signed `certificate`, returns the last
 /// epoch that it may learn of: the one that replaced the key or removed the member, or else the present one.
+/// For the key of one of `followers`, it is the present one.
 pub(crate) fn find_readable_epoch<'a>(
     genesis: &'a Genesis,
+    followers: &[PublicKey],
     certificate: &CertificateDer<'_>,
 ) -> Option<&'a Genesis> {
     let certificate = CredentialCertificate::parse_der(certificate).ok()?;
-    let member = genesis.find_key_owner(&certificate.get_first_signer()?)?;
+    let signer = certificate.get_first_signer()?;
+    let Some(member) = genesis.find_key_owner(&signer) else {
+        return (followers.contains(&signer) && certificate.verify_signer(signer).is_ok())
+            .then_some(genesis);
+    };
     let successors = std::iter::once(genesis).chain(genesis.iter_epochs());
     let mut keys: Vec<_> = (genesis.iter_epochs().zip(successors))
         .filter(|(epoch, _)| epoch.get_member_status(member) != MemberStatus::Removed)

@@ -183,7 +183,7 @@ async fn authenticate_client(
     let routes = api.standard_services.routes.clone();
     let (genesis, handover) = (&api.context.genesis, api.handover.clone());
     let readable_epoch = certificate
-        .and_then(|der| find_readable_epoch(genesis, der))
+        .and_then(|der| find_readable_epoch(genesis, &api.context.config.followers, der))
         .map(|epoch| Arc::new(epoch.clone()));
     let refuse_call = service_fn(move |request: Request<RequestBody>| {
         if is_health_call(&request) {

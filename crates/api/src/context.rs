@@ -19,6 +19,8 @@ pub struct ApiConfig {
     pub api_listen: SocketAddr,
     pub api_threads: usize,
     pub anonymous_access: bool,
+    /// The keys of the admitted followers, which may call `GetChanges`.
+    pub followers: Vec<vatrena_types::PublicKey>,
     pub socket_budget: SocketBudget,
     pub member_quota_mib_s: u64,
     pub min_free_disk_mib: Option<u64>,
@@ -47,4 +49,6 @@ pub struct ApiContext {
     pub bulk_round_trip: WatchReader<BulkRoundTripMicros>,
     pub stages: Arc<StageLatencies>,
     pub metrics: Arc<ApiMetrics>,
+    /// Supplies every field but `has_complete_log`.
+    pub read_readiness: Box<dyn Fn() -> vatrena_client::proto::Readiness + Send + Sync>,
 }

@@ -196,7 +196,15 @@ impl Ledger for LedgerService {
         _request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
         let api = &self.api;
+        let height = api.settlements.get_certified_height();
+        let results = api.settlements.get_stores().0.get_height_store();
+        let readiness = proto::Readiness {
+            has_complete_log: results.contains_prefix(height)
+                && api.context.log.get_block_store().get_contiguous_height() >= height,
+            ..(api.context.read_readiness)()
+        };
         Ok(Response::new(proto::GetStatusResponse {
+            readiness: Some(readiness),
             chain_id: Bytes::copy_from_slice(&api.context.committee.get_chain_id().0),
             finalized_height: u64::from(api.recent_blocks.get_head_height()),
             stored_height: u64::from(api.context.log.get_assembled_height()),

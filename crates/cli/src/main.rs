@@ -105,11 +105,17 @@ enum Command {
 }
 
 fn main() {
-    let exit = run_command(Command::parse()).unwrap_or_else(|error| {
+    let command = Command::parse();
+    let is_node = matches!(command, Command::Node(_));
+    let exit = run_command(command).unwrap_or_else(|error| {
         if error.is::<ClosedOutput>() {
             return Exit::Success;
         }
-        print_diagnostic(format_args!("error: {error:#}"));
+        let line = format!("error: {error:#}");
+        match is_node {
+            true => print_with_timeout(line),
+            false => print_diagnostic(line),
+        }
         if error.is::<UsageError>() {
             Exit::Usage
         } else if error.is::<ChainForked>() || vatrena_execution::is_divergence(&error) {
@@ -119,6 +125,23 @@ fn main() {
         }
     });
     exit_process(exit)
+}
+
+/// Prints a node's last line. A blocked reader of its log must not keep it from exiting.
+fn print_with_timeout(line: String) {
+    const WRITE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let print_line = {
+        let line = line.clone();
+        move || {
+            print_diagnostic(line);
+            _ = sender.send(());
+        }
+    };
+    match std::thread::Builder::new().spawn(print_line) {
+        Ok(_) => _ = receiver.recv_timeout(WRITE_TIMEOUT),
+        Err(_) => print_diagnostic(line),
+    }
 }
 
 /// Ends the process without running the exit handlers of C libraries.

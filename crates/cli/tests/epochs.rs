@@ -519,7 +519,7 @@ fn crashes_around_a_boundary_lose_nothing() {
     cluster.assert_passes_audit(&validators[2]);
 }
 
-/// Only `member join` confirms a first start. A node cannot tell a resumption from one that it had forgotten.
+/// An active member does not mark itself: its node cannot tell a resumption from one that it had forgotten.
 #[test]
 fn added_member_that_loses_its_disk_does_not_count_as_new() {
     let mut cluster = Cluster::create_stopped(3);
@@ -553,7 +553,7 @@ fn added_member_that_loses_its_disk_does_not_count_as_new() {
             "member join --dir added --genesis current.toml --chain-id {chain_id}"
         ))
         .assert_exit(0);
-    // A node that seems to be short of disk space does not fetch the older log, and so does not vote.
+    // A node that seems to be short of disk space does not fetch the older log.
     cluster.edit_config("added", |config| config.min_free_disk_mib = Some(1 << 30));
     let start_by_transfer = |cluster: &mut Cluster| {
         let height = cluster.read_status("validator-0").unwrap().finalized.height;
@@ -575,8 +575,12 @@ fn added_member_that_loses_its_disk_does_not_count_as_new() {
     cluster.stop_node("added", Signal::KILL);
     fs::remove_dir_all(cluster.get_path("added/data")).unwrap();
     start_by_transfer(&mut cluster);
+    cluster.wait_for_report("added", "that it runs consensus", |report| {
+        report.control.is_some()
+    });
+    let log = cluster.stop_node("added", Signal::TERM);
     assert!(
-        !wal_directory.exists(),
+        log.contains("has no write-ahead log"),
         "the lost disk is marked as complete"
     );
 }

@@ -131,14 +131,17 @@ impl GroupContext {
             Arc::new(endpoint)
         };
         let create_other = |(key, address): &(PublicKey, String)| {
-            // A validator is named by any transport key that it has had.
+            // A validator is named by any transport key and address that it has had.
             let member = genesis.iter_epochs().find_map(|epoch| {
                 (epoch.validators.iter()).position(|entry| entry.get_transport_key() == *key)
             });
-            let key = member.map_or(*key, |member| {
-                genesis.validators[member].get_transport_key()
-            });
-            Some(create_endpoint(key, address))
+            Some(match member.map(ValidatorIndex::from_usize) {
+                Some(member) => create_endpoint(
+                    genesis.validators[member].get_transport_key(),
+                    genesis.resolve_address(member, address, |entry| &entry.api_address),
+                ),
+                None => create_endpoint(*key, address),
+            })
         };
         *endpoints = match &self.other_nodes {
             Some(nodes) => nodes.iter().map(create_other).collect(),
@@ -182,8 +185,12 @@ impl GroupContext {
             }
             _ => false,
         };
-        (ends_credentials && receipt.proof.outcome == Outcome::Settled)
-            .then(|| crate::get_revocation_delay(&self.get_genesis().parameters))
+        (ends_credentials && receipt.proof.outcome == Outcome::Settled).then(|| {
+            crate::compute_revocation_delay(
+                self.get_genesis(),
+                receipt.certificate.statement.timestamp_ms,
+            )
+        })
     }
 
     pub fn find_dedicated_leader(&self, view: u64) -> Option<NodeIndex> {

@@ -17,8 +17,8 @@ use tokio_rustls::rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use vatrena_types::{
-    AccountId, Digest, MessageSigner, Parameters, PublicKey, SecretKey, Signature, SigningError,
-    decode, encode,
+    AccountId, Digest, Genesis, MessageSigner, Parameters, PublicKey, SecretKey, Signature,
+    SigningError, decode, encode,
 };
 
 /// The administrative key signs the grant and the certificate's key under this domain.
@@ -46,6 +46,17 @@ pub fn get_max_state_age_ms(parameters: &Parameters) -> u64 {
 /// voter's clock, and that clock ahead of the node's.
 pub fn get_revocation_delay(parameters: &Parameters) -> Duration {
     Duration::from_millis(get_max_state_age_ms(parameters) + 2 * parameters.max_clock_skew_ms)
+}
+
+/// Returns [`get_revocation_delay`] for a revocation at the Unix time `time_ms`. A node that has missed a
+/// change applies the parameters of its own epoch, to a state that is no newer than that epoch's end.
+pub fn compute_revocation_delay(genesis: &Genesis, time_ms: u64) -> Duration {
+    let remainders = genesis.iter_epochs().filter_map(|epoch| {
+        let elapsed_ms = time_ms.saturating_sub(epoch.get_last_change()?.boundary.timestamp_ms);
+        let delay = get_revocation_delay(&epoch.get_previous_epoch()?.parameters);
+        delay.checked_sub(Duration::from_millis(elapsed_ms))
+    });
+    remainders.fold(get_revocation_delay(&genesis.parameters), Duration::max)
 }
 
 /// What a credential allows.

@@ -42,8 +42,8 @@ pub mod transport;
 
 pub use client::{Client, ClientOptions};
 pub use credential::{
-    Credential, CredentialCertificate, CredentialError, Grant, Scope, get_max_state_age_ms,
-    get_revocation_delay,
+    Credential, CredentialCertificate, CredentialError, Grant, Scope, compute_revocation_delay,
+    get_max_state_age_ms, get_revocation_delay,
 };
 pub use error::{NodeError, ReadError, SubmitError};
 pub use feed::{FeedPage, FeedReader};

@@ -48,6 +48,17 @@ impl WalRecord {
         epochs.max().unwrap_or(0)
     }
 
+    /// Returns whether the validator may have signed something that `records` lack (C7). A log of
+    /// version 1 or 2 has no mark, and is complete.
+    pub fn shows_lost_data(records: &[Self]) -> bool {
+        let mut marks =
+            (records.iter()).filter(|record| matches!(record, Self::Joined | Self::DataLost));
+        match marks.next_back() {
+            Some(mark) => *mark == Self::DataLost,
+            None => (records.iter()).all(|record| matches!(record, Self::ClockConfirmed { .. })),
+        }
+    }
+
     pub(crate) fn from_lock(lock: &VoteCertificate) -> Self {
         match lock.clone() {
             VoteCertificate::Ordinary(certificate) => Self::Lock(certificate),

@@ -158,7 +158,8 @@ pub fn start_threads(
         .supervisor
         .create_queue("checkpoints", BACKLOG_QUEUE_BYTES);
 
-    let settlements = Settlements::new(context.log.clone(), shared.clone());
+    let settlements =
+        Settlements::new(context.log.clone(), shared.clone(), context.genesis.clone());
     feeds::start_threads(context, &settlements)?;
     assertions::start_threads(
         context,

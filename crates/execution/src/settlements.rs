@@ -13,7 +13,8 @@ use vatrena_storage::{
     sequence_index::{Key, Lookup, Position, SequenceIndex},
 };
 use vatrena_types::{
-    AccountProof, Batch, Claim, Day, Height, IdDigest, IdRetention, SettlementReceipt, Transaction,
+    AccountProof, Batch, Claim, Day, Genesis, Height, IdDigest, IdRetention, SettlementReceipt,
+    Transaction,
 };
 
 use super::Shared;
@@ -47,16 +48,18 @@ pub enum LookupError {
 pub struct Settlements {
     log: Arc<FinalizedLog>,
     pub(super) shared: Arc<Shared>,
+    pub(super) genesis: Arc<Genesis>,
     id_retention: IdRetention,
     /// The batches of the latest lookups, newest first.
     provers: Arc<Mutex<VecDeque<(LanePosition, CachedProver)>>>,
 }
 
 impl Settlements {
-    pub(super) fn new(log: Arc<FinalizedLog>, shared: Arc<Shared>) -> Self {
+    pub(super) fn new(log: Arc<FinalizedLog>, shared: Arc<Shared>, genesis: Arc<Genesis>) -> Self {
         let id_retention = shared.ledger.read().get_id_retention();
         Self {
             log,
+            genesis,
             id_retention,
             shared,
             provers: Arc::default(),

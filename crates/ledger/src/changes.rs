@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, Change, ChangeAction, Genesis, Outcome, Role, Transaction,
-    ValidatorIndex, decode,
+    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Genesis, Outcome, Role,
+    Transaction, ValidatorIndex, decode,
 };
 
+use crate::displacement::{Displacement, is_displaced_name, reclaim_names};
 use crate::operations::{OperationResult, check_condition};
 use crate::{AccountState, Ledger, members};
 
@@ -26,6 +27,8 @@ impl Network {
     pub fn reserves_account(&self, name: AccountId) -> bool {
         (self.approved.as_ref())
             .is_some_and(|approved| approved.0.iter_new_accounts().any(|new| new == name))
+            || (is_displaced_name(&name)
+                && (self.genesis.as_ref()).is_some_and(|genesis| genesis.has_reclaimed_names()))
     }
 }
 
@@ -41,15 +44,19 @@ impl Ledger {
         self.network.approved.as_ref().map(|approved| &approved.0)
     }
 
-    /// Applies the approved change. Call it after the boundary block.
+    /// Applies the approved change. Call it after the block `boundary`. Returns the renamed accounts.
     ///
     /// # Panics
     ///
     /// If no change is approved.
-    pub fn begin_epoch(&mut self) {
+    pub fn begin_epoch(&mut self, boundary: &BlockHeader) -> Vec<Displacement> {
         let approved = self.network.approved.take();
         let (change, genesis) = &*approved.expect("the caller has compared the boundary's digest");
         self.set_network(genesis);
+        let displacements = match change.reclaims_names() {
+            true => reclaim_names(self, genesis, boundary),
+            false => Vec::new(),
+        };
         for action in &change.actions {
             let account = match *action {
                 ChangeAction::AddMember {
@@ -80,12 +87,13 @@ impl Ledger {
                 _ => continue,
             };
             self.insert_account(account)
-                .expect("the approved change has reserved the name");
+                .expect("the approved change has reserved or reclaimed the name");
         }
         members::clear_approvals(self);
         if let Some(directory) = self.get_directory().cloned() {
             members::adopt_directory(self, &directory);
         }
+        displacements
     }
 }
 
@@ -109,8 +117,10 @@ pub(crate) fn approve_change(
     if !members::record_approval(ledger, member, change.compute_digest()) {
         return Ok(());
     }
-    let has_free_names =
-        (change.iter_new_accounts()).all(|name| ledger.find_account(&name).is_none());
+    let has_free_names = change.iter_new_accounts().all(|name| {
+        (ledger.find_account(&name))
+            .is_none_or(|(_, holder)| change.reclaims_names() && holder.get_member().is_some())
+    });
     check_condition(has_free_names, Outcome::AccountExists)?;
     // This checks every key, so a single member must not be able to cause it.
     let next = (genesis.preview_change(&change)).map_err(|_| Outcome::InvalidChange)?;

@@ -62,7 +62,8 @@ pub struct MeshConfig {
     pub identity: Identity,
     /// `None` for a node that only dials.
     pub listen_address: Option<SocketAddr>,
-    /// Entries with the node's own key are allowed, and never connect.
+    /// Entries with the node's own key are allowed, and never connect. Another key may have one
+    /// entry with a dial address and one without.
     pub peers: Vec<PeerConfig>,
     /// Largest frame in either direction. Reassembly holds at most three frames per peer.
     pub max_frame_bytes: usize,

@@ -32,9 +32,9 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An idle network finalizes a block each second.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// While blocks are finalized without some validator, one peer is called this often.
 const OFFER_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -83,6 +83,14 @@ pub(crate) fn start_thread(
             }
         }
     };
+    spawn_poller(supervisor, poll_validators)
+}
+
+/// Runs `poll_validators` on a thread of its own, until it ends or the node stops.
+pub(crate) fn spawn_poller(
+    supervisor: &Supervisor,
+    poll_validators: impl Future<Output = ()> + Send + 'static,
+) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -147,7 +155,7 @@ pub(crate) async fn fetch_later_epoch(
     None
 }
 
-async fn fetch_changes(
+pub(crate) async fn fetch_changes(
     genesis: &Genesis,
     validator: &Validator,
     transport_key: &SecretKey,

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 pub use vatrena_storage::NodeDirectory;
-use vatrena_types::{Genesis, PublicKey};
+use vatrena_types::{Genesis, Parameters, PublicKey};
 
 /// A node that this follower reads from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Upstream {
     pub bulk_address: String,
 }
 
-/// Local settings. None of them affects agreement. Unknown keys are errors.
+/// Local settings. None of them affects a result. Unknown keys are errors.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct NodeConfig {
@@ -68,6 +68,10 @@ pub struct NodeConfig {
     pub snapshot_interval_blocks: u64,
     /// The most memory for the filters of the payment ids. With less, execution reads the disk more often.
     pub id_filter_mib: u64,
+    /// Raises the network's `delta_ms` on this node, to restart a network whose links cannot meet it.
+    pub min_delta_ms: Option<u64>,
+    /// Raises the network's `max_clock_skew_ms` in the same way.
+    pub min_clock_skew_ms: Option<u64>,
     /// The keys of the followers that may read from this node.
     pub followers: Vec<PublicKey>,
     /// Required for a follower, that is, a node whose key is not in the genesis file.
@@ -99,6 +103,8 @@ impl Default for NodeConfig {
             verification_pool_us: 2_000,
             snapshot_interval_blocks: 4_096,
             id_filter_mib: vatrena_storage::sequence_index::DEFAULT_FILTER_MIB,
+            min_delta_ms: None,
+            min_clock_skew_ms: None,
             followers: Vec::new(),
             upstreams: Vec::new(),
         }
@@ -131,6 +137,18 @@ impl NodeConfig {
         let recommended_us = (16 * genesis.validators.len() as u64).min(1_000);
         Duration::from_micros(self.wake_interval_us.unwrap_or(recommended_us))
             .min(Duration::from_millis(genesis.parameters.delta_ms) / 16)
+    }
+
+    /// Returns `parameters` with `min_delta_ms` and `min_clock_skew_ms`, and the timeouts that those need.
+    pub(crate) fn apply_lower_bounds(&self, mut parameters: Parameters) -> Parameters {
+        parameters.delta_ms = parameters.delta_ms.max(self.min_delta_ms.unwrap_or(0));
+        parameters.max_clock_skew_ms =
+            (parameters.max_clock_skew_ms).max(self.min_clock_skew_ms.unwrap_or(0));
+        parameters.startup_timeout_ms =
+            (parameters.startup_timeout_ms).max(parameters.get_min_startup_timeout_ms());
+        parameters.availability_ttl_ms =
+            (parameters.availability_ttl_ms).max(parameters.get_min_availability_ttl_ms());
+        parameters
     }
 
     pub(crate) fn get_link_bytes_per_second(&self) -> f64 {
@@ -174,6 +192,12 @@ impl NodeConfig {
                 1 << 20,
             ),
             ("api_buffer_mib", self.api_buffer_mib as u64, 1 << 20),
+            ("min_delta_ms", self.min_delta_ms.unwrap_or(1), 60_000),
+            (
+                "min_clock_skew_ms",
+                self.min_clock_skew_ms.unwrap_or(1),
+                60_000,
+            ),
             ("scan_mib_s", self.scan_mib_s, 1 << 14),
             ("scan_interval_s", self.scan_interval_s, 1 << 25),
             ("segment_mib", self.segment_mib.into(), 2_048),

@@ -18,6 +18,7 @@ use crate::{
     chain::StoredHeaders,
     config::{NodeDirectory, read_genesis},
     fork::record_fork,
+    identity::has_finished_handover,
 };
 
 const CHANGES_FILE_VERSION: u32 = 1;
@@ -164,7 +165,7 @@ impl Restart {
         self.supervisor.request_stop();
     }
 
-    /// Starts a thread that requests a restart once the node has completed the previous epoch.
+    /// Starts a thread that requests a restart once the node may vote.
     pub fn wait_for_previous_epoch(
         &self,
         genesis: Arc<Genesis>,
@@ -178,12 +179,7 @@ impl Restart {
         let restart = self.clone();
         self.supervisor.spawn_thread("handover", move |supervisor| {
             while !supervisor.is_stopping() {
-                if settlements
-                    .get_stores()
-                    .0
-                    .get_height_store()
-                    .contains_prefix(height - 1)
-                {
+                if has_finished_handover(settlements.get_stores().0.get_height_store(), height) {
                     restart.request_restart(Genesis::clone(&genesis));
                 }
                 std::thread::sleep(HANDOVER_POLL_INTERVAL);

@@ -10,7 +10,8 @@ use vatrena_consensus::WalRecord;
 use vatrena_replica::{Peer, Role};
 use vatrena_storage::HeightStore;
 use vatrena_types::{
-    Committee, Genesis, MemberStatus, PublicKey, SecretKey, Signer, Validator, ValidatorIndex,
+    Committee, Genesis, Height, MemberStatus, Parameters, SecretKey, Signer, Validator,
+    ValidatorIndex,
 };
 
 use crate::{
@@ -30,9 +31,11 @@ pub(crate) struct Identity {
     /// The member that runs this node. It is a follower unless that member is active.
     pub member: Option<ValidatorIndex>,
     pub role: Role,
-    /// The validator is a follower until it has completed the previous epoch.
-    pub lacks_previous_epoch: bool,
-    /// Present also while `lacks_previous_epoch`, to sign the results that no peer has.
+    /// The parameters of `genesis` with the lower bounds of `config`. They set timers, and never a result.
+    pub timing: Parameters,
+    /// The validator is a follower until [`has_finished_handover`] holds.
+    pub awaits_handover: bool,
+    /// Present also while `awaits_handover`, to sign the results that no peer has.
     pub signer: Option<Arc<Signer>>,
     pub peers: Arc<[Peer]>,
 }
@@ -61,7 +64,7 @@ impl Identity {
             result => result?,
         };
         ensure!(
-            read_wal_epoch(directory)? <= genesis.get_epoch(),
+            WalRecord::find_epoch(&read_wal_records(directory)?) <= genesis.get_epoch(),
             missing_change
         );
         let validator = member.map(|member| &genesis.validators[member]);
@@ -80,9 +83,12 @@ impl Identity {
         let signer = Signer::new(committee.clone(), secret_key)
             .filter(|_| !has_retired_transport_key)
             .map(Arc::new);
-        let lacks_previous_epoch = signer.is_some() && !has_previous_epoch(directory, &committee)?;
-        let role = (signer.clone().filter(|_| !lacks_previous_epoch))
-            .map_or(Role::Follower, Role::Validator);
+        let (lacks_previous_epoch, awaits_handover) = match signer {
+            Some(_) => inspect_handover(directory, &committee)?,
+            None => (false, false),
+        };
+        let role =
+            (signer.clone().filter(|_| !awaits_handover)).map_or(Role::Follower, Role::Validator);
         let mut peers = list_members(&genesis, member, &transport_key, lacks_previous_epoch);
         if has_retired_transport_key {
             peers.iter_mut().for_each(|peer| peer.is_source = false);
@@ -93,6 +99,7 @@ impl Identity {
         add_other_peers(&mut peers, &genesis, &config);
         Ok(Self {
             peers: peers.into(),
+            timing: config.apply_lower_bounds(genesis.parameters),
             genesis: Arc::new(genesis),
             directory: directory.clone(),
             config,
@@ -100,29 +107,43 @@ impl Identity {
             transport_key,
             member,
             role,
-            lacks_previous_epoch,
+            awaits_handover,
             signer,
         })
     }
 }
 
-/// Returns whether the node has the results, and so the bodies, of the blocks before the last boundary.
-fn has_previous_epoch(directory: &NodeDirectory, committee: &Committee) -> Result<bool> {
+/// Returns whether the node lacks the results, and so the bodies, of a block before the last boundary,
+/// and whether that keeps it from voting.
+fn inspect_handover(directory: &NodeDirectory, committee: &Committee) -> Result<(bool, bool)> {
     let Some(change) = committee.get_last_change() else {
-        return Ok(true);
+        return Ok((false, false));
     };
     // Only the writable store recovers from every state, but it must not create the directory.
-    let path = directory.get_results_directory();
-    Ok(contains_path(&path, "segments")?
-        && HeightStore::open(&path)?.contains_prefix(change.boundary.height - 1))
+    let (path, boundary_height) = (directory.get_results_directory(), change.boundary.height);
+    if !contains_path(&path, "segments")? {
+        return Ok((true, true));
+    }
+    let results = HeightStore::open(&path)?;
+    Ok((
+        !results.contains_prefix(boundary_height - 1),
+        !has_finished_handover(&results, boundary_height),
+    ))
 }
 
-/// Returns the last epoch in which the node has run consensus. It creates no log.
-fn read_wal_epoch(directory: &NodeDirectory) -> Result<u64> {
+/// Returns whether a validator may vote after the boundary (E5): it holds the earlier log, or a quorum
+/// that does has finalized a block. The epoch's first block follows from the boundary without a vote.
+pub(crate) fn has_finished_handover(results: &HeightStore, boundary_height: Height) -> bool {
+    results.contains_prefix(boundary_height - 1)
+        || results.get_heights().get_highest_height() > boundary_height + 1
+}
+
+/// Reads the write-ahead log of a node that runs no consensus. It creates no log.
+pub(crate) fn read_wal_records(directory: &NodeDirectory) -> Result<Vec<WalRecord>> {
     if !contains_path(&directory.get_wal_directory(), "wal.segment")? {
-        return Ok(0);
+        return Ok(Vec::new());
     }
-    Ok(WalRecord::find_epoch(&open_wal(directory)?.1))
+    Ok(open_wal(directory)?.1)
 }
 
 fn contains_path(directory: &Path, name: &str) -> Result<bool> {
@@ -306,23 +327,35 @@ fn add_replaced_nodes(peers: &mut Vec<Peer>, genesis: &Genesis, own_member: Vali
 }
 
 fn add_other_peers(peers: &mut Vec<Peer>, genesis: &Genesis, config: &NodeConfig) {
-    let is_listed = |peers: &[Peer], key: PublicKey| peers.iter().position(|peer| peer.key == key);
+    let previous = genesis.get_previous_epoch().unwrap_or(genesis);
     for upstream in &config.upstreams {
-        // A validator is named by any key that it has had, so a new one changes no node.toml.
-        let validator =
-            (genesis.find_key_owner(&upstream.key)).map(|member| &genesis.validators[member]);
+        // A validator is named by any key and address that it has had, so a change needs no new node.toml.
+        let (key, address) = match genesis.find_key_owner(&upstream.key) {
+            Some(member) if previous.get_member_status(member) == MemberStatus::Removed => continue,
+            Some(member) => (
+                genesis.validators[member].get_transport_key(),
+                genesis
+                    .resolve_address(member, &upstream.bulk_address, |entry| &entry.bulk_address),
+            ),
+            None => (upstream.key, upstream.bulk_address.as_str()),
+        };
         let peer = Peer {
-            key: validator.map_or(upstream.key, Validator::get_transport_key),
-            bulk_address: Some(upstream.bulk_address.clone()),
+            key,
+            bulk_address: Some(address.to_owned()),
             is_source: true,
         };
-        match is_listed(peers, peer.key) {
+        match peers.iter().position(|peer| peer.key == key) {
             Some(index) => peers[index] = peer,
             None => peers.push(peer),
         }
     }
     for &key in &config.followers {
-        if is_listed(peers, key).is_none() {
+        // A follower that is also an upstream gets a second entry, for the connection that it dials.
+        let is_admitted = |peer: &Peer| {
+            peer.key == key
+                && (peer.bulk_address.is_none() || genesis.find_key_owner(&key).is_some())
+        };
+        if !peers.iter().any(is_admitted) {
             peers.push(Peer {
                 key,
                 bulk_address: None,

@@ -25,6 +25,7 @@ use crate::{
         MissingChange, Restart, check_boundary_blocks, ensure_changes_recorded, read_known_genesis,
         store_boundary_blocks, store_changes,
     },
+    first_start::consume_unused_key_record,
     fork::{ChainForked, ensure_no_fork},
     identity::Identity,
     signals::StopSignals,
@@ -67,6 +68,12 @@ impl Node {
             identity.config.max_api_connections,
             identity.peers.len(),
         )?;
+        if let Err(error) = consume_unused_key_record(directory) {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "the key is in use, so delete this file"
+            );
+        }
         let stores = open_stores(&identity)?;
         let supervisor = Supervisor::default();
         let node = Self {

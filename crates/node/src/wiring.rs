@@ -20,11 +20,14 @@ use crate::{
     control::{self, ControlContext, ControlQueues},
     epochs::Restart,
     finality::FinalityPublisher,
+    first_start::mark_inactive_member,
     identity::Identity,
     operator::{self, OperatorContext},
+    readiness::create_readiness_reader,
     scan::{self, ScanContext},
     status::Status,
     transfer::{self, TransferContext},
+    upstream_poller,
 };
 
 const MIB: usize = 1 << 20;
@@ -107,6 +110,7 @@ pub(crate) fn start_subsystems(
                 genesis: genesis.clone(),
                 committee: committee.clone(),
                 transport_key: transport_key.clone(),
+                timing: identity.timing,
                 signer: Signer::clone(signer),
                 log: log.clone(),
                 queues: ControlQueues {
@@ -148,7 +152,7 @@ pub(crate) fn start_subsystems(
             committee: committee.clone(),
             genesis: genesis.clone(),
             restart: restart.clone(),
-            delta: Duration::from_millis(genesis.parameters.delta_ms),
+            delta: Duration::from_millis(identity.timing.delta_ms),
             transport_key: transport_key.clone(),
             role: role.clone(),
             peers: peers.clone(),
@@ -224,6 +228,14 @@ pub(crate) fn start_subsystems(
         finalized_height.clone(),
         restart.clone(),
     )?;
+    upstream_poller::start_thread(
+        supervisor,
+        identity,
+        finalized_height.clone(),
+        restart.clone(),
+    )?;
+    let blocks = log.get_block_store().clone();
+    let is_unmarked = mark_inactive_member(supervisor, identity, blocks, finalized_height.clone())?;
     let api_context = ApiContext {
         enter_epoch: execution_context.enter_epoch.clone(),
         supervisor: supervisor.clone(),
@@ -231,6 +243,7 @@ pub(crate) fn start_subsystems(
             api_listen: config.api_listen,
             api_threads: config.api_threads,
             anonymous_access: config.anonymous_access,
+            followers: config.followers.clone(),
             socket_budget,
             member_quota_mib_s: config.member_quota_mib_s,
             min_free_disk_mib: config.min_free_disk_mib,
@@ -253,9 +266,10 @@ pub(crate) fn start_subsystems(
         bulk_round_trip,
         stages: status.stages.clone(),
         metrics: status.api.clone(),
+        read_readiness: create_readiness_reader(status.clone(), is_unmarked),
     };
     let scan_directory = directory.clone();
-    let handover = identity.lacks_previous_epoch.then(|| restart.clone());
+    let handover = identity.awaits_handover.then(|| restart.clone());
     let start_execution = move || {
         let settlements =
             vatrena_execution::start_threads(execution_context, execution_queues, assertion_queue)?;

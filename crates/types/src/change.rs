@@ -115,6 +115,9 @@ pub enum ChangeAction {
         issuer: AccountId,
         issuer_key: PublicKey,
     },
+    /// Renames each customer's account that has the name of a member, of an issuer or of another
+    /// member's settlement account in the next epoch.
+    ReclaimNames,
 }
 
 /// What a majority of the members approves. Its actions apply in order, and take effect together.
@@ -134,6 +137,10 @@ impl Change {
     /// Returns the value that a member's approval and the boundary block record.
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("vatrena/4/change", self)
+    }
+
+    pub fn reclaims_names(&self) -> bool {
+        self.actions.contains(&ChangeAction::ReclaimNames)
     }
 
     /// Iterates over the names of the accounts that the change creates.

@@ -66,6 +66,7 @@ pub struct Epoch {
     statuses: BTreeMap<ValidatorIndex, MemberStatus>,
     quotas_mib_s: BTreeMap<ValidatorIndex, u32>,
     retired_keys: Vec<(PublicKey, ValidatorIndex)>,
+    has_reclaimed_names: bool,
     /// Absent in epoch 0, and in the result of [`Genesis::preview_change`].
     history: Option<Arc<History>>,
 }
@@ -131,6 +132,11 @@ impl Genesis {
     pub fn iter_active_members(&self) -> impl Iterator<Item = (ValidatorIndex, &Validator)> {
         ValidatorIndex::enumerate(&self.validators)
             .filter(|&(member, _)| self.is_active_member(member))
+    }
+
+    /// Returns whether a change up to this epoch has had [`ChangeAction::ReclaimNames`].
+    pub fn has_reclaimed_names(&self) -> bool {
+        self.epoch.has_reclaimed_names
     }
 
     /// Returns the quota that a change has set for `member`.
@@ -339,6 +345,7 @@ impl Genesis {
                 issuer,
                 issuer_key,
             }),
+            ChangeAction::ReclaimNames => self.epoch.has_reclaimed_names = true,
         }
         Ok(())
     }

@@ -130,6 +130,19 @@ impl Parameters {
             legacy_commit_rule: None,
         }
     }
+
+    pub fn get_min_startup_timeout_ms(&self) -> u64 {
+        2 * self.delta_ms
+    }
+
+    /// With less, every complaint against a censoring leader is too old on arrival.
+    pub fn get_min_availability_ttl_ms(&self) -> u64 {
+        (self
+            .block_interval_ms
+            .saturating_add(self.max_clock_skew_ms))
+        .saturating_mul(2)
+        .saturating_add(32 * self.delta_ms)
+    }
 }
 
 /// A member bank and its validator. Addresses are `host:port`; they may change without changing
@@ -266,17 +279,12 @@ impl Genesis {
             (
                 "startup_timeout_ms",
                 parameters.startup_timeout_ms,
-                2 * parameters.delta_ms,
+                parameters.get_min_startup_timeout_ms(),
             ),
             (
                 "availability_ttl_ms",
                 parameters.availability_ttl_ms,
-                // With less, every complaint against a censoring leader is too old on arrival.
-                (parameters
-                    .block_interval_ms
-                    .saturating_add(parameters.max_clock_skew_ms))
-                .saturating_mul(2)
-                .saturating_add(32 * parameters.delta_ms),
+                parameters.get_min_availability_ttl_ms(),
             ),
         ] {
             check_range(name, value, minimum, MAX_DURATION_MS)?;

@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod account;
+mod addresses;
 mod amount;
 mod approval;
 mod assertion;

@@ -106,6 +106,11 @@ class AddCurrency:
     issuer_key: Bytes32
 
 
+@dataclass(frozen=True)
+class ReclaimNames:
+    """Renames the customers' accounts that have the name of a member's or an issuer's account."""
+
+
 # The order of the members defines the encoded tags.
 ChangeAction = (
     AddMember
@@ -117,6 +122,7 @@ ChangeAction = (
     | SetParameter
     | SetQuota
     | AddCurrency
+    | ReclaimNames
 )
 
 
@@ -152,6 +158,19 @@ def apply_changes(genesis: Genesis, proofs: Iterable[bytes]) -> Genesis:
             # Another quorum may have signed it.
             _create_successor(genesis.find_epoch(certified.boundary.height), certified)
     return genesis
+
+
+def compute_revocation_delay_ms(genesis: Genesis, time_ms: int) -> int:
+    """Return how long any node may accept a credential that was revoked at the Unix time `time_ms`.
+
+    A node that has missed a change applies the parameters of its own epoch.
+    """
+    delay_ms = genesis.parameters.compute_revocation_delay_ms()
+    for proof in reversed(genesis.list_change_proofs()):
+        elapsed_ms = max(time_ms - decode_value(CertifiedChange, proof).boundary.timestamp_ms, 0)
+        genesis = genesis.previous or genesis
+        delay_ms = max(delay_ms, genesis.parameters.compute_revocation_delay_ms() - elapsed_ms)
+    return delay_ms
 
 
 def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
@@ -198,8 +217,8 @@ def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
         case AddCurrency(code, decimals, issuer, issuer_key):
             currency = Currency(code, decimals, issuer, issuer_key)
             return replace(genesis, currencies=(*genesis.currencies, currency))
-        case SetAccountKey() | SetQuota():
-            # A client reads an account's key from the ledger, and only nodes apply quotas.
+        case SetAccountKey() | SetQuota() | ReclaimNames():
+            # A client reads accounts from the ledger, and only nodes apply quotas.
             return genesis
         case _:
             return _alter_member(genesis, genesis.get_validator_index(action.member), action)

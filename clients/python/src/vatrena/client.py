@@ -57,7 +57,7 @@ from .certificate import (
     verify_assertion,
     verify_certificate,
 )
-from .change import apply_changes
+from .change import apply_changes, compute_revocation_delay_ms
 from .crypto import SigningKey
 from .directory import Directory, MemberRecord
 from .errors import (
@@ -633,7 +633,8 @@ class Client:
                 isinstance(operation, RotateKey)
                 and any(entry.name == operation.account for entry in self.genesis.validators)
             ):
-                time.sleep(self.genesis.parameters.compute_revocation_delay_ms() / 1000)
+                time_ms = result.receipt.certificate.statement.timestamp_ms
+                time.sleep(compute_revocation_delay_ms(self.genesis, time_ms) / 1000)
                 return
 
     def find_receipt(self, payer: str, sequence: int) -> SettlementReceipt | None:

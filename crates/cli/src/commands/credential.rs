@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use vatrena_client::{Credential, CredentialCertificate, Grant, Scope, get_revocation_delay};
+use vatrena_client::{Credential, CredentialCertificate, Grant, Scope, compute_revocation_delay};
 use vatrena_node::key_file::write_private_file;
 use vatrena_storage::read_bounded_text;
 use vatrena_types::{AccountId, Operation};
@@ -135,9 +135,13 @@ async fn revoke_credential(arguments: RevokeArguments) -> Result<Exit> {
     send_instruction(&session, &arguments.transaction, instruction, &key).await
 }
 
+pub fn compute_current_revocation_delay(session: &Session) -> std::time::Duration {
+    compute_revocation_delay(&session.genesis, vatrena_node::get_unix_time_ms())
+}
+
 /// Explains why the outcome of a transaction that ends `credentials` takes long.
 pub fn print_revocation_delay(session: &Session, credentials: &str) {
-    let delay = get_revocation_delay(&session.genesis.parameters);
+    let delay = compute_current_revocation_delay(session);
     print_diagnostic(format_args!(
         "this takes {delay:.0?}, after which even a node that is behind refuses {credentials}"
     ));

@@ -101,5 +101,22 @@ fn print_genesis(genesis: &Genesis) -> Result<()> {
             "ids are never forgotten, so each takes about 20 bytes of every node's disk for good; see --id-retention-days",
         )?;
     }
+    print_additions(genesis)?;
     print_line(format_args!("chain id {}", committee.get_chain_id()))
+}
+
+/// Prints what a genesis file has that no descriptor states, and that `genesis assemble` never writes.
+pub(super) fn print_additions(genesis: &Genesis) -> Result<()> {
+    if let Some(digest) = genesis.accounts_sha256 {
+        print_line(format_args!(
+            "the network starts with the accounts and balances of an accounts.csv whose SHA-256 is {digest}"
+        ))?;
+    }
+    if genesis.get_epoch() > 0 {
+        print_line(format_args!(
+            "the file has certified changes up to epoch {}, which the chain id does not cover; see `vatrena change list`",
+            genesis.get_epoch()
+        ))?;
+    }
+    Ok(())
 }

@@ -6,19 +6,20 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use vatrena_keys::{SigningKey, Token};
 use vatrena_node::config::{NodeDirectory, read_genesis};
+use vatrena_node::first_start::{consume_unused_key_record, record_unused_key};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
 use vatrena_types::{
     AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, Height,
-    MemberProfile, RoutingId, SecretKey, Validator, is_valid_host,
+    MemberProfile, PublicKey, RoutingId, SecretKey, Validator, is_valid_host,
 };
 
-use super::{confirm_log, directory};
+use super::{confirm_log, directory, first_start::check_never_finalized, genesis::print_additions};
 use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, write_file};
 use crate::descriptor::Descriptor;
 use crate::link_rate::LinkRate;
 use crate::local_network::DEFAULT_BASE_PORT;
-use crate::output::{Exit, format_timestamp, print_line};
+use crate::output::{Exit, format_timestamp, print_diagnostic, print_line, warn_on_error};
 use crate::session::ConnectionArguments;
 
 const DESCRIPTOR_NAME: &str = "descriptor.toml";
@@ -89,7 +90,7 @@ pub struct JoinArguments {
     /// The chain id that the other members have confirmed
     #[arg(long, value_name = "HASH")]
     chain_id: Digest,
-    /// Let the validator begin a new log on empty data, although it has joined before. The first join implies this. Never use it once the network has finalized a block
+    /// Let the validator begin a new log on empty data, although it has joined before or its directory is a copy. Only for a network that has not finalized a block
     #[arg(long)]
     first_start: bool,
 }
@@ -171,9 +172,31 @@ pub fn create_currency(
 }
 
 fn initialize_member(arguments: InitArguments) -> Result<()> {
+    let mut key_paths = Vec::new();
+    // No descriptor names these keys, and they would block a repetition of the command.
+    let validator_key = write_member_files(&arguments, &mut key_paths).inspect_err(|_| {
+        for path in &key_paths {
+            warn_on_error(
+                std::fs::remove_file(path)
+                    .with_context(|| format!("cannot delete {}", path.display())),
+            );
+        }
+    })?;
+    print_line(format_args!("validator key {validator_key}"))?;
+    print_line(format_args!(
+        "send {} to the other members; it holds no secret",
+        arguments.dir.join(DESCRIPTOR_NAME).display()
+    ))
+}
+
+/// Returns the voting key. Each key file that it creates is added to `key_paths`.
+fn write_member_files(
+    arguments: &InitArguments,
+    key_paths: &mut Vec<PathBuf>,
+) -> Result<PublicKey> {
     let InitArguments {
         dir, name, host, ..
-    } = &arguments;
+    } = arguments;
     let ports = PortBlock::select_block(arguments.base_port, 0)?;
     let bulk_mbit_s = arguments
         .link_rate
@@ -192,12 +215,15 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
     // This fails in a directory that already has a validator key, before anything is replaced.
     let node_key = SecretKey::generate();
     write_secret_key(&node_directory.get_key_path(), &node_key)?;
+    key_paths.push(node_directory.get_key_path());
     if let Some(token) = &token {
         key_directory.select_token(token)?;
     }
     let admin_key = key_directory.generate_key(*name)?;
+    key_paths.push(key_directory.get_key_path(*name));
     let public_keys = (node_key.get_public_key(), admin_key.get_public_key());
     let transport_key = SigningKey::generate_file(&node_directory.get_transport_key_path(), None)?;
+    key_paths.push(node_directory.get_transport_key_path());
     let validator = Validator {
         transport_key: Some(transport_key.get_public_key()),
         ..ports.describe_validator(&host.name, *name, public_keys.0, public_keys.1)
@@ -205,6 +231,7 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
     let (mut keys, mut currencies) = (vec![node_key.into(), admin_key], Vec::new());
     for &(code, decimals) in &arguments.issue {
         let (currency, key) = create_currency(code, decimals, &key_directory)?;
+        key_paths.push(key_directory.get_key_path(currency.issuer));
         currencies.push(currency);
         keys.push(key);
     }
@@ -224,13 +251,12 @@ fn initialize_member(arguments: InitArguments) -> Result<()> {
         max_accounts: arguments.max_accounts,
     };
     let descriptor = Descriptor::sign_fields(validator, profile, currencies, &keys)?;
-    let descriptor_path = dir.join(DESCRIPTOR_NAME);
-    write_file(&descriptor_path, toml::to_string(&descriptor)?.as_bytes())?;
-    print_line(format_args!("validator key {}", public_keys.0))?;
-    print_line(format_args!(
-        "send {} to the other members; it holds no secret",
-        descriptor_path.display()
-    ))
+    record_unused_key(&node_directory)?;
+    write_file(
+        &dir.join(DESCRIPTOR_NAME),
+        toml::to_string(&descriptor)?.as_bytes(),
+    )?;
+    Ok(public_keys.0)
 }
 
 fn join_network(arguments: JoinArguments) -> Result<()> {
@@ -263,17 +289,28 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         );
     }
     let node_directory = NodeDirectory(dir.clone());
-    // A repeated join must not make a lost or unmounted data directory look like a new one.
-    let is_first_join = !check_same_network(&node_directory, *chain_id)?;
-    let is_suspended =
-        (genesis.find_member(&name)).is_some_and(|member| !genesis.is_active_member(member));
-    if (is_first_join && (genesis.get_epoch() == 0 || is_suspended)) || arguments.first_start {
-        confirm_first_start(&node_directory)?;
-    }
+    check_same_network(&node_directory, *chain_id)?;
     write_file(
         &node_directory.get_genesis_path(),
         genesis.format_toml().as_bytes(),
     )?;
+    if arguments.first_start {
+        crate::run_async(check_never_finalized(&node_directory, &genesis, name))?;
+    }
+    let has_unused_key = consume_unused_key_record(&node_directory)?;
+    let is_suspended =
+        (genesis.find_member(&name)).is_some_and(|member| !genesis.is_active_member(member));
+    if (has_unused_key && (genesis.get_epoch() == 0 || is_suspended)) || arguments.first_start {
+        confirm_first_start(&node_directory)?;
+    } else if genesis.get_epoch() == 0 {
+        print_diagnostic(format_args!(
+            "note: {} has been used or copied since `member init`, so this command does not mark a \
+             first start, and a validator without a log waits for its peers; if the network has \
+             never run, repeat the command with --first-start",
+            dir.display()
+        ));
+    }
+    print_additions(&genesis)?;
     print_line(format_args!(
         "{name} joined {:?}; start it with: vatrena node --dir {}",
         genesis.name,
@@ -281,11 +318,11 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
     ))
 }
 
-/// Returns whether the directory has joined this network. Fails if it holds the data of another.
-fn check_same_network(directory: &NodeDirectory, chain_id: Digest) -> Result<bool> {
+/// Fails if the directory holds the data of another network.
+fn check_same_network(directory: &NodeDirectory, chain_id: Digest) -> Result<()> {
     let (data_path, genesis_path) = (directory.get_data_directory(), directory.get_genesis_path());
-    if !genesis_path.exists() {
-        return Ok(false);
+    if !genesis_path.try_exists()? {
+        return Ok(());
     }
     let installed_chain_id = read_genesis(&genesis_path)?.compute_chain_id();
     ensure!(
@@ -293,7 +330,7 @@ fn check_same_network(directory: &NodeDirectory, chain_id: Digest) -> Result<boo
         "{} belongs to network {installed_chain_id}",
         data_path.display()
     );
-    Ok(installed_chain_id == chain_id)
+    Ok(())
 }
 
 fn confirm_validator_clock(directory: NodeDirectory) -> Result<()> {

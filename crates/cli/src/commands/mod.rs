@@ -13,6 +13,7 @@ pub mod devnet;
 mod directory;
 pub mod evidence;
 pub mod feed;
+mod first_start;
 pub mod follower;
 pub mod genesis;
 pub mod key;

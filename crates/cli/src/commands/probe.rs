@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use vatrena_node::config::{NodeConfig, NodeDirectory};
 use vatrena_node::read_transport_key;
 
@@ -39,14 +39,20 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let directory = NodeDirectory(arguments.dir);
-    let own_key = vatrena_keys::read_public_key(&directory.get_key_path())?;
     let descriptors = read_descriptors(&arguments.descriptors)?;
     let members: Vec<_> = descriptors
         .into_iter()
         .map(|descriptor| descriptor.validator)
         .collect();
-    let own_index = (members.iter().position(|member| member.key == own_key))
-        .with_context(|| format!("no descriptor has this member's key {own_key}"))?;
+    // A change may have replaced the voting key, which the probe does not need.
+    let own_key = vatrena_keys::read_public_key(&directory.get_key_path());
+    let own_index = (members.iter()).position(|member| {
+        own_key.as_ref().is_ok_and(|key| *key == member.key)
+            || read_transport_key(&directory, member).is_ok()
+    });
+    let Some(own_index) = own_index else {
+        bail!("no descriptor has this member's key {}", own_key?);
+    };
     let survey = Survey {
         config: NodeConfig::read_file(&directory.get_config_path())?,
         transport_key: read_transport_key(&directory, &members[own_index])?,

@@ -82,14 +82,12 @@ impl Consensus {
             log_epoch <= epoch,
             "the log is of epoch {log_epoch}, the committee of {epoch}"
         );
-        let (mut entry_certificate, mut has_joined) = (None, None);
-        let mut has_history = false;
+        self.has_lost_data = WalRecord::shows_lost_data(&records);
+        let (mut entry_certificate, mut has_mark) = (None, false);
         for record in records {
-            has_history |= !matches!(record, WalRecord::ClockConfirmed { .. });
             self.wal.append_count += 1;
             match record {
-                WalRecord::Joined => has_joined = Some(true),
-                WalRecord::DataLost => has_joined = Some(false),
+                WalRecord::Joined | WalRecord::DataLost => has_mark = true,
                 WalRecord::ClockConfirmed { time_ms } => self.confirmed_time_ms = time_ms,
                 WalRecord::Epoch(_) => {}
                 _ if log_epoch < epoch => {}
@@ -107,11 +105,10 @@ impl Consensus {
                 }
             }
         }
-        self.has_lost_data = !has_joined.unwrap_or(has_history);
         if self.has_lost_data {
             self.append_record(WalRecord::DataLost);
             self.report_event(Event::DataLost);
-        } else if has_joined.is_none() {
+        } else if !has_mark {
             // The log is of version 1 or 2, so an operator is upgrading this validator.
             self.confirmed_time_ms = self.clock.wall_ms;
             self.append_record(WalRecord::Joined);

@@ -85,7 +85,7 @@ impl Replay {
         // Without the bodies, the ledger has not executed the change's approvals.
         if self.block.ends_epoch() && self.summary.height == self.block.height {
             check_boundary(&self.ledger, &self.block)?;
-            self.ledger.begin_epoch();
+            self.ledger.begin_epoch(&self.block);
         }
         self.block = header;
         Ok(())

@@ -1,9 +1,9 @@
 //! The approval of a change by a majority of members.
 
-use vatrena_ledger::{Ledger, UsedIds};
+use vatrena_ledger::{Displacement, Ledger, UsedIds};
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
-    Change, ChangeAction, Directory, MemberStatus, Operation, Outcome, Transaction,
+    BlockHeader, Change, ChangeAction, Directory, MemberStatus, Operation, Outcome, Transaction,
     TransactionBody, encode,
 };
 
@@ -52,6 +52,10 @@ impl Network {
         .outcome
     }
 
+    fn begin_epoch(&mut self) -> Vec<Displacement> {
+        (self.ledger).begin_epoch(&BlockHeader::create_genesis(&self.network.committee))
+    }
+
     #[track_caller]
     fn add_approvals(&mut self, members: &[u8], change: &Change) {
         for member in members {
@@ -95,7 +99,7 @@ fn a_suspended_member_approves_nothing() {
     let mut network = Network::new();
     let first = network.create_suspension(1, "member-4");
     network.add_approvals(&[0, 1, 2], &first);
-    network.ledger.begin_epoch();
+    network.begin_epoch();
 
     let second = network.create_suspension(2, "member-3");
     network.add_approvals(&[0, 1], &second);
@@ -135,6 +139,102 @@ fn the_accounts_show_a_majority_exactly_while_a_change_is_approved() {
     assert_eq!(execution.outcome, Outcome::InvalidDirectory);
     assert_eq!(count_approvals(&network), 3);
 
-    network.ledger.begin_epoch();
+    network.begin_epoch();
     assert_eq!(count_approvals(&network), 0);
+}
+
+impl Network {
+    fn open_account(&mut self, member: &str, name: &str) -> Outcome {
+        self.next_sequence += 1;
+        let operation = Operation::OpenAccount {
+            account: parse_account(name),
+            currency: vatrena_types::testing::get_euro(),
+            key: derive_key(name).get_public_key(),
+        };
+        let body = TransactionBody {
+            key: derive_key(member).get_public_key(),
+            ..create_body(member, self.next_sequence, operation)
+        };
+        let transaction = Transaction::sign_body(body, &[], &SIGNING_KEY).unwrap();
+        let used_ids = &mut UsedIds::default();
+        (self.ledger.execute_transaction(&transaction, 1, used_ids)).outcome
+    }
+
+    fn create_admission(&self, name: &str) -> Change {
+        Change {
+            actions: vec![ChangeAction::AddMember {
+                member: parse_account(name),
+                key: derive_key("voting").get_public_key(),
+                transport_key: None,
+                admin_key: derive_key(name).get_public_key(),
+                addresses: [1, 2, 3].map(|port| format!("bank.example:{port}")),
+            }],
+            ..self.create_suspension(1, name)
+        }
+    }
+}
+
+#[test]
+fn names_are_reclaimed_whenever_another_member_has_opened_them() {
+    for approval_count in 0..=3 {
+        let mut network = Network::new();
+        let mut change = network.create_admission("bank-x");
+        change.actions.push(ChangeAction::ReclaimNames);
+        assert_eq!(network.open_account("member-4", "bank-x"), Outcome::Settled);
+        assert_eq!(
+            network.open_account("member-4", "member-4.EUR"),
+            Outcome::Settled
+        );
+        network.add_approvals(&[0, 1, 2][..approval_count], &change);
+        assert_eq!(
+            network.open_account("member-4", "bank-x.EUR"),
+            Outcome::Settled
+        );
+        network.add_approvals(&[0, 1, 2][approval_count..], &change);
+        let (index, mut expected) = (network.ledger.find_account(&parse_account("bank-x.EUR")))
+            .map(|(index, account)| (index, account.clone()))
+            .unwrap();
+
+        let displacements = network.begin_epoch();
+        let previous_names = displacements
+            .iter()
+            .map(|entry| entry.previous_name.as_str());
+        assert_eq!(Vec::from_iter(previous_names), ["bank-x", "bank-x.EUR"]);
+        expected.id = displacements[1].new_name;
+        assert_eq!(
+            network.ledger.find_account(&expected.id),
+            Some((index, &expected))
+        );
+        assert_eq!(
+            network.open_account("bank-x", "bank-x.EUR"),
+            Outcome::Settled
+        );
+        let similar_name = format!("displaced-{}", "0".repeat(24));
+        assert_eq!(
+            network.open_account("member-4", &similar_name),
+            Outcome::AccountExists
+        );
+        Ledger::from_accounts(network.ledger.get_accounts().to_vec()).unwrap();
+    }
+}
+
+#[test]
+fn change_of_a_stored_log_renames_and_reserves_nothing() {
+    let mut network = Network::new();
+    for name in ["bank-x.EUR", "bank-y"] {
+        assert_eq!(network.open_account("member-4", name), Outcome::Settled);
+    }
+    let blocked = network.create_admission("bank-y");
+    network.add_approvals(&[0, 1], &blocked);
+    assert_eq!(
+        network.approve_change("member-2", &blocked, 1_000),
+        Outcome::AccountExists
+    );
+    network.add_approvals(&[0, 1, 2], &network.create_admission("bank-x"));
+    assert_eq!(network.begin_epoch(), []);
+    let similar_name = format!("displaced-{}", "0".repeat(24));
+    assert_eq!(
+        network.open_account("member-4", &similar_name),
+        Outcome::Settled
+    );
 }

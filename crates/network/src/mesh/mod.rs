@@ -113,7 +113,8 @@ impl Mesh {
         }
         let mut key_indexes = HashMap::new();
         for (second_index, peer) in config.peers.iter().enumerate() {
-            if let Some(first_index) = key_indexes.insert(peer.key.0, second_index)
+            let entry = (peer.key.0, peer.dial_address.is_some());
+            if let Some(first_index) = key_indexes.insert(entry, second_index)
                 && peer.key != config.identity.get_public_key()
             {
                 return Err(BindError::DuplicateKey {

@@ -6,7 +6,7 @@ use vatrena_network::{BulkShares, UsageMeter};
 use vatrena_replica::routing::{BulkInput, ChainInput, ControlInput, ExecutionInput};
 use vatrena_runtime::{QueueReceiver, QueueSender, Supervisor};
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, Genesis, SecretKey, Signer};
+use vatrena_types::{Committee, Genesis, Parameters, SecretKey, Signer};
 
 use crate::{
     config::{NodeConfig, NodeDirectory},
@@ -19,6 +19,8 @@ pub(crate) struct ControlContext {
     pub directory: NodeDirectory,
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
+    /// The parameters of `genesis` with the lower bounds of `config`.
+    pub timing: Parameters,
     pub committee: Arc<Committee>,
     pub transport_key: SecretKey,
     pub signer: Signer,

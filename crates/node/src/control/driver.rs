@@ -81,7 +81,7 @@ impl Driver {
         let contiguous_height = block_store.get_contiguous_height();
         block_store.sync_blocks()?;
 
-        let parameters = context.genesis.parameters;
+        let parameters = context.timing;
         let delta = Duration::from_millis(parameters.delta_ms);
         let config = Config {
             lazy_delay: Duration::from_millis(context.config.acknowledgement_delay_ms),

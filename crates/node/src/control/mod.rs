@@ -43,7 +43,7 @@ pub(crate) fn start_threads(context: &Arc<ControlContext>, hooks: MeshHooks) -> 
         Some(context.config.control_listen),
         PeerConfig::list_full_mesh(context.signer.get_index().into(), members),
         ENVELOPE_BYTES + get_message_limit(context.committee.get_size()),
-        Duration::from_millis(context.genesis.parameters.delta_ms),
+        Duration::from_millis(context.timing.delta_ms),
     );
     config.wake_interval = context.config.get_wake_interval(&context.genesis);
     config.usage_meter = UsageMeter::with_link_budget(context.bulk_usage.get_link_budget().clone());

@@ -98,7 +98,10 @@ impl StatusCollector {
     /// Copies what the other threads have published, and advances the trends.
     pub fn sample_status(&self) -> StatusReport {
         let context = &*self.context;
-        let (status, parameters) = (&context.status, context.genesis.parameters);
+        let status = &context.status;
+        let parameters = context
+            .config
+            .apply_lower_bounds(context.genesis.parameters);
         let get_position = |height: &Gauge, timestamp_ms: &Gauge| LogPosition {
             height: Height(height.get()),
             timestamp_ms: timestamp_ms.get(),

@@ -309,7 +309,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetStatusResponse(_message.Message):
-    __slots__ = ("chain_id", "finalized_height", "stored_height", "settled_height", "expected_delay_ms", "refusal", "is_current")
+    __slots__ = ("chain_id", "finalized_height", "stored_height", "settled_height", "expected_delay_ms", "refusal", "is_current", "readiness")
     CHAIN_ID_FIELD_NUMBER: _ClassVar[int]
     FINALIZED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     STORED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -317,6 +317,7 @@ class GetStatusResponse(_message.Message):
     EXPECTED_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     IS_CURRENT_FIELD_NUMBER: _ClassVar[int]
+    READINESS_FIELD_NUMBER: _ClassVar[int]
     chain_id: bytes
     finalized_height: int
     stored_height: int
@@ -324,7 +325,20 @@ class GetStatusResponse(_message.Message):
     expected_delay_ms: int
     refusal: Refusal
     is_current: bool
-    def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ...) -> None: ...
+    readiness: Readiness
+    def __init__(self, chain_id: _Optional[bytes] = ..., finalized_height: _Optional[int] = ..., stored_height: _Optional[int] = ..., settled_height: _Optional[int] = ..., expected_delay_ms: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., is_current: _Optional[bool] = ..., readiness: _Optional[_Union[Readiness, _Mapping]] = ...) -> None: ...
+
+class Readiness(_message.Message):
+    __slots__ = ("has_complete_log", "has_lost_data", "max_delay_ms", "max_clock_offset_ms")
+    HAS_COMPLETE_LOG_FIELD_NUMBER: _ClassVar[int]
+    HAS_LOST_DATA_FIELD_NUMBER: _ClassVar[int]
+    MAX_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    MAX_CLOCK_OFFSET_MS_FIELD_NUMBER: _ClassVar[int]
+    has_complete_log: bool
+    has_lost_data: bool
+    max_delay_ms: int
+    max_clock_offset_ms: int
+    def __init__(self, has_complete_log: _Optional[bool] = ..., has_lost_data: _Optional[bool] = ..., max_delay_ms: _Optional[int] = ..., max_clock_offset_ms: _Optional[int] = ...) -> None: ...
 
 class GetChangesRequest(_message.Message):
     __slots__ = ("after_epoch",)

@@ -92,6 +92,11 @@ fn describe_action(action: &ChangeAction, genesis: &Genesis) -> String {
         } => format!(
             "add currency {code} with {decimals} decimals, which account {issuer} issues with key {issuer_key}"
         ),
+        ChangeAction::ReclaimNames => {
+            "rename every customer's account that has the name of a member, of an issuer or of \
+             another member's settlement account; it keeps its bank, key and balance"
+                .to_owned()
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod describe;
 mod propose;
+mod readiness;
 mod submit;
 
 use std::path::{Path, PathBuf};
@@ -86,14 +87,14 @@ struct Proposal {
 impl Proposal {
     fn new(change: Change, current: Genesis) -> Result<Self> {
         let next = current.preview_change(&change)?;
-        // A network that cannot meet one of these finalizes nothing, and so cannot raise it again.
+        // A network that cannot meet one of these finalizes nothing until every operator intervenes.
         for name in [ParameterName::DeltaMs, ParameterName::MaxClockSkewMs] {
             let [value, next_value] = [&current, &next]
                 .map(|genesis| *name.select_field(&mut genesis.parameters.clone()));
             ensure!(
                 2 * next_value >= value,
                 "the change lowers {name} from {value} to {next_value}, expected at least {}: a value \
-                 that the validators cannot meet stops the network permanently, so halve it at \
+                 that the validators cannot meet stops the network, so halve it at \
                  most, and check `vatrena status` before the next step",
                 value.div_ceil(2)
             );
@@ -169,6 +170,12 @@ impl Proposal {
             "the proposal expired at {}",
             format_timestamp(expires_at_ms)
         );
+        // The ledger accepts such a change, since stored logs have them.
+        ensure!(
+            self.change.reclaims_names() || self.change.iter_new_accounts().next().is_none(),
+            "the proposal adds a member or a currency without the action reclaim_names, so another \
+             member could hold its settlement accounts; propose it again with this version"
+        );
         self.check_exposure()
     }
 }
@@ -231,7 +238,15 @@ fn approve_change(arguments: ApproveArguments) -> Result<()> {
     );
     let key = match &arguments.key {
         Some(path) => SigningKey::read_file(path)?,
-        None => keys.load_candidate_keys(member)?.swap_remove(0),
+        None => {
+            let mut candidates = keys.load_candidate_keys(member)?;
+            ensure!(
+                candidates.len() == 1,
+                "{member} has a second key from an unfinished `vatrena account rotate-key`, and only \
+                 the ledger shows which is in force; repeat that command, or select one with --key"
+            );
+            candidates.swap_remove(0)
+        }
     };
     print_line(describe_change(&proposal))?;
     let body = TransactionBody {

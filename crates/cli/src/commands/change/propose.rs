@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Add a currency, with the key of its issuer's account, which is named like issuer-usd
     #[arg(long, value_name = "CODE:DECIMALS=KEY", value_parser = parse_new_currency)]
     add_currency: Vec<((CurrencyCode, u8), PublicKey)>,
+    /// Rename the accounts that hold another member's settlement account name. Adding a member or a currency implies this
+    #[arg(long)]
+    reclaim_names: bool,
     /// For how long the approvals count
     #[arg(long, value_name = "DAYS", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=365))]
     valid_days: u64,
@@ -161,19 +164,30 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
 pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     let actions = list_actions(&arguments)?;
     ensure!(
-        !actions.is_empty(),
+        !actions.is_empty() || arguments.reclaim_names,
         "the proposal changes nothing; see `vatrena change propose --help`"
     );
     let session = open_current_session(&arguments.connection).await?;
     let genesis = session.genesis.clone();
-    let change = Change {
+    let mut change = Change {
         chain_id: session.chain_id,
         epoch: genesis.get_epoch() + 1,
         expires_at_ms: vatrena_node::get_unix_time_ms() + arguments.valid_days * DAY_MS,
         actions,
     };
+    if arguments.reclaim_names || change.iter_new_accounts().next().is_some() {
+        change.actions.push(ChangeAction::ReclaimNames);
+    }
     let proposal = Proposal::new(change, genesis)?;
     proposal.check_exposure()?;
+    for name in proposal.change.iter_new_accounts() {
+        // The description covers an account that the credential cannot read.
+        if let Ok(Some(_)) = session.get_reader().get_account(name).await {
+            print_diagnostic(format_args!(
+                "warning: a customer's account is named {name}, and the change renames it"
+            ));
+        }
+    }
     proposal.write_file(&arguments.output)?;
     print_line(describe_change(&proposal))?;
     print_line(format_args!(

@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use anyhow::{Result, ensure};
-use futures_util::future::join_all;
-use vatrena_client::{Credential, proto::GetStatusRequest, transport::Endpoint};
-use vatrena_types::{Outcome, Transaction, Validator};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::{join_all, try_join_all};
+use vatrena_types::{AccountId, ChangeAction, Outcome, Transaction};
 
+use super::readiness::check_readiness;
 use super::{Proposal, describe_committee, open_current_session, read_approval};
+use crate::commands::credential::{compute_current_revocation_delay, print_revocation_delay};
 use crate::output::{Exit, print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Session};
 
@@ -37,30 +38,30 @@ pub(super) async fn submit_change(arguments: Arguments) -> Result<Exit> {
     if !is_in_force() {
         proposal.check_open(&session.genesis)?;
         let (approvals, quorum) = read_majority(&arguments.approvals, &proposal)?;
-        check_live_quorum(&session, &proposal).await?;
-        if let Some(exit) = send_approvals(&session, approvals, quorum)
-            .await
-            .filter(|_| !is_in_force())
-        {
-            return Ok(exit);
-        }
-        let wait_for_epoch = async {
-            // A failed read is repeated, since every node closes its connections at the boundary.
-            while session.get_reader().get_head_height().await.is_err()
-                || session.genesis.get_epoch() < change.epoch
-            {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
+        check_own_credential(&session, &proposal)?;
+        check_readiness(&session, &proposal).await?;
+        let approvers = match send_approvals(&session, approvals, quorum).await {
+            Err(exit) if !is_in_force() => return Ok(exit),
+            result => result.unwrap_or_default(),
         };
-        if (tokio::time::timeout(session.get_timeout(), wait_for_epoch).await).is_err() {
-            print_diagnostic(format_args!(
-                "the approvals are in the log, but no block of epoch {} was seen in time; check \
-                 with `vatrena change list`",
-                change.epoch
-            ));
-            return Ok(Exit::Unknown);
+        let wait = wait_for_epoch(&session, &proposal, &approvers);
+        match tokio::time::timeout(session.get_timeout(), wait).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(Exit::Rejected),
+            Err(_) => {
+                print_diagnostic(format_args!(
+                    "the approvals are in the log, but no block of epoch {} was seen in time; check \
+                     with `vatrena change list`",
+                    change.epoch
+                ));
+                return Ok(Exit::Unknown);
+            }
         }
         ensure!(is_in_force(), "another change began epoch {}", change.epoch);
+    }
+    if !list_revoked_members(&proposal).is_empty() {
+        print_revocation_delay(&session, "the credentials that the change ends");
+        tokio::time::sleep(compute_current_revocation_delay(&session)).await;
     }
     print_line(format_args!(
         "the change is in force\n{}",
@@ -90,61 +91,82 @@ fn read_majority(paths: &[PathBuf], proposal: &Proposal) -> Result<(Vec<Transact
     Ok((approvals.into_values().collect(), quorum))
 }
 
-/// Fails unless a quorum of the next committee runs and is current, with keys and addresses that stay.
-async fn check_live_quorum(session: &Session, proposal: &Proposal) -> Result<()> {
-    let Proposal {
-        change,
-        current,
-        next,
-    } = proposal;
-    let credential = session.get_reader().get_group().get_credential();
-    let validators = current.iter_unchanged_members(next, change);
-    let checks = validators.map(async |(_, validator)| {
-        let status = is_current(validator, credential);
-        let result = tokio::time::timeout(session.get_timeout() / 4, status).await;
-        (validator.name, matches!(result, Ok(Ok(true))))
+/// Returns the members whose present credentials the change ends.
+fn list_revoked_members(proposal: &Proposal) -> Vec<AccountId> {
+    let members = proposal.current.iter_active_members();
+    let revoked = members.filter(|&(member, validator)| {
+        !proposal.next.is_active_member(member)
+            || (proposal.change.actions.iter()).any(|action| {
+                matches!(action, ChangeAction::SetAccountKey { account, .. } if *account == validator.name)
+            })
     });
-    let (live, absent): (Vec<_>, Vec<_>) =
-        (join_all(checks).await.into_iter()).partition(|(_, is_live)| *is_live);
-    let quorum = next.iter_active_members().count() / 2 + 1;
-    let absent: Vec<_> = absent.iter().map(|(name, _)| name.as_str()).collect();
-    ensure!(
-        live.len() >= quorum,
-        "the change leaves no live quorum: the next committee needs {quorum} validators, and only {} \
-         are up and current without a new key or address, since these are not: {}; nothing was sent",
-        live.len(),
-        absent.join(", ")
-    );
+    revoked.map(|(_, validator)| validator.name).collect()
+}
+
+/// Fails if the change ends the credential with which the command would have to observe it.
+fn check_own_credential(session: &Session, proposal: &Proposal) -> Result<()> {
+    let grant = session.get_reader().get_group().get_grant();
+    if let Some(member) = grant.map(|grant| grant.member) {
+        ensure!(
+            !list_revoked_members(proposal).contains(&member),
+            "the change ends the credentials of {member}, so this command could not confirm it; \
+             submit it with the credential of another member; nothing was sent"
+        );
+    }
     Ok(())
 }
 
-async fn is_current(validator: &Validator, credential: Option<&Credential>) -> Result<bool> {
-    let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
-    if let Some(credential) = credential {
-        endpoint.set_credential(credential.clone());
+/// Waits for a block of the proposal's epoch. Returns false if the ledger lacks a majority for it.
+async fn wait_for_epoch(session: &Session, proposal: &Proposal, approvers: &[AccountId]) -> bool {
+    let has_begun = || session.genesis.get_epoch() >= proposal.change.epoch;
+    // A failed read is repeated, since every node closes its connections at the boundary.
+    while session.get_reader().get_head_height().await.is_err() || !has_begun() {
+        // The next epoch clears the approvals, so the epoch is compared after they are read.
+        if let Ok(recorded) = read_recorded_approvers(session, proposal).await
+            && recorded.len() <= proposal.current.iter_active_members().count() / 2
+            && !has_begun()
+        {
+            for member in approvers.iter().filter(|member| !recorded.contains(member)) {
+                print_diagnostic(format_args!(
+                    "{member} has approved something else since, which has replaced its approval \
+                     of this change; it must run `vatrena change approve` again"
+                ));
+            }
+            return false;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let status = (endpoint.connect().await?)
-        .get_status(GetStatusRequest {})
-        .await?;
-    Ok(status.get_ref().is_current)
+    true
 }
 
-/// Returns the exit code if fewer than `quorum` approvals are known to have settled.
+/// Returns the active members whose accounts hold an approval of the change.
+async fn read_recorded_approvers(session: &Session, proposal: &Proposal) -> Result<Vec<AccountId>> {
+    let digest = proposal.change.compute_digest();
+    let reads = (proposal.current.iter_active_members()).map(async |(_, validator)| {
+        let proof = session.get_reader().get_account(validator.name).await?;
+        let account = proof.context("a member has no account")?.account;
+        let approval = (account.status.get_member_record()).and_then(|record| record.approval);
+        anyhow::Ok((approval == Some(digest)).then_some(validator.name))
+    });
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+}
+
+/// Returns the members whose approvals have settled, or the exit code if fewer than `quorum` are known to.
 async fn send_approvals(
     session: &Session,
     approvals: Vec<Transaction>,
     quorum: usize,
-) -> Option<Exit> {
+) -> Result<Vec<AccountId>, Exit> {
     let submissions = approvals.into_iter().map(async |approval| {
         let member = approval.get_body().payer;
         let mut submission = session.get_reader().submit(approval);
         let result = submission.wait_for_settlement().await;
         (member, result.map(|settled| settled.get_outcome()))
     });
-    let (mut settled_count, mut exit) = (0, Exit::Rejected);
+    let (mut approvers, mut exit) = (Vec::new(), Exit::Rejected);
     for (member, result) in join_all(submissions).await {
         match result {
-            Ok(Outcome::Settled) => settled_count += 1,
+            Ok(Outcome::Settled) => approvers.push(member),
             Ok(outcome) => print_diagnostic(format_args!(
                 "the approval of {member} is rejected: {outcome}"
             )),
@@ -156,5 +178,5 @@ async fn send_approvals(
             }
         }
     }
-    (settled_count < quorum).then_some(exit)
+    (approvers.len() >= quorum).then_some(approvers).ok_or(exit)
 }

@@ -1,0 +1,113 @@
+//! A value of `delta_ms` that the links cannot meet.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use super::*;
+
+const LINK_DELAY: Duration = Duration::from_millis(130);
+
+fn forward_with_delay(mut source: TcpStream, mut destination: TcpStream) {
+    destination.set_nodelay(true).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let mut buffer = [0; 65_536];
+        while let Ok(length @ 1..) = source.read(&mut buffer) {
+            _ = sender.send((Instant::now() + LINK_DELAY, buffer[..length].to_vec()));
+        }
+    });
+    thread::spawn(move || {
+        _ = receiver.iter().try_for_each(|(due_at, bytes)| {
+            thread::sleep(due_at.saturating_duration_since(Instant::now()));
+            destination.write_all(&bytes)
+        });
+        _ = destination.shutdown(Shutdown::Both);
+    });
+}
+
+/// Returns an address whose connections reach `target` with [`LINK_DELAY`] in each direction.
+fn start_delay_proxy(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind(("127.0.0.1", reserve_ports(1))).unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            if let Ok(server) = TcpStream::connect(target) {
+                forward_with_delay(client.try_clone().unwrap(), server.try_clone().unwrap());
+                forward_with_delay(server, client);
+            }
+        }
+    });
+    address
+}
+
+/// Restarts the validators with [`LINK_DELAY`] on every control link.
+fn delay_control_links(cluster: &mut Cluster) {
+    let mut genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    for validator in &mut genesis.validators {
+        let target = validator.control_address.parse().unwrap();
+        validator.control_address = start_delay_proxy(target).to_string();
+    }
+    for name in cluster.list_validators() {
+        fs::write(
+            cluster.get_path(name).join("genesis.toml"),
+            genesis.format_toml(),
+        )
+        .unwrap();
+    }
+    restart_nodes(cluster);
+}
+
+#[test]
+fn delta_below_the_measured_delay_is_refused() {
+    let mut cluster = start_cluster(3);
+    apply_change(&cluster, "--set delta_ms=240", 2);
+    delay_control_links(&mut cluster);
+    cluster.run_command(PAY).assert_exit(0);
+    let submit = prepare_approved_change(&cluster, "--set delta_ms=120", 2);
+    harness::wait_until("the refusal names the delay", || {
+        let output = cluster.run_command(&submit).assert_exit(1);
+        output
+            .stderr
+            .contains("lowers delta_ms to 120, but member-")
+    });
+}
+
+/// Follows "A bound that the network cannot meet" in `docs/epochs.md`.
+#[test]
+fn network_that_cannot_meet_delta_recovers_with_a_lower_bound() {
+    let mut cluster = start_cluster(3);
+    let read_balance = |cluster: &Cluster| {
+        let output = cluster.run_command("balance --json --timeout 100 bob");
+        output.assert_exit(0).parse_json()["balance"].clone()
+    };
+    let set_lower_bounds = |cluster: &mut Cluster, delta_ms: Option<u64>| {
+        for name in cluster.list_validators() {
+            cluster.edit_config(&name, |config| {
+                config.min_delta_ms = delta_ms;
+                config.min_clock_skew_ms = delta_ms.map(|_| 2_000);
+            });
+        }
+        restart_nodes(cluster);
+    };
+    let balance = read_balance(&cluster);
+    delay_control_links(&mut cluster);
+    let halted =
+        cluster.run_command("change propose --set delta_ms=240 --output c.toml --timeout 5");
+    halted.assert_exit(1);
+
+    set_lower_bounds(&mut cluster, Some(240));
+    cluster.wait_for_report("validator-0", "the bounds", |report| {
+        (report.delta_ms, report.max_clock_skew_ms) == (240, 2_000)
+    });
+    assert_eq!(read_balance(&cluster), balance);
+    apply_change(&cluster, "--set delta_ms=240", 2);
+    set_lower_bounds(&mut cluster, None);
+    cluster.run_command(PAY).assert_exit(0);
+    cluster.assert_passes_audit("validator-0");
+}

@@ -1,0 +1,101 @@
+//! Followers whose upstreams move, fail or replace their keys.
+
+use std::fs;
+
+use super::*;
+
+/// Creates a follower of `validator-INDEX`, which admits it from its next start.
+fn create_follower(cluster: &Cluster, name: &str, index: usize) {
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init = format!(
+        "follower init --dir {name} --genesis genesis.toml --base-port {port} --upstream member-{index}"
+    );
+    cluster.run_command(&init).assert_exit(0);
+    cluster.edit_config(&format!("validator-{index}"), |config| {
+        config.followers.push(cluster.read_key(name))
+    });
+}
+
+/// Waits until the follower has a block that is finalized after this call.
+#[track_caller]
+fn wait_for_new_block(cluster: &Cluster, name: &str) {
+    cluster.run_command(PAY).assert_exit(0);
+    let height = cluster.read_status("validator-0").unwrap().finalized.height;
+    cluster.wait_for_report(name, "a new block", |report| {
+        report.certified_height > height + 1
+    });
+}
+
+#[test]
+fn follower_dials_the_new_address_of_a_moved_upstream() {
+    let mut cluster = Cluster::create_stopped(3);
+    create_follower(&cluster, "follower", 2);
+    cluster.start_validators();
+    cluster.start_node("follower");
+    wait_for_new_block(&cluster, "follower");
+    let port = reserve_ports(PORTS_PER_NODE);
+    apply_change(&cluster, &format!("--address member-2=127.0.0.1:{port}"), 2);
+    cluster.wait_for_report("follower", "the change", |report| report.epoch == 1);
+    let (key, address) = (
+        cluster.read_key("validator-2"),
+        cluster.read_config("validator-2").api_listen,
+    );
+    cluster.stop_node("validator-2", Signal::TERM);
+    cluster.edit_config("validator-2", |config| {
+        config.control_listen.set_port(port);
+        config.bulk_listen.set_port(port + 1);
+        config.api_listen.set_port(port + 2);
+    });
+    cluster.start_node("validator-2");
+    wait_for_new_block(&cluster, "follower");
+
+    // So does a client that lists the validator under its first address.
+    cluster
+        .run_command("change export --output current.toml")
+        .assert_exit(0);
+    let config = format!(
+        "genesis = \"current.toml\"\nfollowers = [{{ key = \"{key}\", api_address = \"{address}\" }}]"
+    );
+    fs::write(cluster.get_path("single.toml"), config).unwrap();
+    (cluster.run_command("balance bob --config single.toml --timeout 100")).assert_exit(0);
+}
+
+#[test]
+fn followers_that_list_each_other_replace_each_others_validator() {
+    let mut cluster = Cluster::create_stopped(3);
+    let followers = [("first", "second", 1), ("second", "first", 2)];
+    (followers.iter()).for_each(|&(name, _, index)| create_follower(&cluster, name, index));
+    cluster.start_validators();
+    for (name, other, _) in followers {
+        let upstream = vatrena_node::config::Upstream {
+            key: cluster.read_key(other),
+            bulk_address: cluster.read_config(other).bulk_listen.to_string(),
+        };
+        cluster.edit_config(name, |config| {
+            config.followers.push(upstream.key);
+            config.upstreams.push(upstream);
+        });
+        cluster.start_node(name);
+    }
+    for (name, _, index) in followers {
+        let validator = format!("validator-{index}");
+        cluster.wait_for_report(&validator, "a block", |report| report.has_finalized);
+        cluster.stop_node(&validator, Signal::TERM);
+        wait_for_new_block(&cluster, name);
+        cluster.start_node(&validator);
+    }
+}
+
+#[test]
+fn follower_learns_the_change_that_replaces_the_key_of_its_only_upstream() {
+    let mut cluster = Cluster::create_stopped(3);
+    create_follower(&cluster, "follower", 2);
+    for name in cluster.list_validators() {
+        cluster.edit_config(&name, |config| config.anonymous_access = false);
+    }
+    cluster.start_validators();
+    let key = generate_key(&cluster, "validator-2/transport-2.key");
+    apply_change(&cluster, &format!("--transport-key member-2={key}"), 2);
+    cluster.start_node("follower");
+    wait_for_new_block(&cluster, "follower");
+}

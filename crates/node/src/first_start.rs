@@ -1,0 +1,124 @@
+//! The first-start mark: the record by which a validator's empty write-ahead log counts as complete (C7).
+//!
+//! A missing file proves nothing, since a lost disk has none. The mark is written only if the node's
+//! key has never been used, if the node cannot have voted in a later epoch, or on an operator's word.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    os::unix::fs::MetadataExt as _,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use vatrena_consensus::WalRecord;
+use vatrena_runtime::{Supervisor, WatchReader, get_unix_time_ms, watch::FinalizedHeight};
+use vatrena_storage::{BlockStore, sync_directory};
+use vatrena_types::Height;
+
+use crate::{
+    config::{NodeDirectory, read_genesis},
+    epochs::apply_stored_changes,
+    identity::{Identity, read_wal_records},
+    setup::confirm_first_start,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+fn get_record_path(directory: &NodeDirectory) -> PathBuf {
+    directory.0.join("unused-key")
+}
+
+/// Returns the inode and the creation time of the record, which no copy or restored backup has.
+fn identify_record(directory: &NodeDirectory) -> std::io::Result<String> {
+    let metadata = fs::metadata(get_record_path(directory))?;
+    let time = match metadata.created() {
+        Ok(time) => format!("{time:?}"),
+        // A restore cannot preserve the change time of the key either.
+        Err(_) => {
+            let key_metadata = fs::metadata(directory.get_key_path())?;
+            format!("{}.{}", key_metadata.ctime(), key_metadata.ctime_nsec())
+        }
+    };
+    Ok(format!("{} {time}\n", metadata.ino()))
+}
+
+/// Records that the voting key of `directory` has just been generated.
+pub fn record_unused_key(directory: &NodeDirectory) -> Result<()> {
+    let path = get_record_path(directory);
+    let write_record = || {
+        let file = fs::File::create(&path)?;
+        fs::write(&path, identify_record(directory)?)?;
+        file.sync_all()
+    };
+    write_record().with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(sync_directory(&directory.0)?)
+}
+
+/// Deletes the record of [`record_unused_key`], and returns whether it was the original.
+pub fn consume_unused_key_record(directory: &NodeDirectory) -> Result<bool> {
+    let path = get_record_path(directory);
+    let content = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        result => result.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let is_original = content == identify_record(directory)?.as_bytes();
+    fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+    sync_directory(&directory.0)?;
+    Ok(is_original)
+}
+
+/// Returns whether the files of a stopped node prove that its network has finalized a block.
+pub fn has_finalized_block(directory: &NodeDirectory) -> Result<bool> {
+    let mut genesis = read_genesis(&directory.get_genesis_path())?;
+    apply_stored_changes(directory, &mut genesis)?;
+    let path = directory.get_blocks_directory();
+    Ok(genesis.get_epoch() > 0
+        || (path.join("segments").try_exists()?
+            && BlockStore::open(&path)?.get_heights().get_highest_height() > Height(0)))
+}
+
+/// Returns a flag that is set while the node of an inactive member lacks the mark.
+///
+/// Such a node runs no consensus, so a thread writes the mark once a block of this epoch is dated after
+/// the node's start. No earlier process can then have voted in a later epoch.
+pub(crate) fn mark_inactive_member(
+    supervisor: &Supervisor,
+    identity: &Identity,
+    blocks: BlockStore,
+    finalized_height: WatchReader<FinalizedHeight>,
+) -> Result<Arc<AtomicBool>> {
+    let directory = identity.directory.clone();
+    let is_inactive =
+        (identity.member).is_some_and(|member| !identity.genesis.is_active_member(member));
+    let is_unmarked = is_inactive && WalRecord::shows_lost_data(&read_wal_records(&directory)?);
+    let has_lost_data = Arc::new(AtomicBool::new(is_unmarked));
+    if !is_unmarked {
+        return Ok(has_lost_data);
+    }
+    let (started_at_ms, skew_ms) = (get_unix_time_ms(), identity.timing.max_clock_skew_ms);
+    let (first_height, flag) = (identity.committee.get_first_height(), has_lost_data.clone());
+    supervisor.spawn_thread("first-start", move |supervisor| {
+        while !supervisor.is_stopping() {
+            let height = finalized_height.get_value().0;
+            // In a log that is dated ahead, an old block may have a timestamp after the start.
+            let timestamps_ms = started_at_ms + skew_ms..=get_unix_time_ms() + skew_ms;
+            if height > first_height
+                && let Ok(Some(block)) = blocks.get_block(height)
+                && timestamps_ms.contains(&block.header.timestamp_ms)
+            {
+                confirm_first_start(&directory)?;
+                flag.store(false, Relaxed);
+                break;
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    })?;
+    Ok(has_lost_data)
+}

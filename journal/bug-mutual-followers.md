@@ -1,0 +1,13 @@
+# Two followers that listed each other never connected
+
+Found by a model that wrote none of the code.
+
+**Symptom.** Each refused the other's connection, so neither replaced the other's failed validator.
+
+**Cause.** One entry served for a peer that was both upstream and follower, and an entry with a dial address accepts no connection.
+
+**Fix.** Such a peer has two entries, and one connection for each direction.
+
+**Test.** `followers_that_list_each_other_replace_each_others_validator` in `crates/cli/tests/change_guards`.
+
+**Cost.** One more connection.
