@@ -13,7 +13,8 @@ Recorded as a limit by the project's reviews, and reassessed by a model that wro
 
 **Tests.** `peer_that_ignores_its_grant_is_read_below_the_link_rate` and `connections_on_several_threads_share_one_rate_in_each_direction`.
 
-**Cost.** Uploads start at 10% of `bulk_mbit_s`, and take up to 7 s to reach the full rate.
+**Cost.** Uploads start at 10% of `bulk_mbit_s`, and take up to 7 s to reach the full rate. In one run of 3 validators on 100 Mbit/s links that were offered 7,009 payments of 2 KiB a second,
+3,781 a second committed instead of 4,403, and 0.02% of the control messages were late instead of 0.24%.
 
 ## What no node can prevent
 
