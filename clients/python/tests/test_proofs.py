@@ -15,11 +15,13 @@ from conftest import REPOSITORY, run_devnet
 from vatrena import (
     AccessDeniedError,
     Client,
+    ExpiredError,
     FormatError,
     Issue,
     OpenAccount,
     Outcome,
     OutcomeUnknownError,
+    Pay,
     PaymentDetails,
     SecretKey,
     Settlement,
@@ -235,7 +237,10 @@ def test_invalid_arguments_raise_format_errors(devnet: Path) -> None:
                 pay_bob(client, devnet, **arguments)
 
 
-def test_settlement_account_at_another_member_is_not_paid(binary: str, tmp_path: Path) -> None:
+@pytest.fixture
+def legacy_network(binary: str, tmp_path: Path) -> Iterator[Path]:
+    """A network of version 0.1.0 that requires credentials. member-2 holds `member-1.EUR`."""
+
     def run_command(arguments: str) -> subprocess.CompletedProcess[str]:
         command = [binary, *arguments.split()]
         return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
@@ -252,27 +257,68 @@ def test_settlement_account_at_another_member_is_not_paid(binary: str, tmp_path:
         run_command(f"credential issue {member} {options}").check_returncode()
     run_command("credential issue all --scope submit,read-all").check_returncode()
     (tmp_path / "own.toml").write_text("credential = 'member-0.pem'")
-    genesis_path, key = tmp_path / "genesis.toml", SecretKey.load_file(tmp_path / "keys/alice.key")
+    genesis_path = tmp_path / "genesis.toml"
     with run_devnet(binary, tmp_path):
         with Client(genesis_path, credential=tmp_path / "member-2.pem") as client:
             member_key = SecretKey.load_file(tmp_path / "keys/member-2.key")
             operation = OpenAccount("member-1.EUR", "EUR", member_key.public_key)
             transaction = client.sign_operation(member_key, "member-2", 77, operation)
             assert client.submit_transactions([transaction])[0].is_settled
-            height = client.high_water_mark
-        for name, error in (("all", FormatError), ("member-0", AccessDeniedError)):
-            credential = tmp_path / f"{name}.pem"
-            with (
-                Client(genesis_path, credential=credential, high_water_mark=height) as client,
-                pytest.raises(error),
-            ):
-                client.send_payment(
-                    key,
-                    payer="alice",
-                    payee="member-1.EUR",
-                    amount="1",
-                    currency="EUR",
-                    sequence=77,
-                )
-        result = run_command("pay --from alice --to member-1.EUR --amount 1 --config own.toml")
-        assert "cannot check which member holds member-1.EUR" in result.stderr
+        yield tmp_path
+
+
+def test_settlement_account_at_another_member_is_not_paid(
+    binary: str, legacy_network: Path
+) -> None:
+    key = SecretKey.load_file(legacy_network / "keys/alice.key")
+    for name, error in (("all", FormatError), ("member-0", AccessDeniedError)):
+        credential = legacy_network / f"{name}.pem"
+        with (
+            Client(legacy_network / "genesis.toml", credential=credential) as client,
+            pytest.raises(error),
+        ):
+            client.send_payment(
+                key, payer="alice", payee="member-1.EUR", amount="1", currency="EUR", sequence=77
+            )
+    arguments = "pay --from alice --to member-1.EUR --amount 1 --config own.toml"
+    command = [binary, *arguments.split()]
+    result = subprocess.run(
+        command, cwd=legacy_network, capture_output=True, text=True, check=False
+    )
+    assert "cannot check which member holds member-1.EUR" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger needs a creditor agent")
+def test_signed_payment_to_another_members_account_is_rejected(legacy_network: Path) -> None:
+    key = SecretKey.load_file(legacy_network / "keys/alice.key")
+    with Client(legacy_network / "genesis.toml", credential=legacy_network / "all.pem") as client:
+        payment = client.sign_operation(key, "alice", 77, Pay("member-1.EUR", "EUR", 1))
+        assert not client.submit_transactions([payment])[0].is_settled
+
+
+@pytest.mark.xfail(strict=True, raises=ExpiredError, reason="a client knows only its own attempts")
+def test_deadline_is_not_final_while_another_clients_attempt_is_valid(devnet: Path) -> None:
+    (devnet / "keys/alice.key").write_bytes((devnet / "keys/bob.key").read_bytes())
+    for deadline in (None, datetime.now(UTC)):
+        with Client(devnet / "genesis.toml") as client, pytest.raises(OutcomeUnknownError):
+            pay_bob(client, devnet, sequence=1, deadline=deadline)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one node serves a balance")
+def test_new_client_refuses_a_superseded_balance(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call_method, answers = Connection.call_method, list[Any]()
+
+    def replay_first_account_once(connection: Connection, method: str, *arguments: Any) -> Any:
+        if method != "GetAccount":
+            return call_method(connection, method, *arguments)
+        answers.append(call_method(connection, method, *arguments))
+        return answers[0] if len(answers) == 2 else answers[-1]
+
+    monkeypatch.setattr(Connection, "call_method", replay_first_account_once)
+    with Client(devnet / "genesis.toml") as client:
+        opening_balance = client.get_balance("bob")
+        pay_bob(client, devnet, sequence=1)
+    with Client(devnet / "genesis.toml", max_answer_age_s=3_600) as client:
+        assert client.get_balance("bob") == opening_balance + 1
