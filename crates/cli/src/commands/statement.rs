@@ -31,6 +31,8 @@ use crate::session::{ConnectionArguments, Session};
 use crate::transact::check_writable;
 
 const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A part of a node's answer for such a block. It only directs a search, whose result is verified.
+const UNMOUNTED_ARCHIVE_TEXT: &str = "is in an archive";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Format {
@@ -161,7 +163,10 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let currency = session.get_currency(&proof.account)?;
     let (client, last_height) = (session.get_reader(), proof.certificate.statement.height);
     let first_height = match arguments.since {
-        Some(date) => find_first_height(client, convert_to_ms(date)?, last_height).await?,
+        Some(date) => {
+            let read_time = async |height| read_timestamp(client, height).await;
+            find_first_height(convert_to_ms(date)?, last_height, read_time).await?
+        }
         None => Height(1),
     };
     let mut spool = Spool::create_file(end_ms).context("cannot create a temporary file")?;
@@ -236,18 +241,30 @@ async fn read_timestamp(client: &Client, height: Height) -> Result<u64> {
     Ok(reader.read_block().await?.header.timestamp_ms)
 }
 
-/// Finds the first block at or after `start_ms` by binary search; timestamps increase with height.
-async fn find_first_height(client: &Client, start_ms: u64, last_height: Height) -> Result<Height> {
-    let (mut low, mut high) = (Height(1), last_height + 1);
+/// Finds the first block at or after `start_ms`; timestamps increase with height. It searches backward from
+/// `last_height`, and needs no block before the one that precedes the result, since an archive may be unmounted.
+async fn find_first_height(
+    start_ms: u64,
+    last_height: Height,
+    mut read_timestamp: impl AsyncFnMut(Height) -> Result<u64>,
+) -> Result<Height> {
+    let (mut low, mut high, mut distance) = (Height(1), last_height + 1, 1);
+    // Why the block before `low` is not known to be earlier.
+    let mut archive_error = None;
     while low < high {
-        let middle = low + (high - low) / 2;
-        if read_timestamp(client, middle).await? < start_ms {
-            low = middle + 1;
-        } else {
-            high = middle;
+        let probe = low + ((high - low) / 2).max((high - low).saturating_sub(distance));
+        match read_timestamp(probe).await {
+            Ok(timestamp_ms) if timestamp_ms >= start_ms => {
+                (high, distance) = (probe, 2 * distance)
+            }
+            Ok(_) => (low, archive_error) = (probe + 1, None),
+            Err(error) if error.to_string().contains(UNMOUNTED_ARCHIVE_TEXT) => {
+                (low, archive_error) = (probe + 1, Some(error));
+            }
+            Err(error) => return Err(error),
         }
     }
-    Ok(low)
+    archive_error.map_or(Ok(low), Err)
 }
 
 async fn read_entries(
@@ -402,6 +419,29 @@ mod tests {
             sequences: None,
             path: tree.get_path(0),
             certificate: TestNetwork::new(1).certify_statement(header).into(),
+        }
+    }
+
+    #[tokio::test]
+    async fn the_first_block_of_a_period_is_found_without_the_archive() {
+        for (archived_count, start_ms) in [
+            (0, 0),
+            (0, 500),
+            (900, 902),
+            (900, 990),
+            (900, 1_001),
+            (900, 901),
+            (900, 5),
+        ] {
+            let read_timestamp = async |Height(height)| match height > archived_count {
+                true => Ok(height),
+                false => {
+                    anyhow::bail!("block {height} is in an archive that this node cannot read")
+                }
+            };
+            let result = find_first_height(start_ms, Height(1_000), read_timestamp).await;
+            let is_provable = archived_count == 0 || start_ms > archived_count + 1;
+            assert_eq!(result.ok(), is_provable.then_some(Height(start_ms.max(1))));
         }
     }
 

@@ -8,13 +8,13 @@ use anyhow::Result;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::INSTRUCTION_ID_ATTRIBUTE;
 use vatrena_types::{
-    AccountId, Claim, Operation, Outcome, PaymentDetails, PaymentId, Reference, Transaction, encode,
+    AccountId, Claim, Operation, PaymentDetails, PaymentId, Reference, Transaction, encode,
 };
 
 use super::identity::{derive_reference, submit_reservation};
 use super::lookups::{create_withheld_status, find_use};
 use super::payment::{Duplication, Payment, Status, get_attribute};
-use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids};
+use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids, parse_original_id};
 use crate::session::{Instruction, Session};
 
 /// The remittances of the two kinds of reservation. They are stored on the ledger.
@@ -71,6 +71,7 @@ impl Holder {
     /// Returns the ids of `payment` that the holder, which may be about to be sent, does not need.
     pub fn list_added_ids(&self, payment: &Payment, instruction_id: &Reference) -> AddedIds {
         let original_id = (self.get_required_id(instruction_id))
+            .filter(|_| self.payer == payment.payer)
             .unwrap_or_else(|| PaymentId::Reference(instruction_id.clone()));
         let ids = payment.details.iter_ids();
         AddedIds {
@@ -130,8 +131,8 @@ impl TransferReservation<'_> {
             .map(|used| create_withheld_status(&session.genesis, self.payment, &used, subject)))
     }
 
-    /// Withholds the payment if an equal one has settled with the `InstrId` as its reference. Versions before
-    /// 0.5.0 did not reserve an `InstrId` that equals the `TxId`.
+    /// Withholds the payment if an equal one, settled or withheld, has the `InstrId` as its reference. Versions
+    /// before 0.5.0 did not reserve an `InstrId` that equals the `TxId`.
     pub async fn find_unreserved_payment(&self, session: &Session) -> Result<Option<Status>> {
         let (payment, id) = (
             self.payment,
@@ -143,8 +144,11 @@ impl TransferReservation<'_> {
         let used = find_use(session, &payment.details, id)
             .await?
             .filter(|used| {
-                payment.has_same_transfer(&used.receipt.transaction)
-                    && used.receipt.proof.outcome == Outcome::Settled
+                let (first, instruction) = (&used.receipt.transaction, payment.get_instruction());
+                // A transaction that was withheld in favor of this one does not withhold it.
+                instruction.may_be_version(first, used.receipt.proof.outcome)
+                    && parse_original_id(first)
+                        .is_none_or(|id| instruction.iter_ids().all(|own| own != id))
             });
         let subject = "an equal payment has its InstrId, and may be this one";
         Ok(used.map(|used| create_withheld_status(&session.genesis, payment, &used, subject)))

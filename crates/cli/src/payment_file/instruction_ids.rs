@@ -332,7 +332,13 @@ async fn find_status(
         return Ok(is_paid.then(|| {
             match payment.classify_substitute(&session.genesis, &first, "InstrId") {
                 Status::Duplicate(_, description) => {
-                    let added_ids = payment.get_instruction().list_added_ids(first.transaction);
+                    let mut added_ids = payment.get_instruction().list_added_ids(first.transaction);
+                    // Another transfer has the InstrId, so this reserves its marker.
+                    if let Some(added) = &mut added_ids
+                        && !payment.has_same_transfer(first.transaction)
+                    {
+                        added.ids.push(PaymentId::Reference(instruction_id.clone()));
+                    }
                     Status::Duplicate(Duplication::from_added_ids(added_ids), description)
                 }
                 status => status,

@@ -142,18 +142,26 @@ pub async fn look_up_payment(
     // A derived id is claimed only while an own id is used, which is then known for every later date.
     let mut may_have_derived_ids =
         (session.get_business_date(&payment.details)).is_some_and(|date| date < today);
-    let mut rejection: Option<Status> = None;
+    let forgets_ids = !genesis.parameters.id_retention_days.is_unlimited();
+    let (mut version, mut rejection): (_, Option<Status>) = (None, None);
     for id in instruction.iter_ids() {
         let Some(used) = find_use(session, &payment.details, id).await? else {
             continue;
         };
         may_have_derived_ids = true;
         match classify_use(genesis, payment, &used) {
-            status if status.may_be_paid() => return Ok(Some(status)),
+            status if status.may_be_paid() && (used.is_lapsed || !forgets_ids) => {
+                return Ok(Some(status));
+            }
+            // Its other id may have lapsed, and must then be renewed.
+            status if status.may_be_paid() => version = version.or(Some(status)),
             _ if used.is_lapsed => {}
             status if status.is_final() || rejection.is_none() => rejection = Some(status),
             _ => {}
         }
+    }
+    if version.is_some() {
+        return Ok(version);
     }
     if !may_have_derived_ids {
         return Ok(None);

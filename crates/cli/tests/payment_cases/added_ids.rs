@@ -141,6 +141,13 @@ fn a_transaction_that_the_ledger_rejected_keeps_its_instruction_id() {
         network.assert_message(&[(ids, 150_000)], "", &[status]);
     }
     network.assert_credits(&[("emma", 150_000)]);
+
+    // A withheld version in between binds later ones.
+    let sole_id = "<InstrId>I-2</InstrId>";
+    let [first, second] = [4, 5].map(|number| format!("{sole_id}<TxId>T-{number}</TxId>"));
+    for (ids, status) in [(&*first, "RJCT"), (sole_id, "PDNG"), (&second, "PDNG")] {
+        network.assert_message(&[(ids, 999_999)], "", &[status]);
+    }
 }
 
 #[test]

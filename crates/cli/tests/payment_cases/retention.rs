@@ -120,3 +120,19 @@ fn a_file_that_grows_is_paid_although_its_first_sequence_is_forgotten() {
     );
     network.assert_credits(&[("emma", 3)]);
 }
+
+#[test]
+fn a_withheld_version_renews_an_id_that_has_lapsed_while_its_other_id_has_not() {
+    let mut network = Network::start_with_retention();
+    let (first, both) = ("<TxId>T-1</TxId>", &*format_ids("T-1", 1));
+    network.assert_current_message(&[(first, 1)], &["ACSC"]);
+    for (day_count, ids) in [
+        (RETENTION_DAYS + 1, both),
+        (1, both),
+        (RETENTION_DAYS + 1, first),
+    ] {
+        network.devnet.advance_days(day_count);
+        network.assert_current_message(&[(ids, 1)], &["PDNG"]);
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
