@@ -1,7 +1,7 @@
 //! Rebuilds the index of the ordered batches from the segments and the stored headers.
 //!
 //! Assembly could do that too, from a store in which every batch is pending. But it would keep every
-//! batch's header in memory, and it accepts no batch whose key a change has retired. Here the headers
+//! batch's header in memory, and it skips the blocks below a transferred snapshot. Here the headers
 //! wait in temporary files, and a block's digests alone select its batches.
 
 use std::collections::{BTreeSet, HashMap};
