@@ -212,6 +212,30 @@ fn segments_become_archivable_before_a_small_disk_is_full() {
 }
 
 #[test]
+fn read_of_an_archive_that_never_returns_does_not_prevent_the_exit() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.start_validators();
+    cluster.send_payments(300);
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    // The scan blocks when it opens this FIFO, as on a hard mount whose server is down.
+    let path = &cluster.list_files("archive")[0];
+    fs::remove_file(path).unwrap();
+    rustix::fs::mkfifoat(CWD, path, Mode::RUSR | Mode::WUSR).unwrap();
+    fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
+    cluster.start_node(DAMAGED);
+    let report = cluster.wait_for_report(DAMAGED, "the scan starts", |report| {
+        report.scan.end_height > 0
+    });
+    cluster.wait_for_report(DAMAGED, "blocks follow", |later| {
+        later.finalized.height > report.finalized.height + 1
+    });
+    // This fails unless the process exits.
+    cluster.stop_node(DAMAGED, Signal::TERM);
+}
+
+#[test]
 fn rebuild_of_an_index_waits_for_the_archive() {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();

@@ -292,7 +292,9 @@ pub fn run_node(
                 () = node.supervisor.wait_for_stop() => false,
             }
         });
-        next_epoch = node.finish_run()?;
+        let stop = signals.run_stop(is_signaled, move || node.finish_run());
+        let is_signaled;
+        (next_epoch, is_signaled) = runtime.block_on(stop)?;
         if next_epoch.is_none() || is_signaled {
             break;
         }

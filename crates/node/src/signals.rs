@@ -1,6 +1,13 @@
 //! SIGINT and SIGTERM.
 
+use std::{thread, time::Duration};
+
+use anyhow::{Context as _, Result};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::{sync::oneshot, time::timeout};
+
+/// How long the threads may take to stop after a signal. It is below the service's `TimeoutStopSec`.
+const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// From its creation, the two signals no longer terminate the process, and none is missed.
 pub struct StopSignals([Signal; 2]);
@@ -11,6 +18,28 @@ impl StopSignals {
             signal(SignalKind::interrupt())?,
             signal(SignalKind::terminate())?,
         ]))
+    }
+
+    /// Runs `stop_threads`, and returns its result and whether a signal has arrived. After a signal it waits
+    /// only for [`STOP_TIMEOUT`], since a thread may be in a system call that never returns.
+    pub async fn run_stop<T: Send + 'static>(
+        &mut self,
+        is_signaled: bool,
+        stop_threads: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<(T, bool)> {
+        let (sender, mut receiver) = oneshot::channel();
+        let builder = thread::Builder::new().name("stop".to_owned());
+        builder.spawn(move || _ = sender.send(stop_threads()))?;
+        if !is_signaled {
+            tokio::select! {
+                () = self.wait_for_signal() => {}
+                result = &mut receiver => return Ok((result??, false)),
+            }
+        }
+        let result = timeout(STOP_TIMEOUT, receiver).await.ok().with_context(|| {
+            format!("a thread has not stopped within {STOP_TIMEOUT:?}; a disk or an archive may not answer")
+        })?;
+        Ok((result??, true))
     }
 
     pub async fn wait_for_signal(&mut self) {
