@@ -2,9 +2,7 @@
 //!
 //! A name is known before the change that needs it is approved, so no check can keep it free.
 
-use vatrena_types::{
-    AccountId, BlockHeader, Digest, Genesis, Height, Role, derive_settlement_account,
-};
+use vatrena_types::{AccountId, BlockHeader, Digest, Genesis, Height, Role};
 
 use crate::{AccountIndex, AccountState, Ledger};
 
@@ -36,16 +34,8 @@ pub(crate) fn reclaim_names(
     genesis: &Genesis,
     boundary: &BlockHeader,
 ) -> Vec<Displacement> {
-    let mut reserved_names =
-        Vec::from_iter(genesis.currencies.iter().map(|entry| (entry.issuer, None)));
-    for name in genesis.list_member_names() {
-        reserved_names.push((name, None));
-        let currencies = genesis.currencies.iter();
-        let accounts = currencies.filter_map(|entry| derive_settlement_account(name, entry.code));
-        reserved_names.extend(accounts.map(|account| (account, genesis.find_member(&name))));
-    }
     let mut displacements = Vec::new();
-    for (previous_name, owner) in reserved_names {
+    for (previous_name, owner) in genesis.list_reserved_names() {
         if let Some((index, account)) = ledger.find_account(&previous_name)
             && matches!(account.role, Role::Customer { member, .. } if Some(member) != owner)
         {

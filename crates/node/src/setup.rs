@@ -83,6 +83,16 @@ pub fn confirm_first_start(directory: &NodeDirectory) -> Result<()> {
 /// Records that the wall clock is right, so that the validator starts at once after a long outage.
 /// Returns the confirmed Unix time.
 pub fn confirm_clock(directory: &NodeDirectory) -> Result<u64> {
+    // The node could not write a log that another user has created.
+    if let Ok(metadata) = std::fs::metadata(directory.get_key_path()) {
+        let owner = std::os::unix::fs::MetadataExt::uid(&metadata);
+        ensure!(
+            owner == rustix::process::geteuid().as_raw()
+                || directory.get_wal_directory().try_exists()?,
+            "this command creates {}, so run it as user {owner}, which owns the node's key",
+            directory.get_wal_directory().display()
+        );
+    }
     let time_ms = get_unix_time_ms();
     append_wal_record(directory, &WalRecord::ClockConfirmed { time_ms })?;
     Ok(time_ms)

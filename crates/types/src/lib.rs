@@ -31,6 +31,7 @@ pub mod merkle;
 mod parallel_hash;
 mod payment;
 mod receipt;
+mod reserved_names;
 mod retention;
 mod sequence_pages;
 mod sequences;

@@ -173,6 +173,22 @@ def compute_revocation_delay_ms(genesis: Genesis, time_ms: int) -> int:
     return delay_ms
 
 
+def is_reclaimed_after(genesis: Genesis, name: str, height: int) -> bool:
+    """Return whether a change after `height` has reclaimed `name` for a new member or currency."""
+    while genesis.previous and genesis.first_height > height:
+        if name in _list_reserved_names(genesis) - _list_reserved_names(genesis.previous):
+            certified = decode_value(CertifiedChange, genesis.list_change_proofs()[-1])
+            return ReclaimNames() in certified.change.actions
+        genesis = genesis.previous
+    return False
+
+
+def _list_reserved_names(genesis: Genesis) -> set[str]:
+    members, currencies = [entry.name for entry in genesis.validators], genesis.currencies
+    accounts = (f"{member}.{currency.code}" for member in members for currency in currencies)
+    return {*members, *accounts, *(currency.issuer for currency in currencies)}
+
+
 def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
     change, boundary = certified.change, certified.boundary
     results = certified.certificate.statement

@@ -192,6 +192,19 @@ fn show_and_join_name_the_opening_balances_of_a_genesis_file() {
 }
 
 #[test]
+fn confirm_clock_creates_no_data_for_another_user() {
+    let launch = Launch::initialize_members();
+    launch.run_shell("cp genesis.toml bank-a");
+    // Root gives the key away. For any other user, the root directory stands for it.
+    launch.run_shell("chown 7400 bank-a/node.key || ln -sf / bank-a/node.key");
+    (launch
+        .run_command("member confirm-clock --dir bank-a")
+        .assert_exit(1))
+    .assert_contains("which owns the node's key");
+    assert!(!launch.directory.path().join("bank-a/data").exists());
+}
+
+#[test]
 fn probe_needs_no_voting_key() {
     let launch = Launch::initialize_members();
     launch.run_shell("rm bank-a/node.key");

@@ -56,6 +56,9 @@ fn joining_member_gets_its_names_and_the_earlier_holder_keeps_its_funds() {
     run_checked(&format!("pay --from {new_name} --to bob --amount 0.66"));
     assert_eq!(read_balance(&cluster, new_name), "6.00");
     assert_eq!(read_balance(&cluster, "bank-x.EUR"), "3.00");
+    run_checked(&format!("feed --account {new_name} --timeout 100")).assert_contains("7.77");
+    let statement = cluster.run_command(&format!("statement {new_name} --timeout 100"));
+    statement.assert_exit(1).assert_contains("had another name");
 
     run_checked("credential issue reader --member bank-x --scope read-own --out reader.pem");
     fs::write(

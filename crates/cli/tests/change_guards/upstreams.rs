@@ -99,3 +99,29 @@ fn follower_learns_the_change_that_replaces_the_key_of_its_only_upstream() {
     cluster.start_node("follower");
     wait_for_new_block(&cluster, "follower");
 }
+
+#[test]
+fn follower_drops_a_removed_upstream_an_epoch_later() {
+    let mut cluster = Cluster::create_stopped(3);
+    create_follower(&cluster, "follower", 2);
+    let upstream = vatrena_node::config::Upstream {
+        key: cluster.read_key("validator-0"),
+        bulk_address: cluster.read_config("validator-0").bulk_listen.to_string(),
+    };
+    cluster.edit_config("follower", |config| config.upstreams.push(upstream));
+    cluster.edit_config("validator-0", |config| {
+        config.followers.push(cluster.read_key("follower"))
+    });
+    cluster.start_validators();
+    cluster.start_node("follower");
+    apply_change(&cluster, "--remove member-2", 2);
+    apply_change(&cluster, "--set delta_ms=60", 2);
+    let report = cluster.wait_for_report("follower", "both changes", |report| {
+        report.epoch == 2 && !report.upstreams.is_empty()
+    });
+    let names = report
+        .upstreams
+        .iter()
+        .map(|upstream| upstream.name.as_str());
+    assert_eq!(Vec::from_iter(names), ["member-0"]);
+}

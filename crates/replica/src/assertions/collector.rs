@@ -26,7 +26,8 @@ pub enum Action<R> {
 }
 
 /// The work on one query. Equal requests share it. That of a block outlives its certification, since it
-/// is requested before any client waits for it.
+/// is requested before any client waits for it. So does one that a follower has relayed, which ends a
+/// request's circulation among followers that are each other's upstreams.
 struct Round<R> {
     expires_at: Duration,
     query: Query,
@@ -205,14 +206,18 @@ impl<R> Collector<R> {
             query,
         };
         let (digest, round) = self.open_round(now, request);
-        if round.followers.iter().any(|(other, _)| *other == peer) {
-            return;
+        let is_new = round.followers.iter().all(|(other, _)| *other != peer);
+        if is_new {
+            round.followers.push((peer, requester));
         }
-        round.followers.push((peer, requester));
+        // The peer keeps the certificate of a block, but not necessarily another.
         if let RoundState::Certified(certificate) = &round.state {
+            if !is_new && matches!(round.query, Query::Block { .. }) {
+                return;
+            }
             let payload = encode_certificate(digest, certificate);
             self.actions.push_back(Action::Send(peer, payload));
-        } else {
+        } else if is_new {
             self.quotas[peer].acquire_slot(requester);
         }
     }
@@ -259,7 +264,8 @@ impl<R> Collector<R> {
         }
         let replies = round.replies.drain(..);
         (self.actions).extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
-        if matches!(round.query, Query::Block { .. }) {
+        let is_relayed = !self.is_validator && !round.followers.is_empty();
+        if is_relayed || matches!(round.query, Query::Block { .. }) {
             round.state = RoundState::Certified(certificate);
             self.rounds.insert(digest, round);
         }

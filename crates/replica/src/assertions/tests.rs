@@ -136,6 +136,24 @@ fn follower_ignores_an_invalid_certificate_of_one_upstream() {
 }
 
 #[test]
+fn follower_does_not_relay_an_answered_request_again() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let mut collector = create_collector(&network, Role::Follower);
+    let request = create_request(0, 1, 0);
+    collector.handle_message(START, FOLLOWER, Message::Collect(vec![request.clone()]));
+    assert_eq!(drain_actions(&mut collector, START).0, [0, 1]);
+    let certificate = network.certify_statement(create_assertion(1, 0));
+    let message = Message::Certificate(request.query.compute_digest(), certificate);
+    collector.handle_message(START, PeerIndex(0), message);
+    assert_eq!(drain_actions(&mut collector, START).0, [FOLLOWER.0]);
+
+    // An upstream that is also this node's follower returns the request.
+    let later = START + Duration::from_secs(1);
+    collector.handle_message(later, FOLLOWER, Message::Collect(vec![request]));
+    assert_eq!(drain_actions(&mut collector, later).0, [FOLLOWER.0]);
+}
+
+#[test]
 fn requests_of_a_follower_are_bounded_until_they_expire() {
     let network = TestNetwork::new(VALIDATOR_COUNT);
     let mut collector =
