@@ -6,7 +6,7 @@ use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::End
 use vatrena_keys::file::read_secret_key;
 use vatrena_node::config::read_genesis;
 
-use super::harness::{cluster::overwrite_range, wait_until};
+use super::harness::{PORTS_PER_NODE, cluster::overwrite_range, reserve_ports, wait_until};
 use super::*;
 
 const CHANGES_FILES: [&str; 2] = ["data/changes", "known-changes"];
@@ -31,8 +31,12 @@ fn results_that_every_node_has_lost_are_certified_again_by_new_keys() {
     }
     let expected_balance = read_balance(&cluster);
     stop_nodes(&mut cluster);
-    for name in cluster.list_validators() {
-        fs::remove_dir_all(cluster.get_path(name).join("data/results")).unwrap();
+    for path in [
+        "0/data/results",
+        "1/data/results",
+        "2/data/results/segments",
+    ] {
+        fs::remove_dir_all(cluster.get_path(format!("validator-{path}"))).unwrap();
     }
     // An emptied mount point.
     fs::create_dir(cluster.get_path("validator-0/data/results")).unwrap();
@@ -140,4 +144,37 @@ fn transport_key_may_ask_for_changes_before_the_first_one() {
         (rpc_client.get_changes(GetChangesRequest { after_epoch: 0 })).await
     });
     assert!(response.unwrap().get_ref().changes.is_empty());
+}
+
+#[test]
+fn follower_without_its_changes_starts_after_an_admission() {
+    let mut cluster = start_cluster(3);
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init = format!("member init --dir added --name added --host 127.0.0.1 --base-port {port}");
+    cluster.run_command(&init).assert_exit(0);
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init = "follower init --dir follower --genesis genesis.toml --upstream member-0";
+    (cluster.run_command(&format!("{init} --base-port {port}"))).assert_exit(0);
+    let key = cluster.read_key("follower");
+    cluster.stop_node("validator-0", Signal::TERM);
+    cluster.edit_config("validator-0", |config| config.followers.push(key));
+    for name in ["validator-0", "follower"] {
+        cluster.start_node(name);
+    }
+    apply_change(
+        &cluster,
+        "--add-member added/descriptor.toml --suspend added",
+    );
+    let wait_for_follower = |cluster: &Cluster| {
+        cluster.run_command(PAY).assert_exit(0);
+        let report = cluster.wait_for_report("validator-1", "its height", |_| true);
+        cluster.wait_for_report("follower", "a later block of epoch 1", |own| {
+            own.epoch == 1 && own.certified_height > report.finalized.height
+        });
+    };
+    wait_for_follower(&cluster);
+    cluster.stop_node("follower", Signal::TERM);
+    remove_changes(&cluster.get_path("follower"));
+    cluster.start_node("follower");
+    wait_for_follower(&cluster);
 }
