@@ -8,8 +8,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::BarrierToken;
 
-/// Forgetting a barrier only lengthens a wait, because the next one stands in for it.
+/// All of the latest barriers are remembered. Forgetting an older one only lengthens a wait, because the
+/// next one stands in for it.
 const MAX_REMEMBERED_BARRIERS: usize = 1_024;
+/// That one began at most this fraction of its age later, so every wait ends.
+const BARRIER_ERROR_DIVISOR: u32 = 8;
 /// Forgetting a stall only shortens a blame timeout.
 const MAX_REMEMBERED_STALLS: usize = 16;
 /// An input that comes this long after the machine's deadline shows that the thread did not run.
@@ -122,10 +125,26 @@ impl Clock {
     pub fn complete_barrier(&mut self, token: BarrierToken, started_at: Duration) {
         assert!(token <= self.last_token, "{token:?} was never requested");
         if !self.has_barrier_passed(token) {
-            if self.barriers.len() == MAX_REMEMBERED_BARRIERS {
-                self.barriers.pop_front();
+            if self.barriers.len() >= 2 * MAX_REMEMBERED_BARRIERS {
+                self.forget_barriers(started_at);
             }
             self.barriers.push_back((token, started_at));
+        }
+    }
+
+    /// Keeps a number of the older barriers that is logarithmic in the age of the first.
+    fn forget_barriers(&mut self, now: Duration) {
+        let older: Vec<_> = self.barriers.drain(..MAX_REMEMBERED_BARRIERS).collect();
+        for (index, &barrier) in older.iter().enumerate().rev() {
+            // It stands in for those that began after its predecessor.
+            let (_, earliest_start) = older[index.saturating_sub(1)];
+            let (_, next_start) = self.barriers[0];
+            if next_start.saturating_sub(earliest_start)
+                > now.saturating_sub(next_start) / BARRIER_ERROR_DIVISOR
+                || index == 0
+            {
+                self.barriers.push_front(barrier);
+            }
         }
     }
 
@@ -158,5 +177,31 @@ impl Clock {
             self.schedule_tick(deadline);
         }
         deadline <= self.now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_ends_however_many_barriers_pass_during_it() {
+        let get_now = |monotonic| Now {
+            monotonic,
+            suspended: Duration::ZERO,
+            wall_ms: 0,
+        };
+        let (mut clock, wait) = (Clock::new(get_now(Duration::ZERO)), Duration::from_secs(3));
+        let (first_token, mut now) = (clock.request_barrier(), Duration::ZERO);
+        while !clock.has_waited(first_token, wait) {
+            assert!(now < wait + wait / 6, "the wait has lasted {now:?}");
+            clock.advance_time(get_now(now));
+            let token = clock.request_barrier();
+            clock.take_barrier_request();
+            clock.complete_barrier(token, now);
+            assert!(clock.barriers.len() <= 2 * MAX_REMEMBERED_BARRIERS);
+            now += Duration::from_micros(100);
+        }
+        assert!(now > wait, "the wait ended after {now:?}");
     }
 }
