@@ -103,7 +103,7 @@ pub enum Input<L> {
     PacedRates(PacedRates),
     /// Initially unlimited.
     DiskSpace(DiskSpace),
-    /// Whether the send queue to the peer is too long to add served batches.
+    /// Whether the send queue to the peer is too long to add batches.
     Congested(PeerIndex, bool),
     Message(PeerIndex, Message),
     /// The owner sealed this batch. The driver stores it and reports [`Input::Stored`].

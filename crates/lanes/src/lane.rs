@@ -161,6 +161,11 @@ impl<L: Copy> Lane<L> {
         self.has_room(now, height, MAX_BATCH_BYTES, None)
     }
 
+    /// Returns whether so many batches wait for assembly that every pushed one is discarded.
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_ENTRY_COUNT
+    }
+
     fn has_room(
         &self,
         now: Duration,
@@ -185,13 +190,11 @@ impl<L: Copy> Lane<L> {
         if height <= assembled_height || !self.abandoned_bytes.has_tokens(now) {
             false
         } else if height <= finalized_height {
-            finalized_height - height < MAX_LATE_HEIGHTS
-                && branch_count == 0
-                && self.entries.len() < MAX_ENTRY_COUNT
+            finalized_height - height < MAX_LATE_HEIGHTS && branch_count == 0 && !self.is_full()
         } else {
             branch_count < MAX_BRANCH_COUNT
                 && self.charged_bytes + charge <= LANE_QUOTA_BYTES
-                && self.entries.len() < MAX_ENTRY_COUNT
+                && !self.is_full()
         }
     }
 

@@ -21,6 +21,7 @@ mod relay_record;
 mod resumption;
 mod routes;
 mod routing;
+mod starvation;
 mod statuses;
 mod traffic;
 mod uplink;

@@ -14,7 +14,6 @@ use vatrena_types::{BatchId, Height, PeerIndex, ValidatorIndex, ValidatorSet};
 use crate::{
     BatchRange,
     budget::MAX_QUEUE_TIME,
-    intake::Intake,
     message::{MAX_LIST_LENGTH, ShortId, Status},
 };
 
@@ -196,7 +195,7 @@ impl Statuses {
         now: Duration,
         assembled_height: Height,
         spare_bytes_per_second: u64,
-        intake: &Intake,
+        list_refused_lanes: impl Fn(PeerIndex) -> Vec<ValidatorIndex>,
     ) -> Vec<(PeerIndex, Status)> {
         let mut statuses = Vec::new();
         for (index, peer) in PeerIndex::enumerate(&mut self.peers) {
@@ -213,7 +212,7 @@ impl Statuses {
                     .collect(),
                 stored_ids: peer.unsent_ids.drain(..id_count).collect(),
                 missed_heights: std::mem::take(&mut peer.unsent_heights),
-                refused_lanes: intake.list_refused_lanes(now, index),
+                refused_lanes: list_refused_lanes(index),
             };
             statuses.push((index, status));
             peer.due_at = Some(now + HEARTBEAT_INTERVAL);

@@ -26,6 +26,9 @@ const MAX_QUEUED_TRANSFERS: usize = 4_096;
 const MAX_SPARE_READS: usize = 8;
 /// Of each lane, this many of the latest batches are answered from credit.
 const RECENT_BATCH_COUNT: usize = 1_024;
+/// A send queue that stays congested for longer is neither one burst, nor waiting for a higher grant
+/// on a link of seconds.
+const MAX_CONGESTION_TIME: Duration = Duration::from_secs(4);
 /// Served copies count for this long. Their holders may be Byzantine, and serve nobody.
 const REFERRAL_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -168,7 +171,8 @@ pub(crate) struct Uplink {
     /// Start-time fair queueing: the virtual time of each rank, and that of each queue.
     rank_times: [u64; Class::RANK_COUNT],
     queue_times: BTreeMap<(Class, PeerIndex), u64>,
-    is_congested: Vec<bool>,
+    /// For each peer, since when its send queue has been too long.
+    congested_at: Vec<Option<Duration>>,
     /// Models the send queues of everything but the spare class, which are empty while it has tokens.
     limiter: RateLimiter,
     /// The same with the spare class, which the mesh sends last.
@@ -200,7 +204,7 @@ impl Uplink {
             arrival_count: 0,
             rank_times: Default::default(),
             queue_times: BTreeMap::new(),
-            is_congested: vec![false; sources.len()],
+            congested_at: vec![None; sources.len()],
             limiter: RateLimiter::new(create_limit(link_bytes_per_second)),
             total_limiter: RateLimiter::new(create_limit(link_bytes_per_second)),
             relay_limiter: RateLimiter::new(create_relay_limit(link_bytes_per_second)),
@@ -243,8 +247,14 @@ impl Uplink {
         self.budget.set_spare_rate(now, spare_rate);
     }
 
-    pub fn set_congested(&mut self, peer: PeerIndex, is_congested: bool) {
-        self.is_congested[peer] = is_congested;
+    pub fn set_congested(&mut self, now: Duration, peer: PeerIndex, is_congested: bool) {
+        self.congested_at[peer] = is_congested.then(|| self.congested_at[peer].unwrap_or(now));
+    }
+
+    /// Returns whether `peer` takes less than is pushed to it. A further copy would arrive after the
+    /// peer has fetched the batch, and take the rate that it needs for the others.
+    pub fn is_backlogged(&self, now: Duration, peer: PeerIndex) -> bool {
+        self.congested_at[peer].is_some_and(|time| now >= time + MAX_CONGESTION_TIME)
     }
 
     pub fn charge_live_bytes(&mut self, now: Duration, size_bytes: usize) {
@@ -392,7 +402,7 @@ impl Uplink {
             Class::IdlePush => {
                 self.relay_limiter.has_tokens(now) && self.total_limiter.has_tokens(now)
             }
-            _ if self.is_congested[receiver] => false,
+            _ if self.congested_at[receiver].is_some() => false,
             Class::SpareFirstCopy => can_read_spare && self.budget.has_total_room(now),
             Class::Spare => can_read_spare && self.budget.admits_peer(now, receiver),
             Class::OwnLane | Class::FirstCopy | Class::SecondCopy | Class::FurtherCopy => true,

@@ -16,7 +16,10 @@ use std::{
 use vatrena_flow::{MIN_ANSWER_BYTES, PeerScores, RateLimit, RateLimiter};
 use vatrena_types::{BatchHeader, BlockHeader, Height, MAX_BATCH_BYTES, ValidatorIndex};
 
-use crate::DiskSpace;
+use crate::{
+    DiskSpace,
+    starvation::{DISPUTED_LINK_SHARE, Starvation},
+};
 
 /// The shares of all windows add up to this time at the link rate, and so do the equal parts.
 const WINDOW_TIME: Duration = Duration::from_millis(500);
@@ -26,8 +29,6 @@ const MAX_WINDOW_EXTENSION: Duration = Duration::from_secs(2);
 const MAX_BATCH_TIME: Duration = Duration::from_millis(250);
 /// A block has spread when all but this share of the validators have reported it.
 const LAGGING_SHARE: f64 = 0.125;
-/// Blocks that only a quorum has reported count as spread at this share of the paced rate.
-const DISPUTED_LINK_SHARE: f64 = 0.6;
 /// Blocks that no quorum has reported count as spread at this share, so ordering never stops.
 const UNREPORTED_LINK_SHARE: f64 = 1.0 / 64.0;
 /// Added to the size of a batch for its index entries and requests.
@@ -98,7 +99,9 @@ pub(crate) struct Windows {
     /// The `total_bytes` from which the disk has no room for a lane.
     max_lane_bytes: u64,
     link_bytes_per_second: f64,
+    paced_bytes_per_second: f64,
     quorum: usize,
+    pub starvation: Starvation,
 }
 
 impl Windows {
@@ -126,7 +129,9 @@ impl Windows {
             recent_bytes: 0.0,
             max_lane_bytes: u64::MAX,
             link_bytes_per_second,
+            paced_bytes_per_second: link_bytes_per_second,
             quorum,
+            starvation: Starvation::default(),
         }
     }
 
@@ -140,11 +145,17 @@ impl Windows {
             };
     }
 
-    /// Blocks that only a quorum has reported count as spread at a share of this rate. Byzantine
-    /// validators can feign either state, so it must exceed the ledger's rate, and be one at which
-    /// the honest validators can spread what only two of them hold.
-    pub fn set_paced_rate(&mut self, now: Duration, bytes_per_second: f64) {
-        let limit = create_limit(DISPUTED_LINK_SHARE * bytes_per_second);
+    /// Blocks that only a quorum has reported count as spread at a share of this rate.
+    pub fn set_paced_rate(&mut self, bytes_per_second: f64) {
+        self.paced_bytes_per_second = bytes_per_second;
+    }
+
+    /// Sets the rate for a block that `reporter_count` validators have and `lagging_count` lack.
+    fn update_disputed_rate(&mut self, now: Duration, reporter_count: usize, lagging_count: usize) {
+        let fault_limit = self.lanes.len() - self.quorum;
+        let holder_count = reporter_count.max(self.quorum) - fault_limit;
+        let share = (self.starvation).get_share(now, holder_count, lagging_count);
+        let limit = create_limit(share * self.paced_bytes_per_second);
         self.limiters[Allowance::Quorum as usize].set_limit(now, limit);
     }
 
@@ -212,7 +223,8 @@ impl Windows {
         }
     }
 
-    pub fn add_block(&mut self, header: &BlockHeader) {
+    pub fn add_block(&mut self, now: Duration, header: &BlockHeader) {
+        self.starvation.record_block(now, header);
         if self.blocks.len() == MAX_UNSPREAD_BLOCKS {
             self.blocks.pop_back();
         }
@@ -223,9 +235,11 @@ impl Windows {
     /// Releases the blocks that have spread from the windows. `heights` are those that this node
     /// and its responsive peers have assembled.
     pub fn release_blocks(&mut self, now: Duration, peers: &PeerScores, mut heights: Vec<Height>) {
-        if self.blocks.is_empty() {
+        let Some(&(oldest_height, _)) = self.blocks.front() else {
             return;
-        }
+        };
+        let lagging_count = (heights.iter().filter(|&&height| height < oldest_height)).count();
+        self.update_disputed_rate(now, heights.len() - lagging_count, lagging_count);
         let extension = 2 * peers.get_round_trip_of_nearest(self.quorum - 1);
         self.shared_bytes = (WINDOW_TIME + extension.min(MAX_WINDOW_EXTENSION)).as_secs_f64()
             * self.link_bytes_per_second;

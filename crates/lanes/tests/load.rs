@@ -106,9 +106,14 @@ fn withheld_batches_arrive_within_four_round_trips_of_finality() {
 
 /// The Byzantine owners offer 750 MB/s. Returns the most bytes that were ordered and that some honest
 /// validator lacked.
-fn measure_backlog(mut load: Load, duration_s: u64) -> usize {
+fn measure_backlog(load: Load, duration_s: u64) -> usize {
+    list_backlogs(load, duration_s).into_iter().max().unwrap()
+}
+
+/// Returns those bytes after each block.
+fn list_backlogs(mut load: Load, duration_s: u64) -> Vec<usize> {
     set_rates(&mut load, 17, 0.5, 20e6);
-    let (mut ordered_totals, mut max_backlog_bytes) = (vec![0], 0);
+    let (mut ordered_totals, mut backlogs) = (vec![0], Vec::new());
     while load.cluster.now.as_secs() < duration_s {
         load.run_for_ms(25);
         let ordered_bytes: usize = load.owners.iter().map(|owner| owner.ordered_bytes).sum();
@@ -117,9 +122,9 @@ fn measure_backlog(mut load: Load, duration_s: u64) -> usize {
             .iter()
             .map(|node| node.assembled_height);
         let assembled_bytes = ordered_totals[heights.min().unwrap().0 as usize];
-        max_backlog_bytes = max_backlog_bytes.max(ordered_bytes - assembled_bytes);
+        backlogs.push(ordered_bytes - assembled_bytes);
     }
-    max_backlog_bytes
+    backlogs
 }
 
 #[test]
@@ -128,11 +133,21 @@ fn byzantine_lanes_order_only_as_fast_as_their_batches_spread() {
     assert!(measure_backlog(load, 8) < 700_000_000);
 }
 
+/// A known issue: the lanes order no faster than their bytes spread, but single blocks wait for tens of seconds.
 #[test]
+#[should_panic(expected = "the backlog grows")]
 fn false_reports_of_progress_do_not_let_byzantine_lanes_outrun_two_holders() {
     let load = create_withholding_load(50e6, |_| 0, Some(Height::MAX));
-    let backlog_bytes = measure_backlog(load, 10);
-    assert!(backlog_bytes < 1_100_000_000, "{backlog_bytes}");
+    let backlogs = list_backlogs(load, 24);
+    let early_bytes = *backlogs[..400].iter().max().unwrap();
+    assert!(
+        early_bytes < 1_100_000_000,
+        "{early_bytes} bytes within 10 s"
+    );
+    let peaks: Vec<_> = (backlogs.chunks(backlogs.len() / 3))
+        .map(|part| *part.iter().max().unwrap())
+        .collect();
+    assert!(peaks[2] <= peaks[0], "the backlog grows: {peaks:?}");
 }
 
 #[cfg(feature = "simulation")]

@@ -16,6 +16,9 @@ use crate::send_queue::SendQueue;
 
 /// The demand of a peer without a backlog is this multiple of its recent rate.
 const DEMAND_HEADROOM: f64 = 1.5;
+/// The same below the equal share, which that peer may use in any case. The headroom is lost to a peer
+/// with a backlog, so it must fit a link that is little faster than the ledger.
+const SMALL_DEMAND_HEADROOM: f64 = 1.125;
 /// The recent rate is the last measurement, or this share of the previous recent rate if higher.
 const RATE_DECAY: f64 = 0.8;
 /// Live frames may run this far ahead of the grant, so that a burst of batches does not wait. It
@@ -46,6 +49,8 @@ pub(crate) struct IssuedGrant {
     has_reported_backlog: [bool; PRIORITY_COUNT],
     /// Cleared only by a measurement, so a peer causes at most one allocation per priority between two.
     has_recent_backlog: [bool; PRIORITY_COUNT],
+    /// The ingress rate divided by the number of peers.
+    pub(crate) equal_share: f64,
     current: Rates,
     announced: Rates,
     /// The time, on the mesh's clock, until which the total grant covers the input that was read during an overload.
@@ -93,9 +98,11 @@ impl IssuedGrant {
     pub(crate) fn get_demands(&self, priority: Priority) -> Demands {
         let mut demands = Demands::default();
         for index in (priority as usize..PRIORITY_COUNT).rev() {
+            let recent_rate = self.recent_bytes_per_second[index];
             let own_demand = match self.has_recent_backlog[index] {
                 true => f64::INFINITY,
-                false => DEMAND_HEADROOM * self.recent_bytes_per_second[index],
+                false if recent_rate < self.equal_share => SMALL_DEMAND_HEADROOM * recent_rate,
+                false => DEMAND_HEADROOM * recent_rate,
             };
             let lower_grant = self.current.get(index + 1).copied().flatten();
             for demand in &mut demands[index..] {
@@ -287,6 +294,24 @@ mod tests {
         let mut demands = vec![[1e6; 3]; 63];
         demands[0] = receiver.get_demands(Priority::Repair);
         assert_eq!(allocate_grants(189e6, &demands)[0], 127e6);
+    }
+
+    #[test]
+    fn hot_lane_gets_its_rate_on_a_link_that_is_a_fifth_faster_than_the_ledger() {
+        let rates = [1, 2, 3, 4, 5, 6].map(|rank| 600_000 / rank);
+        let total_rate = 1.2 * rates.iter().sum::<u64>() as f64;
+        let demands = rates.map(|rate| {
+            let mut grant = IssuedGrant {
+                equal_share: total_rate / rates.len() as f64,
+                ..IssuedGrant::default()
+            };
+            grant.record_bytes([rate, 0, 0]);
+            grant.record_backlog([rate == rates[0], false, false]);
+            grant.measure_rates(Duration::from_secs(1));
+            grant.get_demands(Priority::Live)
+        });
+        let hot_rate = allocate_grants(total_rate, &demands)[0];
+        assert!(hot_rate > rates[0] as f64, "{hot_rate}");
     }
 
     proptest! {

@@ -76,7 +76,7 @@ impl<L: Copy> Lanes<L> {
         self.finalized_timestamp_ms = header.timestamp_ms;
         self.dedicated_leader = (self.committee.get_dedicated_leader(header.view)).map(Into::into);
         if self.config.get_own_lane().is_some() {
-            self.windows.add_block(header);
+            self.windows.add_block(now, header);
         }
         for (index, entry) in ValidatorIndex::enumerate(&header.lanes) {
             let lane = &mut self.lanes[index];

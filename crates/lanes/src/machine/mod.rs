@@ -166,12 +166,13 @@ impl<L: Copy> Lanes<L> {
             Input::RoundTrip(peer, round_trip) => self.peers.record_round_trip(peer, round_trip),
             Input::PacedRates(rates) => {
                 self.uplink.set_rates(now, rates);
-                self.windows
-                    .set_paced_rate(now, rates.egress.min(rates.ingress));
+                self.windows.set_paced_rate(rates.egress.min(rates.ingress));
                 self.fetcher.pacer.rates = rates;
             }
             Input::DiskSpace(space) => self.windows.set_disk_space(space),
-            Input::Congested(peer, is_congested) => self.uplink.set_congested(peer, is_congested),
+            Input::Congested(peer, is_congested) => {
+                self.uplink.set_congested(now, peer, is_congested)
+            }
             Input::Message(peer, message) => self.handle_message(now, peer, message),
             Input::OwnBatch(signed_header, bytes) => {
                 self.send_own_batch(now, signed_header, &bytes)
@@ -197,8 +198,20 @@ impl<L: Copy> Lanes<L> {
         self.start_transfers(now);
         self.issue_requests(now);
         let spare_rate = self.uplink.get_unused_rate(now) as u64;
-        let statuses =
-            (self.statuses).take_statuses(now, self.assembled_height, spare_rate, &self.intake);
+        let list_refused_lanes = |peer| {
+            let full_lanes = ValidatorIndex::enumerate(&self.lanes)
+                .filter_map(|(index, lane)| lane.is_full().then_some(index));
+            let banned_lanes = self.intake.list_refused_lanes(now, peer);
+            ValidatorSet::from_iter(full_lanes.chain(banned_lanes))
+                .iter()
+                .collect()
+        };
+        let statuses = (self.statuses).take_statuses(
+            now,
+            self.assembled_height,
+            spare_rate,
+            list_refused_lanes,
+        );
         for (peer, status) in statuses {
             (self.actions).push_back(Action::Send(peer, Priority::Live, Message::Status(status)));
         }
@@ -273,6 +286,11 @@ impl<L: Copy> Lanes<L> {
         }
         match message {
             Message::Fetch { ranges, is_urgent } => {
+                if is_urgent && self.peers.is_source(peer) {
+                    for (_, range) in &ranges {
+                        self.windows.starvation.record_request(now, range.tip);
+                    }
+                }
                 (ranges.into_iter()).for_each(|range| self.queue_range(now, peer, range, is_urgent))
             }
             // A follower may only ask.

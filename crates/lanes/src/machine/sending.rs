@@ -82,10 +82,22 @@ impl<L: Copy> Lanes<L> {
         (!entries.is_empty()).then(|| Arc::new(Routes::sign_entries(signer, id, entries)))
     }
 
-    /// Returns the responsive validators. If they are no quorum, the silence may be this node's own
-    /// fault, and it needs the others in any case.
+    pub(super) fn accepts_push(
+        &self,
+        now: Duration,
+        peer: PeerIndex,
+        lane: ValidatorIndex,
+    ) -> bool {
+        !self.statuses.refuses_lane(peer, lane) && !self.uplink.is_backlogged(now, peer)
+    }
+
+    /// Returns the responsive validators that accept the own lane. If they are no quorum, the silence
+    /// may be this node's own fault, and it needs the others in any case.
     fn list_targets(&self, now: Duration) -> Vec<Target> {
         let mut peers = self.statuses.list_responsive_peers(now, &self.peers);
+        if let Some(own_lane) = self.config.get_own_lane() {
+            peers.retain(|&peer| self.accepts_push(now, peer, own_lane));
+        }
         if peers.len() + 1 < self.committee.get_quorum() {
             peers = self.peers.iter_sources().collect();
         }

@@ -31,6 +31,8 @@ pub struct Links {
     turns: Vec<[VecDeque<usize>; 3]>,
     /// What each node may send and receive in one tick.
     pub bytes_per_tick: usize,
+    /// A node that receives less, and what it may receive in one tick.
+    pub narrow_ingress: Option<(usize, usize)>,
     pub isolated_nodes: BTreeSet<usize>,
     /// The maximum of a uniform random extra delay.
     pub jitter_ms: u64,
@@ -50,6 +52,7 @@ impl Links {
                 .collect(),
             turns: vec![Default::default(); size],
             bytes_per_tick: usize::MAX,
+            narrow_ingress: None,
             isolated_nodes: BTreeSet::new(),
             jitter_ms: 0,
             random: StdRng::seed_from_u64(0),
@@ -59,6 +62,10 @@ impl Links {
 
     pub fn get_delay(&self, sender: usize, receiver: usize) -> Duration {
         self.links[sender][receiver].delay
+    }
+
+    pub fn get_queued_bytes(&self, sender: usize, receiver: usize) -> usize {
+        self.links[sender][receiver].queued_bytes
     }
 
     /// Sets the delay in both directions. Messages stay in order when it falls.
@@ -91,6 +98,9 @@ impl Links {
         let (size, mut inputs) = (self.links.len(), Vec::new());
         let mut egress_bytes = vec![self.bytes_per_tick; size];
         let mut ingress_bytes = egress_bytes.clone();
+        if let Some((node, size_bytes)) = self.narrow_ingress {
+            ingress_bytes[node] = size_bytes;
+        }
         self.tick_count += 1;
         for priority in 0..3 {
             for sender in (0..size).map(|offset| (self.tick_count + offset) % size) {

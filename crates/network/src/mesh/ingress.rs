@@ -45,6 +45,8 @@ impl Mesh {
             .map(|rate| LinkBudget::compute_peer_ingress_rate(rate, self.client_input_rate));
         let connections = self.peers.iter_mut().flat_map(|peer| &mut peer.connection);
         let mut grants: Vec<_> = connections.map(|entry| &mut entry.issued_grant).collect();
+        let equal_share = ingress_rates[0].unwrap_or(0) as f64 / grants.len() as f64;
+        (grants.iter_mut()).for_each(|grant| grant.equal_share = equal_share);
         for (priority, total_rate) in Priority::ALL.into_iter().zip(ingress_rates).rev() {
             let demands: Vec<_> =
                 (grants.iter().map(|grant| grant.get_demands(priority))).collect();

@@ -54,7 +54,7 @@ pub struct BulkPlane<L> {
     own_lane: Option<ValidatorIndex>,
     in_flight: InFlightBatches<L>,
     is_paused: bool,
-    /// The peers whose send queues are checked: `true` if congested, `false` if recently served.
+    /// The peers whose send queues are checked: `true` if congested, `false` if recently sent a batch.
     served_peers: BTreeMap<PeerIndex, bool>,
     forwarder: Forwarder,
     next_scores_at: Duration,
@@ -370,7 +370,7 @@ impl<L: Copy> BulkPlane<L> {
     fn convert_action(&mut self, action: lanes::Action<L>) -> Option<Action<L>> {
         Some(match action {
             lanes::Action::Send(peer, priority, message) => {
-                if matches!(message, Message::Fetched { .. }) {
+                if matches!(message, Message::Batch { .. } | Message::Fetched { .. }) {
                     self.served_peers.entry(peer).or_insert(false);
                 }
                 let mut head = vec![Channel::Lanes as u8];
