@@ -42,11 +42,12 @@ pub(crate) struct Member {
     quota: SubmitterQuota,
 }
 
-/// One credential, or one anonymous connection.
+/// One certificate of a credential, or one anonymous connection.
 pub(crate) struct Principal {
+    /// The same for all certificates of one credential.
     pub id: u64,
     pub member: Arc<Member>,
-    pub in_flight_bytes: AtomicUsize,
+    pub in_flight_bytes: Arc<AtomicUsize>,
     /// `None` with `anonymous_access`, which has every scope and no quota.
     credential: Option<CredentialState>,
     /// Why the credential has ceased to be valid.
@@ -57,6 +58,14 @@ struct CredentialState {
     certificate: CredentialCertificate,
     /// The administrative key under which the signature was last verified.
     verified_key: Mutex<PublicKey>,
+    usage: Arc<CredentialUsage>,
+}
+
+/// What all certificates of one credential share. A certificate is self-signed, so its holder can
+/// create any number of them for one grant.
+struct CredentialUsage {
+    id: u64,
+    in_flight_bytes: Arc<AtomicUsize>,
     quota: SubmitterQuota,
 }
 
@@ -196,7 +205,7 @@ impl Principal {
     ) -> Option<Refusal> {
         let credential = self.credential.as_ref()?;
         let quotas = [
-            ("credential", &credential.quota),
+            ("credential", &credential.usage.quota),
             ("member", &self.member.quota),
         ];
         quotas
@@ -204,10 +213,28 @@ impl Principal {
             .find_map(|(holder, quota)| Some(find_exhaustion(quota)?.create_refusal(holder)))
     }
 
+    /// A charge that finds the credential's quota exhausted is the credential's debt alone. So work
+    /// that was already admitted takes nothing from the member's other credentials.
     pub fn apply_charge(&self, now: Duration, charge: Charge) {
-        if let Some(credential) = &self.credential {
-            credential.quota.apply_charge(now, charge);
+        if let Some(credential) = &self.credential
+            && credential.usage.quota.apply_charge(now, charge)
+        {
             self.member.quota.apply_charge(now, charge);
+        }
+    }
+
+    /// Returns the member whose quotas apply to the principal's submissions, unless it is anonymous.
+    pub fn get_charged_member(&self) -> Option<ValidatorIndex> {
+        self.credential.as_ref().map(|_| self.member.index)
+    }
+
+    /// Verifies a revocation that a quota would refuse. Returns false without a verification if the
+    /// credential has sent too many forged ones.
+    pub fn verify_revocation(&self, now: Duration, transaction: &Transaction) -> bool {
+        let verify = || (transaction.verify_signature(transaction.get_body().chain_id)).is_ok();
+        match &self.credential {
+            Some(credential) => credential.usage.quota.verify_revocation(now, verify),
+            None => verify(),
         }
     }
 }
@@ -268,8 +295,10 @@ pub(crate) struct Principals {
     /// In genesis order, followed by the anonymous one.
     members: Vec<Arc<Member>>,
     authorities: RwLock<Vec<Authority>>,
-    /// By the hash of the certificate. An entry outlives its connections until its quota is restored.
+    /// The certificates in use, by their hash.
     known: Mutex<HashMap<Digest, Arc<Principal>>>,
+    /// By member index and serial. An entry outlives its connections until its quota is restored.
+    usages: Mutex<HashMap<(usize, u64), Arc<CredentialUsage>>>,
     next_id: AtomicU64,
 }
 
@@ -297,6 +326,7 @@ impl Principals {
                 .collect(),
             authorities: RwLock::new(authorities.collect()),
             known: Mutex::default(),
+            usages: Mutex::default(),
             next_id: 0.into(),
             genesis,
         }
@@ -316,13 +346,26 @@ impl Principals {
         member_index: usize,
         credential: Option<CredentialState>,
     ) -> Arc<Principal> {
+        let usage = credential.as_ref().map(|credential| &credential.usage);
         Arc::new(Principal {
-            id: self.next_id.fetch_add(1, Relaxed),
+            id: usage.map_or_else(|| self.next_id.fetch_add(1, Relaxed), |usage| usage.id),
             member: self.members[member_index].clone(),
-            in_flight_bytes: 0.into(),
+            in_flight_bytes: usage.map_or_else(Arc::default, |usage| usage.in_flight_bytes.clone()),
             credential,
             denial: SetOnce::new(),
         })
+    }
+
+    fn open_usage(&self, member_index: usize, serial: u64) -> Arc<CredentialUsage> {
+        let mut usages = self.usages.lock();
+        let usage = usages.entry((member_index, serial)).or_insert_with(|| {
+            Arc::new(CredentialUsage {
+                id: self.next_id.fetch_add(1, Relaxed),
+                in_flight_bytes: Arc::default(),
+                quota: SubmitterQuota::create_for_credential(self.genesis.validators.len()),
+            })
+        });
+        usage.clone()
     }
 
     /// Returns the principal of a certificate whose key has signed the TLS handshake.
@@ -361,9 +404,9 @@ impl Principals {
         verification.map_err(|error| WrongSigner(error.to_string()))?;
         authority.check_revocation(grant).map_err(Invalid)?;
         let credential = CredentialState {
+            usage: self.open_usage(member_index, grant.serial),
             certificate,
             verified_key: Mutex::new(authority.admin_key),
-            quota: SubmitterQuota::create_for_credential(self.genesis.validators.len()),
         };
         let principal = self.create_principal(member_index, Some(credential));
         Ok(self.known.lock().entry(digest).or_insert(principal).clone())
@@ -431,15 +474,68 @@ impl Principals {
                 _ = principal.denial.set(reason);
             }
         }
-        self.known.lock().retain(|_, principal| {
-            let has_used_quota = || {
-                principal
-                    .credential
-                    .as_ref()
-                    .is_some_and(|credential| !credential.quota.is_unused(now))
-            };
-            !principal.denial.initialized()
-                && (Arc::strong_count(principal) > 1 || has_used_quota())
+        (self.known.lock()).retain(|_, principal| {
+            !principal.denial.initialized() && Arc::strong_count(principal) > 1
         });
+        (self.usages.lock())
+            .retain(|_, usage| Arc::strong_count(usage) > 1 || !usage.quota.is_unused(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::rustls::pki_types::pem::PemObject;
+    use vatrena_client::Credential;
+    use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
+
+    use super::*;
+
+    fn issue_certificate(network: &TestNetwork) -> CertificateDer<'static> {
+        let chain_id = network.committee.get_chain_id();
+        let grant = Grant::create_unrestricted(chain_id, parse_account("member-0"));
+        let text = Credential::issue_pem(grant, &[derive_key("member-0")]);
+        CertificateDer::from_pem_slice(text.as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn all_certificates_of_one_grant_share_its_id_and_quota() {
+        let network = TestNetwork::new(1);
+        let principals = Principals::new(network.genesis.clone().into());
+        let certificate = issue_certificate(&network);
+        // The last byte belongs to the self-signature, which the member has not signed.
+        let authenticate_copy = |mask: u8| {
+            let mut bytes = certificate.to_vec();
+            *bytes.last_mut().unwrap() ^= mask;
+            principals.authenticate_certificate(&bytes.into()).unwrap()
+        };
+        let (original, copy) = (authenticate_copy(0), authenticate_copy(1));
+        let (id, now) = (original.id, Duration::from_secs(86_400));
+        original.in_flight_bytes.fetch_add(7, Relaxed);
+        assert_eq!((copy.id, copy.in_flight_bytes.load(Relaxed)), (id, 7));
+        (0..500).for_each(|_| original.apply_charge(now, Charge::InvalidSignature));
+        drop((original, copy));
+        principals.review_credentials();
+        assert!(principals.known.lock().is_empty());
+        let later_copy = authenticate_copy(2);
+        assert!(later_copy.find_signature_exhaustion(now).is_some());
+        let other = principals.authenticate_certificate(&issue_certificate(&network));
+        let other = other.unwrap();
+        assert!(other.id != id && other.find_signature_exhaustion(now).is_none());
+    }
+
+    #[test]
+    fn a_credentials_debt_is_not_charged_to_its_member() {
+        let network = TestNetwork::new(1);
+        let principals = Principals::new(network.genesis.clone().into());
+        let [debtor, sibling] = [(); 2].map(|()| {
+            let principal = principals.authenticate_certificate(&issue_certificate(&network));
+            principal.unwrap()
+        });
+        let now = principals.get_time();
+        for charge in [Charge::Failure(60_000), Charge::InvalidSignature] {
+            (0..5_000).for_each(|_| debtor.apply_charge(now, charge));
+            assert!(debtor.find_exhaustion(now, false).is_some());
+            assert_eq!(sibling.find_exhaustion(now, false), None);
+        }
     }
 }

@@ -37,6 +37,9 @@ use crate::{
 /// contain an invalid one.
 const VERIFICATION_GROUP_SIZE: usize = 128;
 const MAX_VERIFICATION_THREADS: usize = 3;
+/// The quotas of invalid signatures are checked again after this many transactions, which bounds the
+/// verifications that a credential gets beyond its quota.
+const VERIFICATION_ROUND_SIZE: usize = MAX_VERIFICATION_THREADS * VERIFICATION_GROUP_SIZE;
 /// About 100 ms of verification, and a bound in bytes for large transactions.
 const MAX_QUEUED_TRANSACTIONS: usize = 16_384;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -217,25 +220,10 @@ pub(crate) fn run_ingress_thread(api: &Arc<ApiState>) -> Result<()> {
             .take_entries(&mut entries, sealer.seal_at, has_open_batch);
         sealer.taken_at = Instant::now();
         sealer.first_admitted_at = sealer.first_admitted_at.or(intake.first_admitted_at);
-        let verdicts = screener.screen_entries(api, &mut entries, Signatures::Unverified);
-        let checks: Vec<_> = entries
-            .iter()
-            .zip(&verdicts)
-            .filter(|(_, verdict)| !matches!(verdict, Verdict::Refuse(_)))
-            .map(|((transaction, _), _)| transaction.get_signature_check())
-            .collect();
-        let mut validities = verify_groups(&verification_pool, &checks).into_iter();
-        let mut deferred_entries = Vec::new();
-        for (entry, verdict) in entries.drain(..).zip(verdicts) {
-            if matches!(verdict, Verdict::Refuse(_)) || validities.next() == Some(true) {
-                deferred_entries.extend(sealer.apply_verdict(entry, verdict));
-            } else {
-                sealer.refuse_signature(entry.1);
-            }
-        }
-        let verdicts = screener.screen_entries(api, &mut deferred_entries, Signatures::Valid);
-        for (entry, verdict) in deferred_entries.into_iter().zip(verdicts) {
-            sealer.apply_verdict(entry, verdict);
+        let mut remaining_entries = entries.drain(..);
+        while remaining_entries.len() > 0 {
+            let round = remaining_entries.by_ref().take(VERIFICATION_ROUND_SIZE);
+            sealer.admit_entries(round.collect(), &mut screener, &verification_pool);
         }
         if sealer.transactions.is_empty() {
             sealer.first_admitted_at = None;
@@ -267,6 +255,35 @@ fn verify_groups(pool: &ThreadPool, checks: &[SignatureCheck<'_>]) -> Vec<bool> 
 }
 
 impl Sealer<'_> {
+    /// Screens and verifies `entries`, and charges the invalid signatures among them.
+    fn admit_entries(
+        &mut self,
+        mut entries: Vec<Entry>,
+        screener: &mut Screener,
+        pool: &ThreadPool,
+    ) {
+        let verdicts = screener.screen_entries(self.api, &mut entries, Signatures::Unverified);
+        let checks: Vec<_> = entries
+            .iter()
+            .zip(&verdicts)
+            .filter(|(_, verdict)| !matches!(verdict, Verdict::Refuse(_)))
+            .map(|((transaction, _), _)| transaction.get_signature_check())
+            .collect();
+        let mut validities = verify_groups(pool, &checks).into_iter();
+        let mut deferred_entries = Vec::new();
+        for (entry, verdict) in entries.into_iter().zip(verdicts) {
+            if matches!(verdict, Verdict::Refuse(_)) || validities.next() == Some(true) {
+                deferred_entries.extend(self.apply_verdict(entry, verdict));
+            } else {
+                self.refuse_signature(entry.1);
+            }
+        }
+        let verdicts = screener.screen_entries(self.api, &mut deferred_entries, Signatures::Valid);
+        for (entry, verdict) in deferred_entries.into_iter().zip(verdicts) {
+            self.apply_verdict(entry, verdict);
+        }
+    }
+
     /// Returns the entry if its verdict is deferred.
     fn apply_verdict(&mut self, (transaction, ticket): Entry, verdict: Verdict) -> Option<Entry> {
         match verdict {

@@ -169,7 +169,7 @@ pub fn start_threads(
     }
     if context.role.is_validator() {
         spawn_thread("ingress", ingress::run_ingress_thread)?;
-        spawn_thread("settlements", |api| settlements::run_settlement_thread(api))?;
+        spawn_thread("settlements", settlements::run_settlement_thread)?;
     }
     Ok(())
 }

@@ -4,7 +4,9 @@
 //! |---|---|---|
 //! | Volume | Executed transactions, through whichever validator they entered | The payer's member |
 //! | Disk share | The same over about a day and not archived, against the free space of this node's disk | The payer's member |
-//! | Failures | Transactions stored by this validator that did not settle | The submitting credential and its member |
+//! | | Also the stored transactions that consumed no claim, as if every validator had as many as this one | The submitting member |
+//! | Copies | Transactions stored by this validator whose claim another one consumed after their screening | The submitting member |
+//! | Failures | Transactions stored by this validator that did not settle, unless they count as copies | The submitting credential and its member |
 //! | Invalid signatures | Those that this validator found | The submitting credential and its member |
 
 use std::{sync::Arc, time::Duration};
@@ -26,6 +28,11 @@ const FAILURE_BURST_BYTES: u64 = 32 << 20;
 const SETTLED_CREDIT_DIVISOR: u64 = 8;
 /// An invalid signature fails a whole batch verification, and costs about 1 ms to isolate.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 500;
+/// Per credential. A revocation is verified even if the quota of invalid signatures is exhausted.
+const FORGED_REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
+/// Counts the bytes that consumed no claim this many times against a transaction that is expected to
+/// consume none, so that such transactions leave a part of the disk share to the member's payments.
+const UNCONSUMED_WEIGHT: f64 = 2.0;
 /// Execution catches up in bursts after a stall.
 const VOLUME_BURST_DURATION: Duration = Duration::from_secs(10);
 /// The time constant with which a member's use of the disk is forgotten.
@@ -65,6 +72,7 @@ pub(crate) struct SubmitterQuota(Mutex<SubmitterLimiters>);
 struct SubmitterLimiters {
     failures: RateLimiter,
     invalid_signatures: RateLimiter,
+    forged_revocations: RateLimiter,
 }
 
 impl SubmitterLimiters {
@@ -94,6 +102,7 @@ impl SubmitterQuota {
                 INVALID_SIGNATURES_PER_SECOND,
                 2 * INVALID_SIGNATURES_PER_SECOND,
             ),
+            forged_revocations: RateLimiter::new(FORGED_REVOCATION_LIMIT),
         }))
     }
 
@@ -118,25 +127,49 @@ impl SubmitterQuota {
         self.0.lock().find_signature_exhaustion(now)
     }
 
-    pub fn apply_charge(&self, now: Duration, charge: Charge) {
+    /// Returns false if `charge` only adds to a debt.
+    pub fn apply_charge(&self, now: Duration, charge: Charge) -> bool {
         let limiters = &mut *self.0.lock();
-        let count_bytes = |size_bytes: usize| (size_bytes as u64).max(MIN_TRANSACTION_BYTES);
-        match charge {
-            Charge::Failure(size) => limiters.failures.consume_tokens(now, count_bytes(size)),
-            Charge::FailureRefund(size) => limiters.failures.refund_tokens(now, count_bytes(size)),
-            Charge::SettledCredit(size) => {
-                let credit_bytes = count_bytes(size) / SETTLED_CREDIT_DIVISOR;
-                limiters.failures.refund_tokens(now, credit_bytes);
+        let consume_tokens = |limiter: &mut RateLimiter, token_count| {
+            let has_tokens = limiter.has_tokens(now);
+            limiter.consume_tokens(now, token_count);
+            has_tokens
+        };
+        let refund_bytes = match charge {
+            Charge::Failure(size) => {
+                return consume_tokens(&mut limiters.failures, count_bytes(size));
             }
-            Charge::InvalidSignature => limiters.invalid_signatures.consume_tokens(now, 1),
+            Charge::InvalidSignature => return consume_tokens(&mut limiters.invalid_signatures, 1),
+            Charge::FailureRefund(size) => count_bytes(size),
+            Charge::SettledCredit(size) => count_bytes(size) / SETTLED_CREDIT_DIVISOR,
+        };
+        limiters.failures.refund_tokens(now, refund_bytes);
+        true
+    }
+
+    /// Returns the result of `verify`, or false if the quota of forged revocations is exhausted.
+    pub fn verify_revocation(&self, now: Duration, verify: impl FnOnce() -> bool) -> bool {
+        if !self.0.lock().forged_revocations.try_consume_tokens(now, 1) {
+            return false;
         }
+        let is_valid = verify();
+        if is_valid {
+            self.0.lock().forged_revocations.refund_tokens(now, 1);
+        }
+        is_valid
     }
 
     /// Whether the state equals that of a new quota, so that it may be dropped.
     pub fn is_unused(&self, now: Duration) -> bool {
         let limiters = self.0.lock();
-        limiters.failures.is_full(now) && limiters.invalid_signatures.is_full(now)
+        limiters.failures.is_full(now)
+            && limiters.invalid_signatures.is_full(now)
+            && limiters.forged_revocations.is_full(now)
     }
+}
+
+fn count_bytes(size_bytes: usize) -> u64 {
+    (size_bytes as u64).max(MIN_TRANSACTION_BYTES)
 }
 
 /// A change to a [`SubmitterQuota`], with the size of the transaction in bytes.
@@ -159,15 +192,21 @@ pub(crate) struct VolumeQuotas {
 
 impl VolumeQuotas {
     pub fn new(genesis: Arc<Genesis>, bytes_per_second: u64) -> Self {
+        let validator_count = genesis.validators.len() as u64;
         let create_quota = |index| match index < genesis.validators.len() {
             true => {
                 let mib_s = genesis.get_quota_mib_s(ValidatorIndex::from_usize(index));
                 VolumeQuota::new(
                     mib_s.map_or(bytes_per_second, |mib_s| u64::from(mib_s) << 20),
                     1,
+                    validator_count,
                 )
             }
-            false => VolumeQuota::new(bytes_per_second, genesis.currencies.len() as u64),
+            false => VolumeQuota::new(
+                bytes_per_second,
+                genesis.currencies.len() as u64,
+                validator_count,
+            ),
         };
         Self {
             quotas: Mutex::new(
@@ -187,18 +226,63 @@ impl VolumeQuotas {
             let new_bytes = if is_live { new_bytes } else { 0 };
             quota.limiter.consume_tokens(now, new_bytes);
             let elapsed = now.saturating_sub(std::mem::replace(&mut quota.recorded_at, now));
-            quota.recent_bytes *= (-elapsed.div_duration_f64(DISK_USAGE_LIFETIME)).exp();
+            quota.scale_usage((-elapsed.div_duration_f64(DISK_USAGE_LIFETIME)).exp());
             quota.recent_bytes += new_bytes as f64;
         }
+    }
+
+    /// Charges a stored transaction that consumed no claim to the disk share of `submitter`. Anyone can
+    /// name any payer in such a transaction, and only the validator that admitted it knows who sent it.
+    pub fn record_unconsumed(&self, submitter: ValidatorIndex, size_bytes: usize) {
+        self.quotas.lock()[submitter].unconsumed_bytes += size_bytes as f64;
+    }
+
+    /// Charges a transaction whose claim was consumed after its screening, and returns true, unless
+    /// the quota of `submitter` for those is exhausted.
+    ///
+    /// Any validator can cause that by ordering a copy first, so it is not a failure of the submitter.
+    /// The submitter can also cause it, so all validators together allow one further volume quota.
+    pub fn try_charge_copy(
+        &self,
+        now: Duration,
+        submitter: ValidatorIndex,
+        size_bytes: usize,
+    ) -> bool {
+        (self.quotas.lock()[submitter].copies).try_consume_tokens(now, count_bytes(size_bytes))
+    }
+
+    /// Returns whether `submitter` has no disk share left for a transaction that may consume no claim.
+    /// Its own payments count only if `is_expected_unconsumed`; otherwise the payer's member is charged.
+    pub fn exceeds_unconsumed_share(
+        &self,
+        submitter: ValidatorIndex,
+        is_expected_unconsumed: bool,
+        usable_disk_bytes: u64,
+    ) -> bool {
+        let quota = &self.quotas.lock()[submitter];
+        let unconsumed_bytes = self.estimate_unconsumed_bytes(quota);
+        let used_bytes = match is_expected_unconsumed {
+            true => quota.recent_bytes + UNCONSUMED_WEIGHT * unconsumed_bytes,
+            false => unconsumed_bytes,
+        };
+        used_bytes > usable_disk_bytes as f64
+    }
+
+    /// Each validator assumes that all others have admitted as much, so their sum is within the share.
+    fn estimate_unconsumed_bytes(&self, quota: &VolumeQuota) -> f64 {
+        quota.unconsumed_bytes * self.genesis.validators.len() as f64
     }
 
     /// Forgets the usage that archiving has removed from the disk, in equal proportion for all members.
     pub fn limit_disk_usage(&self, unarchived_bytes: u64) {
         let mut quotas = self.quotas.lock();
-        let total_bytes: f64 = quotas.iter().map(|quota| quota.recent_bytes).sum();
+        let total_bytes: f64 = quotas
+            .iter()
+            .map(|quota| quota.recent_bytes + quota.unconsumed_bytes)
+            .sum();
         if total_bytes > unarchived_bytes as f64 {
             for quota in quotas.iter_mut() {
-                quota.recent_bytes *= unarchived_bytes as f64 / total_bytes;
+                quota.scale_usage(unarchived_bytes as f64 / total_bytes);
             }
         }
     }
@@ -214,7 +298,8 @@ impl VolumeQuotas {
         usable_disk_bytes: u64,
     ) -> Option<VolumeExhaustion> {
         let quota = &self.quotas.lock()[self.genesis.get_volume_holder(payer)];
-        if quota.recent_bytes > (usable_disk_bytes / quota.share_divisor) as f64 {
+        let used_bytes = quota.recent_bytes + self.estimate_unconsumed_bytes(quota);
+        if used_bytes > (usable_disk_bytes / quota.share_divisor) as f64 {
             Some(VolumeExhaustion::DiskShare)
         } else {
             (!quota.limiter.has_tokens(now)).then_some(VolumeExhaustion::Rate)
@@ -236,10 +321,13 @@ struct VolumeQuota {
     recorded_at: Duration,
     /// The executed bytes, each weighted down by its age.
     recent_bytes: f64,
+    /// Likewise the bytes that the member submitted to this validator, and that consumed no claim.
+    unconsumed_bytes: f64,
+    copies: RateLimiter,
 }
 
 impl VolumeQuota {
-    fn new(member_bytes_per_second: u64, share_divisor: u64) -> Self {
+    fn new(member_bytes_per_second: u64, share_divisor: u64, validator_count: u64) -> Self {
         let bytes_per_second = member_bytes_per_second.div_ceil(share_divisor);
         let limit = RateLimit::with_burst_duration(bytes_per_second, VOLUME_BURST_DURATION);
         Self {
@@ -248,7 +336,17 @@ impl VolumeQuota {
             recorded_bytes: 0,
             recorded_at: Duration::ZERO,
             recent_bytes: 0.0,
+            unconsumed_bytes: 0.0,
+            copies: RateLimiter::new(RateLimit::per_second(
+                bytes_per_second.div_ceil(validator_count),
+                FAILURE_BURST_BYTES,
+            )),
         }
+    }
+
+    fn scale_usage(&mut self, factor: f64) {
+        self.recent_bytes *= factor;
+        self.unconsumed_bytes *= factor;
     }
 }
 
@@ -302,7 +400,7 @@ mod tests {
         assert_eq!(count_admitted(SECOND, true), 32_768);
         assert_eq!(count_admitted(2 * SECOND, true), 64);
         assert_eq!(count_admitted(2 * SECOND, false), 32_768);
-        (0..80).for_each(|_| quota.apply_charge(2 * SECOND, Charge::SettledCredit(512)));
+        (0..80).for_each(|_| _ = quota.apply_charge(2 * SECOND, Charge::SettledCredit(512)));
         assert_eq!(count_admitted(2 * SECOND, false), 10);
     }
 
@@ -334,6 +432,40 @@ mod tests {
             quotas.find_exhaustion(4 * SECOND, issuer, u64::MAX),
             Some(VolumeExhaustion::Rate)
         );
+    }
+
+    #[test]
+    fn copies_are_limited_to_an_equal_part_of_the_volume_quota() {
+        let quotas = VolumeQuotas::new(create_genesis(4).into(), 4 << 20);
+        let count_copies = |now, member| {
+            let charge_copy = || quotas.try_charge_copy(now, ValidatorIndex(member), 1 << 10);
+            std::iter::from_fn(|| charge_copy().then_some(())).count()
+        };
+        assert_eq!(count_copies(SECOND, 0), 32 << 10);
+        assert_eq!(count_copies(2 * SECOND, 0), 1 << 10);
+        assert_eq!(count_copies(2 * SECOND, 1), 32 << 10);
+    }
+
+    /// Each of four validators stores as much as this one.
+    #[test]
+    fn unconsumed_transactions_and_payments_together_take_half_of_the_free_space() {
+        let quotas = VolumeQuotas::new(create_genesis(4).into(), 1 << 20);
+        let ([heavy, light], mut usable_bytes) = ([0, 1].map(ValidatorIndex), 120_000);
+        while !quotas.exceeds_unconsumed_share(heavy, true, usable_bytes) {
+            quotas.record_unconsumed(heavy, 100);
+            usable_bytes -= 4 * 100;
+        }
+        assert_eq!(usable_bytes, 79_600);
+        assert!(!quotas.exceeds_unconsumed_share(heavy, false, usable_bytes));
+        let (payer, mut paid_bytes) = (Role::Member { member: heavy }, 0);
+        while (quotas.find_exhaustion(Duration::ZERO, payer, usable_bytes)).is_none() {
+            (paid_bytes, usable_bytes) = (paid_bytes + 100, usable_bytes - 100);
+            quotas.record_totals(Duration::ZERO, &[paid_bytes], true);
+        }
+        assert_eq!(usable_bytes, 59_900);
+        assert!(!quotas.exceeds_unconsumed_share(light, true, usable_bytes));
+        quotas.limit_disk_usage(1_000);
+        assert!(!quotas.exceeds_unconsumed_share(heavy, true, usable_bytes));
     }
 
     #[test]

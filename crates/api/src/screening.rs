@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use vatrena_client::proto::Refusal;
+use vatrena_client::proto::{Refusal, RefusalCause};
 use vatrena_flow::{RateLimit, RateLimiter};
 use vatrena_ledger::{AccountState, Ledger, UsedIds};
 use vatrena_runtime::get_unix_time_ms;
@@ -121,7 +121,9 @@ impl Screener {
                         .or_else(|| find_exhaustion(api, principal, forecast, now))
                 };
                 verdicts.push(match obstacle {
-                    Some(refusal) if !self.admit_revocation(transaction, forecast, now) => {
+                    Some(refusal)
+                        if !self.admit_revocation(principal, transaction, forecast, now) =>
+                    {
                         Verdict::Refuse(refusal)
                     }
                     _ if is_deferred => Verdict::Defer,
@@ -143,6 +145,7 @@ impl Screener {
     /// A forged revocation must not use the allowance, so this verifies the signature itself.
     fn admit_revocation(
         &mut self,
+        principal: &Principal,
         transaction: &Transaction,
         forecast: Forecast,
         now: Duration,
@@ -161,7 +164,7 @@ impl Screener {
         let limiter = &mut self.revocation_limiters[usize::from(member)];
         transaction.get_remittance().is_empty()
             && limiter.has_tokens(now)
-            && transaction.verify_signature(body.chain_id).is_ok()
+            && principal.verify_revocation(now, transaction)
             && limiter.try_consume_tokens(now, 1)
     }
 }
@@ -196,6 +199,19 @@ fn find_exhaustion(
                 usable_bytes >> 20
             ),
         }));
+    }
+    let is_unauthorized = forecast == Forecast::Unauthorized;
+    if let Some(member) = principal.get_charged_member()
+        && (api.volume_quotas).exceeds_unconsumed_share(member, is_unauthorized, usable_bytes)
+    {
+        let mut refusal = refuse_over_quota(format!(
+            "the member has exhausted its share of the {} MiB that remain on the disk for transactions that do not settle",
+            usable_bytes >> 20
+        ));
+        if is_unauthorized {
+            refusal.set_cause(RefusalCause::ExpectedRejection);
+        }
+        return Some(refusal);
     }
     principal.find_exhaustion(now, forecast.is_failure_expected())
 }

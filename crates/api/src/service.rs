@@ -41,6 +41,20 @@ impl LedgerService {
         Read::admit_call(&self.api, &self.connection.principal)
     }
 
+    /// Returns the result of `read` only if the credential is still valid in a current state, since a
+    /// read that waits can see blocks from after a revocation.
+    async fn run_authorized<T>(
+        &self,
+        read: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let principal = &self.connection.principal;
+        tokio::select! {
+            biased;
+            result = read => self.api.check_access(principal).and(result),
+            status = principal.wait_for_denial() => Err(status),
+        }
+    }
+
     fn filter_result<T>(
         &self,
         mut result: Result<T, Status>,
@@ -122,7 +136,7 @@ impl Ledger for LedgerService {
         request: Request<proto::GetCertificateRequest>,
     ) -> Result<Response<proto::GetCertificateResponse>, Status> {
         let result = read_certificate(&self.api, &self.connection.principal, request.into_inner());
-        result.await.map(Response::new)
+        self.run_authorized(result).await.map(Response::new)
     }
 
     async fn get_settlement(
@@ -130,7 +144,9 @@ impl Ledger for LedgerService {
         request: Request<proto::GetSettlementRequest>,
     ) -> Result<Response<proto::GetSettlementResponse>, Status> {
         let request = request.into_inner();
-        let result = absence::read_settlement(&self.admit_read()?, &request).await;
+        let result = self
+            .run_authorized(absence::read_settlement(&self.admit_read()?, &request))
+            .await;
         let result = result.map(|result| proto::GetSettlementResponse {
             result: Some(result),
         });
@@ -144,7 +160,9 @@ impl Ledger for LedgerService {
         request: Request<proto::GetAccountRequest>,
     ) -> Result<Response<proto::GetAccountResponse>, Status> {
         let request = request.into_inner();
-        let result = absence::read_account(&self.admit_read()?, &request).await;
+        let result = self
+            .run_authorized(absence::read_account(&self.admit_read()?, &request))
+            .await;
         let result = result.map(|result| proto::GetAccountResponse {
             result: Some(result),
         });
@@ -158,7 +176,13 @@ impl Ledger for LedgerService {
         request: Request<proto::GetFeedRequest>,
     ) -> Result<Response<proto::GetFeedResponse>, Status> {
         let request = request.into_inner();
-        let result = feed::read_page(&self.api, &self.connection.principal, &request).await;
+        let result = self
+            .run_authorized(feed::read_page(
+                &self.api,
+                &self.connection.principal,
+                &request,
+            ))
+            .await;
         self.filter_result(result, |filter, result| filter.filter_feed(result))
     }
 
@@ -166,7 +190,9 @@ impl Ledger for LedgerService {
         &self,
         request: Request<proto::GetHeadRequest>,
     ) -> Result<Response<proto::GetHeadResponse>, Status> {
-        let result = self.admit_read()?.read_head(request.into_inner()).await;
+        let result = self
+            .run_authorized(self.admit_read()?.read_head(request.into_inner()))
+            .await;
         self.filter_result(result, |filter, result| filter.filter_head(result))
     }
 

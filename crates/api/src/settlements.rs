@@ -1,18 +1,20 @@
 //! The settlements thread: issues settlement proofs for committed own batches, in block order.
 //!
-//! It is separate from the commits thread because the proof for a duplicate may need the disk.
+//! It is separate from the commits thread because the outcomes of a block may need the disk. The
+//! lookups for duplicates run in the read pool, in their submitter's turn.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use vatrena_client::proto::{CertificateKind, Settlement, submit_response::Event};
-use vatrena_types::{Height, Outcome, SettlementReceipt, encode};
+use vatrena_types::{Height, Outcome, SettlementReceipt, Transaction, encode};
 
 use crate::{
     ApiState,
+    access::Principal,
     commits::OwnBatch,
     quota::Charge,
     replay::answer_non_final_outcome,
@@ -51,7 +53,7 @@ impl CommittedBatches {
     }
 }
 
-pub(crate) fn run_settlement_thread(api: &ApiState) -> Result<()> {
+pub(crate) fn run_settlement_thread(api: &Arc<ApiState>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     let mut settled_height = api.settlements.subscribe_height();
     while !api.context.supervisor.is_stopping() {
@@ -81,7 +83,7 @@ pub(crate) fn run_settlement_thread(api: &ApiState) -> Result<()> {
     Ok(())
 }
 
-fn answer_block(api: &ApiState, CommittedBlock { height, batches }: CommittedBlock) {
+fn answer_block(api: &Arc<ApiState>, CommittedBlock { height, batches }: CommittedBlock) {
     let mut deliveries = Deliveries::new(api);
     let unreadable =
         || Event::UnreadableSettlement(format!("the outcomes of block {height} are not readable"));
@@ -92,7 +94,6 @@ fn answer_block(api: &ApiState, CommittedBlock { height, batches }: CommittedBlo
         return deliveries.flush_answers();
     };
     let certificate = Bytes::from(encode(results.get_certificate()));
-    let mut duplicates = Vec::new();
     for OwnBatch { batch, tickets } in batches {
         let Some(prover) = results.create_prover(&batch) else {
             for ticket in tickets {
@@ -104,7 +105,7 @@ fn answer_block(api: &ApiState, CommittedBlock { height, batches }: CommittedBlo
         let now = api.principals.get_time();
         let results = batch.get_transactions().iter().zip(prover.get_outcomes());
         for (ticket, (transaction, &outcome)) in tickets.iter().zip(results) {
-            charge_outcome(ticket, now, transaction.get_bytes().len(), outcome);
+            charge_outcome(api, ticket, now, transaction.get_bytes().len(), outcome);
         }
         for (index, ticket) in tickets
             .into_iter()
@@ -112,11 +113,8 @@ fn answer_block(api: &ApiState, CommittedBlock { height, batches }: CommittedBlo
             .filter(|(_, ticket)| !ticket.session.is_closed())
         {
             let Some(proof) = prover.prove_outcome(index) else {
-                duplicates.push((
-                    ticket,
-                    batch.get_transactions()[index].clone(),
-                    prover.get_outcomes()[index],
-                ));
+                let transaction = batch.get_transactions()[index].clone();
+                start_non_final_answer(api, ticket, transaction, prover.get_outcomes()[index]);
                 continue;
             };
             let certificate = ticket.session.certificate_group.claim_certificate(
@@ -133,16 +131,56 @@ fn answer_block(api: &ApiState, CommittedBlock { height, batches }: CommittedBlo
         }
         deliveries.flush_answers();
     }
-    // These come last, so that their lookups delay no other proof of the block.
-    for (ticket, transaction, outcome) in duplicates {
-        let event = answer_non_final_outcome(api, &ticket.session.principal, &transaction, outcome);
-        deliveries.add_final(ticket, event);
-    }
     deliveries.flush_answers();
 }
 
+/// Answers a stored transaction that consumed no claim. Its ticket bounds the queued lookups.
+fn start_non_final_answer(
+    api: &Arc<ApiState>,
+    ticket: Ticket,
+    transaction: Transaction,
+    outcome: Outcome,
+) {
+    let (shard, api) = (&api.shards[ticket.session.shard_index], api.clone());
+    shard.spawn(async move {
+        let read_answer = move |api: &ApiState, principal: &Principal| {
+            Ok(answer_non_final_outcome(
+                api,
+                principal,
+                &transaction,
+                outcome,
+            ))
+        };
+        let answer = api
+            .read_pool
+            .run_read(&ticket.session.principal, read_answer)
+            .await;
+        ticket.push_response(
+            answer
+                .unwrap_or_else(|status| Event::UnreadableSettlement(status.message().to_owned())),
+        );
+    });
+}
+
 /// Charges a transaction that did not settle to its submitter, unless screening has done so.
-fn charge_outcome(ticket: &Ticket, now: Duration, size_bytes: usize, outcome: Outcome) {
+fn charge_outcome(
+    api: &ApiState,
+    ticket: &Ticket,
+    now: Duration,
+    size_bytes: usize,
+    outcome: Outcome,
+) {
+    if !outcome.consumes_sequence()
+        && let Some(member) = ticket.session.principal.get_charged_member()
+    {
+        api.volume_quotas.record_unconsumed(member, size_bytes);
+        if matches!(outcome, Outcome::SequenceUsed | Outcome::IdUsed)
+            && !ticket.is_failure_charged
+            && api.volume_quotas.try_charge_copy(now, member, size_bytes)
+        {
+            return;
+        }
+    }
     let charge = match (outcome, ticket.is_failure_charged) {
         (Outcome::Settled, true) => Charge::FailureRefund(size_bytes),
         (Outcome::Settled, false) => Charge::SettledCredit(size_bytes),

@@ -6,6 +6,7 @@ mod feeds;
 mod freshness;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod isolation;
 mod limits;
 mod link_budget;
 mod quotas;

@@ -16,7 +16,12 @@ use vatrena_types::{
 use crate::cluster::{Cluster, OPENING_BALANCE, VALIDATOR_COUNT, submit_directly, wait_for_value};
 
 /// Signs a payment of 60 kB.
-fn sign_large_payment(cluster: &Cluster, payer: &str, sequence: u64, amount: u64) -> Transaction {
+pub fn sign_large_payment(
+    cluster: &Cluster,
+    payer: &str,
+    sequence: u64,
+    amount: u64,
+) -> Transaction {
     let body = *cluster
         .network
         .sign_payment(payer, sequence, "bob", amount)
@@ -242,7 +247,7 @@ async fn a_nearly_full_node_refuses_payments_and_keeps_serving() {
 }
 
 /// Returns `transaction` with the signature of another key.
-fn forge_signature(transaction: &Transaction) -> Transaction {
+pub fn forge_signature(transaction: &Transaction) -> Transaction {
     let (body, remittance) = (*transaction.get_body(), transaction.get_remittance());
     Transaction::sign_body(body, remittance, &derive_key("mallory")).unwrap()
 }

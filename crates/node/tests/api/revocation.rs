@@ -11,7 +11,10 @@ use std::{
 use tonic::Code;
 use vatrena_client::{
     Credential, Grant, Scope, get_revocation_delay,
-    proto::{GetHeadRequest, GetStatusRequest, submit_response::Event},
+    proto::{
+        CertificateKind, GetCertificateRequest, GetHeadRequest, GetStatusRequest,
+        submit_response::Event,
+    },
 };
 use vatrena_network::{FilterOutput, FrameFilter};
 use vatrena_node::Hooks;
@@ -83,6 +86,12 @@ async fn a_validator_that_lags_or_restarts_accepts_no_payment_of_a_revoked_crede
         assert!(
             matches!(&events.expect("the payment is refused")[0][..], [Event::Refusal(refusal)] if refusal.message.contains(expected))
         );
+        let request = GetCertificateRequest {
+            kind: CertificateKind::Result.into(),
+            height: 1,
+        };
+        let status = rpc_client.get_certificate(request).await.unwrap_err();
+        assert!(status.message().contains(expected), "{status}");
         restart_validator(&mut cluster);
         let endpoint = cluster.create_endpoint(index, Some(&credential));
         rpc_client = endpoint.connect().await.unwrap();
