@@ -5,6 +5,7 @@
 
 mod alerts;
 mod browser;
+mod disk_shares;
 mod faults;
 #[path = "../harness/mod.rs"]
 mod harness;

@@ -1,7 +1,7 @@
 //! The parts of the status that are read from the data directory. A read can fail or block for ever,
 //! which is a finding and must not hide the others.
 
-use std::{sync::Weak, time::Duration};
+use std::{io::ErrorKind, os::unix::fs::MetadataExt, path::Path, sync::Weak, time::Duration};
 
 use anyhow::{Context as _, Result};
 use tokio::sync::{mpsc, oneshot};
@@ -25,6 +25,7 @@ const DISK_WARNING_PERCENT: u64 = 10;
 #[derive(Default)]
 pub(super) struct DiskStatus {
     space: DiskSpace,
+    low_space_volumes: Vec<String>,
     evidence: Vec<EvidenceReport>,
     recent_blocks: Vec<BlockReport>,
     errors: Vec<String>,
@@ -36,6 +37,7 @@ impl DiskStatus {
         report.disk_total_bytes = self.space.total_bytes;
         report.disk_warning_bytes = self.space.warning_bytes;
         report.disk_refusal_bytes = self.space.refusal_bytes;
+        report.low_space_volumes = self.low_space_volumes;
         if let Some(block) = self.recent_blocks.first() {
             report.view = report.view.max(block.view);
             report.finalized.timestamp_ms = report.finalized.timestamp_ms.max(block.timestamp_ms);
@@ -90,7 +92,12 @@ impl DiskReader {
 fn read_directory(context: &OperatorContext) -> DiskStatus {
     let mut status = DiskStatus::default();
     let results = [
-        measure_space(context).map(|space| status.space = space),
+        measure_space(
+            &context.directory.get_batches_directory(),
+            context.config.min_free_disk_mib,
+        )
+        .map(|space| status.space = space),
+        list_low_space_volumes(context).map(|volumes| status.low_space_volumes = volumes),
         list_evidence(context).map(|evidence| status.evidence = evidence),
         list_recent_blocks(context).map(|blocks| status.recent_blocks = blocks),
     ];
@@ -99,14 +106,39 @@ fn read_directory(context: &OperatorContext) -> DiskStatus {
     status
 }
 
-fn measure_space(context: &OperatorContext) -> Result<DiskSpace> {
+/// Describes the volumes of the data directory that are nearly full, other than that of the batches.
+fn list_low_space_volumes(context: &OperatorContext) -> Result<Vec<String>> {
     let data_directory = context.directory.get_data_directory();
-    let disk = rustix::fs::statvfs(&data_directory)
-        .with_context(|| format!("cannot get the free space of {}", data_directory.display()))?;
-    let (total_bytes, min_free_mib) = (
-        disk.f_blocks.saturating_mul(disk.f_frsize),
-        context.config.min_free_disk_mib,
-    );
+    let describe_error = |path: &Path| format!("cannot inspect {}", path.display());
+    let entries = (data_directory.read_dir()).with_context(|| describe_error(&data_directory))?;
+    let mut paths = vec![context.directory.get_batches_directory(), data_directory];
+    for entry in entries {
+        paths.push(entry?.path());
+    }
+    let (mut devices, mut volumes) = (Vec::new(), Vec::new());
+    for path in paths {
+        let device = match path.metadata() {
+            // A temporary file was renamed after the listing.
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => result.with_context(|| describe_error(&path))?.dev(),
+        };
+        if !devices.is_empty() && !devices.contains(&device) {
+            // `min_free_disk_mib` describes the volume of the batches, which may be much larger.
+            let space = measure_space(&path, None)?;
+            if space.available_bytes < space.warning_bytes {
+                let available_mib = space.available_bytes >> 20;
+                volumes.push(format!("{} ({available_mib} MiB left)", path.display()));
+            }
+        }
+        devices.push(device);
+    }
+    Ok(volumes)
+}
+
+fn measure_space(directory: &Path, min_free_mib: Option<u64>) -> Result<DiskSpace> {
+    let disk = rustix::fs::statvfs(directory)
+        .with_context(|| format!("cannot get the free space of {}", directory.display()))?;
+    let total_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
     let refusal_bytes = compute_min_free_bytes(min_free_mib, total_bytes);
     let share_bytes = min_free_mib.map_or(total_bytes / 100 * DISK_WARNING_PERCENT, |_| 0);
     Ok(DiskSpace {

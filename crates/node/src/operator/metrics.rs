@@ -114,7 +114,7 @@ fn list_node_metrics(report: &StatusReport) -> Vec<Metric<'_>> {
         ("scan_passes", "Completed passes of the scan over the log", Value::Counter(report.scan.pass_count)),
         ("scan_read_bytes", "Bytes that the scan has read", Value::Counter(report.scan.read_bytes)),
         ("scan_unavailable_batches", "Batches that the pass skipped because their archive is unavailable", Value::from_integer(report.scan.unavailable_batch_count)),
-        ("disk_available_bytes", "Free space of the data disk", get_disk_value(report.disk_available_bytes)),
+        ("disk_available_bytes", "Free space of the volume of data/batches", get_disk_value(report.disk_available_bytes)),
         ("disk_size_bytes", "Size of the data disk", get_disk_value(report.disk_total_bytes)),
     ]
 }

@@ -81,6 +81,7 @@ pub struct StatusReport {
     /// The bytes of batches that were sent or received, by cause.
     #[serde(default)]
     pub batch_bytes: std::collections::BTreeMap<String, u64>,
+    /// This and the next three fields describe the volume of `data/batches`.
     pub disk_available_bytes: u64,
     pub disk_total_bytes: u64,
     /// The available space below which it is reported.
@@ -88,6 +89,9 @@ pub struct StatusReport {
     /// The available space below which payments are refused.
     #[serde(default)]
     pub disk_refusal_bytes: u64,
+    /// The other volumes of the data directory that are nearly full.
+    #[serde(default)]
+    pub low_space_volumes: Vec<String>,
     /// Why the free space, the evidence files or the recent blocks are missing from this report.
     #[serde(default)]
     pub disk_errors: Vec<String>,

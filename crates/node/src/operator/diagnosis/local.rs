@@ -235,6 +235,13 @@ impl Diagnosis<'_> {
                 ),
                 "Move sealed segments away with `vatrena archive`, or enlarge the disk.",
             ));
+        } else if !self.report.low_space_volumes.is_empty() {
+            let volumes = self.report.low_space_volumes.join(", ");
+            self.add_finding(Finding::new_degraded(
+                Code::DiskSpace,
+                format!("A volume of the data directory is nearly full, and this node exits when it is: {volumes}."),
+                "Enlarge the volume.",
+            ));
         }
         let finding = Finding::new_degraded(
             Code::ArchiveUnavailable,
