@@ -24,6 +24,8 @@ use crate::{
 const MIGRATION_DELAY_MS: Range<u64> = 5_000..20_000;
 /// The same, for a move back to the preferred validator.
 const RETURN_DELAY_MS: Range<u64> = 1..3_000;
+/// A longer timeout could overflow the deadline of a call.
+const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 86_400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -103,7 +105,7 @@ impl Client {
         Self(Arc::new(ClientState {
             max_answer_age: options.max_answer_age,
             group,
-            timeout: options.timeout,
+            timeout: options.timeout.min(MAX_TIMEOUT),
             preferred_validator,
             high_water_mark,
             committee_client,
@@ -140,31 +142,25 @@ impl Client {
     }
 
     /// Returns what a read that starts now demands of its answer.
-    pub(crate) fn get_freshness(&self, minimum_height: u64) -> Freshness {
-        let group = self.get_group();
-        let max_age_ms = match self.0.max_answer_age {
-            Some(age) => age.as_millis().try_into().unwrap_or(u64::MAX),
-            None => crate::get_max_state_age_ms(&group.get_genesis().parameters),
-        };
-        // Retired keys can put any timestamp on a block of their epoch.
-        let first_height = group.get_committee().get_first_height();
+    pub(crate) fn get_freshness(&self, minimum_height: u64) -> Freshness<'_> {
         Freshness {
-            minimum_height: minimum_height.max(first_height.into()),
-            minimum_timestamp_ms: get_unix_time_ms().saturating_sub(max_age_ms),
+            client: self,
+            minimum_height,
+            started_at_ms: get_unix_time_ms(),
+            minimum_timestamp_ms: None,
+        }
+    }
+
+    pub(crate) fn get_max_answer_age_ms(&self) -> u64 {
+        match self.0.max_answer_age {
+            Some(age) => age.as_millis().try_into().unwrap_or(u64::MAX),
+            None => crate::get_max_state_age_ms(&self.get_group().get_genesis().parameters),
         }
     }
 
     /// Returns the client that asks the validators, if this one reads from other nodes.
     pub(crate) fn get_committee_client(&self) -> Option<&Self> {
-        let client = self.0.committee_client.as_ref()?;
-        let context = &client.get_group().context;
-        let changes =
-            (self.get_group().get_genesis()).list_changes(context.get_genesis().get_epoch());
-        if !changes.is_empty() {
-            // After a conflict, the validators' answers fail verification.
-            _ = context.apply_changes(&changes);
-        }
-        Some(client)
+        self.0.committee_client.as_ref()
     }
 
     pub(crate) fn get_timeout(&self) -> Duration {

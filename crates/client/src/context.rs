@@ -1,7 +1,7 @@
 //! The state that all clients and connections of one group share.
 
 use std::{
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -26,17 +26,18 @@ use crate::{
 pub(crate) struct GroupContext {
     pub chain_id: Digest,
     epochs: Arc<KnownEpoch>,
+    /// The other group with the same `epochs`: a group of followers has one of the committee.
+    pub sibling: OnceLock<Weak<Self>>,
     /// Changes with the endpoints.
     pub epoch_number: watch::Sender<u64>,
     /// The account whose record holds the directory of members.
     pub directory_holder: vatrena_types::AccountId,
-    pub checkpoint_window: Duration,
     pub id_retention: vatrena_types::IdRetention,
     pub has_only_checked_ids: bool,
     /// The nodes to connect to, by key and API address, if they are not the validators.
-    other_nodes: Option<Vec<(PublicKey, String)>>,
+    pub other_nodes: Option<Vec<(PublicKey, String)>>,
     pub credential: Option<Credential>,
-    /// `None` for a member that is not active.
+    /// `None` for a member that is not active. It is never locked together with `policy`.
     endpoints: RwLock<Vec<Option<Arc<Endpoint>>>>,
     pub commit_certificates: CertificateCache<CommitVote>,
     pub result_certificates: CertificateCache<ResultHeader>,
@@ -64,16 +65,19 @@ pub(crate) struct Counters {
     pub certificate_fetches: AtomicU64,
 }
 
+fn create_policy(genesis: &Genesis, node_count: usize, seed: u64) -> FailoverPolicy {
+    let block_interval = Duration::from_millis(genesis.parameters.block_interval_ms);
+    FailoverPolicy::new(node_count, block_interval, seed)
+}
+
 impl GroupContext {
-    pub fn new(genesis: &Genesis, other_nodes: Option<Vec<(PublicKey, String)>>) -> Self {
-        let epochs = Arc::new(KnownEpoch::new(genesis.clone()));
-        let policy = FailoverPolicy::new(
-            other_nodes
-                .as_ref()
-                .map_or(genesis.validators.len(), Vec::len),
-            Duration::from_millis(genesis.parameters.block_interval_ms),
-            rand::random(),
-        );
+    pub fn new(
+        epochs: Arc<KnownEpoch>,
+        other_nodes: Option<Vec<(PublicKey, String)>>,
+        credential: Option<Credential>,
+    ) -> Self {
+        let genesis = &epochs.get_latest().genesis;
+        let policy = create_policy(genesis, 1, rand::random());
         let context = Self {
             commit_certificates: CertificateCache::new(epochs.clone()),
             result_certificates: CertificateCache::new(epochs.clone()),
@@ -83,7 +87,6 @@ impl GroupContext {
             backlog: Backlog::default(),
             backlog_cause: Mutex::default(),
             read_limiter: ReadLimiter::new(),
-            checkpoint_window: Duration::from_millis(genesis.get_checkpoint_window_ms()),
             counters: Counters::default(),
             id_retention: genesis.parameters.id_retention_days,
             has_only_checked_ids: genesis.has_only_checked_ids(),
@@ -91,11 +94,12 @@ impl GroupContext {
             chain_id: epochs.committee.get_chain_id(),
             epoch_number: watch::Sender::new(genesis.get_epoch()),
             epochs,
+            sibling: OnceLock::new(),
             other_nodes,
-            credential: None,
+            credential,
             endpoints: RwLock::default(),
         };
-        context.reset_endpoints();
+        context.enter_latest_epoch();
         context
     }
 
@@ -108,22 +112,19 @@ impl GroupContext {
         &self.epochs.get_latest().committee
     }
 
-    /// Verifies `changes`, and moves the group to the validators of the last one.
+    /// Verifies `changes`, and moves the group and its sibling to the validators of the last one.
     pub fn apply_changes(&self, changes: &[Arc<CertifiedChange>]) -> Result<(), ChangeError> {
-        let mut endpoints = self.endpoints.write();
+        let _guard = self.epochs.update_lock.lock();
         if self.epochs.apply_changes(changes)? {
-            self.replace_endpoints(&mut endpoints);
-            drop(endpoints);
-            (self.epoch_number).send_replace(self.get_genesis().get_epoch());
+            self.enter_latest_epoch();
+            if let Some(sibling) = self.sibling.get().and_then(Weak::upgrade) {
+                sibling.enter_latest_epoch();
+            }
         }
         Ok(())
     }
 
-    pub fn reset_endpoints(&self) {
-        self.replace_endpoints(&mut self.endpoints.write());
-    }
-
-    fn replace_endpoints(&self, endpoints: &mut Vec<Option<Arc<Endpoint>>>) {
+    fn enter_latest_epoch(&self) {
         let genesis = self.get_genesis();
         let create_endpoint = |key, address: &str| {
             let mut endpoint = Endpoint::new(key, address);
@@ -143,7 +144,7 @@ impl GroupContext {
                 None => create_endpoint(*key, address),
             })
         };
-        *endpoints = match &self.other_nodes {
+        let endpoints: Vec<_> = match &self.other_nodes {
             Some(nodes) => nodes.iter().map(create_other).collect(),
             None => (ValidatorIndex::enumerate(&genesis.validators))
                 .map(|(member, validator)| {
@@ -154,7 +155,12 @@ impl GroupContext {
                 .collect(),
         };
         let members: Vec<_> = endpoints.iter().map(Option::is_some).collect();
-        self.policy.lock().reset_validators(&members);
+        // The policy comes first, so that it has an entry for every index below the node count.
+        let mut policy = create_policy(genesis, members.len(), self.draw_value(0..=u64::MAX));
+        policy.reset_validators(&members);
+        *self.policy.lock() = policy;
+        *self.endpoints.write() = endpoints;
+        self.epoch_number.send_replace(genesis.get_epoch());
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -163,8 +169,9 @@ impl GroupContext {
 
     /// Fails if the node's member is not active.
     pub fn get_endpoint(&self, index: NodeIndex) -> Result<Arc<Endpoint>, NodeError> {
-        (self.endpoints.read()[usize::from(index)].clone()).ok_or_else(|| {
-            NodeError::Connection(format!("validator {index} has left the committee"))
+        let endpoint = self.endpoints.read().get(usize::from(index)).cloned();
+        endpoint.flatten().ok_or_else(|| {
+            NodeError::Connection(format!("validator {index} is not in the committee"))
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tonic::metadata::MetadataMap;
 use vatrena_types::{CertifiedChange, ChangeError, Committee, Genesis, decode};
 
@@ -17,6 +18,8 @@ pub(crate) struct KnownEpoch {
     pub genesis: Genesis,
     pub committee: Arc<Committee>,
     next: OnceLock<Box<Self>>,
+    /// That of the first epoch is held while changes are applied. It precedes every other lock.
+    pub update_lock: Mutex<()>,
 }
 
 impl KnownEpoch {
@@ -25,6 +28,7 @@ impl KnownEpoch {
             committee: Arc::new(genesis.build_committee()),
             genesis,
             next: OnceLock::new(),
+            update_lock: Mutex::new(()),
         }
     }
 
@@ -37,7 +41,7 @@ impl KnownEpoch {
         epoch
     }
 
-    /// Verifies `changes`, and returns whether they lead to a later epoch. Calls must not overlap.
+    /// Verifies `changes`, and returns whether they lead to a later epoch. The caller holds `update_lock`.
     pub fn apply_changes(&self, changes: &[Arc<CertifiedChange>]) -> Result<bool, ChangeError> {
         let latest = self.get_latest();
         let mut genesis = latest.genesis.clone();

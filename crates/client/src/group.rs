@@ -12,7 +12,7 @@ use vatrena_types::{Committee, Genesis, MAX_VALIDATORS, PublicKey, ValidatorInde
 
 use crate::{
     Client, ClientOptions, Credential, Grant, NodeIndex, Scope, ValidatorHealth,
-    connection::Connection, context::GroupContext,
+    connection::Connection, context::GroupContext, epochs::KnownEpoch,
 };
 
 /// A failed shared connection is not replaced until it is this old, which bounds the rate of
@@ -58,7 +58,7 @@ impl ClientGroup {
     /// validators. Those addresses are not trusted, and changing them keeps the chain id.
     /// The group follows the changes of the committee by their proofs.
     pub fn new(genesis: &Genesis) -> Self {
-        Self::create_group(genesis, None)
+        Self::create_groups(genesis, None, None)
     }
 
     /// Creates a group that reads from `nodes`, given by key and API address, such as
@@ -78,15 +78,36 @@ impl ClientGroup {
         let nodes = nodes
             .iter()
             .map(|&(key, address)| (key, address.to_owned()));
+        Self::create_groups(genesis, Some(nodes.collect()), None)
+    }
+
+    /// Creates the group of the committee, or one of `other_nodes` that shares its epochs with that.
+    fn create_groups(
+        genesis: &Genesis,
+        other_nodes: Option<Vec<(PublicKey, String)>>,
+        credential: Option<Credential>,
+    ) -> Self {
+        let epochs = Arc::new(KnownEpoch::new(genesis.clone()));
+        let create_group = |nodes| {
+            Self::from_context(GroupContext::new(epochs.clone(), nodes, credential.clone()))
+        };
+        let committee_group = create_group(None);
+        if other_nodes.is_none() {
+            return committee_group;
+        }
+        let group = create_group(other_nodes);
+        for (first, second) in [(&group, &committee_group), (&committee_group, &group)] {
+            (first.context.sibling).get_or_init(|| Arc::downgrade(&second.context));
+        }
         Self {
-            committee_group: Some(Box::new(Self::new(genesis))),
-            ..Self::create_group(genesis, Some(nodes.collect()))
+            committee_group: Some(Box::new(committee_group)),
+            ..group
         }
     }
 
-    fn create_group(genesis: &Genesis, other_nodes: Option<Vec<(PublicKey, String)>>) -> Self {
+    fn from_context(context: GroupContext) -> Self {
         Self {
-            context: Arc::new(GroupContext::new(genesis, other_nodes)),
+            context: Arc::new(context),
             shared_connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
             read_connections: (0..MAX_VALIDATORS).map(|_| Mutex::new(None)).collect(),
             committee_group: None,
@@ -99,13 +120,12 @@ impl ClientGroup {
     /// # Panics
     ///
     /// If the group has a clone or a client.
-    pub fn with_credential(mut self, credential: Credential) -> Self {
-        let context = Arc::get_mut(&mut self.context).expect("the group has no clone or client");
-        context.credential = Some(credential.clone());
-        context.reset_endpoints();
-        self.committee_group =
-            (self.committee_group).map(|group| Box::new(group.with_credential(credential)));
-        self
+    pub fn with_credential(self, credential: Credential) -> Self {
+        let context = Arc::into_inner(self.context).expect("the group has no clone or client");
+        let nodes = context.other_nodes.clone();
+        let group = Self::create_groups(context.get_genesis(), nodes, Some(credential));
+        group.context.policy.lock().generator = context.policy.into_inner().generator;
+        group
     }
 
     /// Makes the group's random choices of validators and delays reproducible, for tests.
@@ -158,12 +178,20 @@ impl ClientGroup {
         self.context.get_genesis()
     }
 
+    /// Waits until the group has verified an epoch after `epoch`, and returns [`Self::get_genesis`].
+    /// It asks no node: the group learns of a change when one of its clients connects.
+    pub async fn wait_for_change(&self, epoch: u64) -> &Genesis {
+        let mut epoch_number = self.context.epoch_number.subscribe();
+        // The sender lives as long as the context.
+        _ = epoch_number.wait_for(|&number| number > epoch).await;
+        self.get_genesis()
+    }
+
     /// Returns the group's judgment of each validator, in committee order.
     pub fn get_validator_health(&self) -> Vec<ValidatorHealth> {
+        let nodes = self.iter_nodes();
         let policy = self.context.policy.lock();
-        self.iter_nodes()
-            .map(|index| policy.get_health(index))
-            .collect()
+        nodes.map(|index| policy.get_health(index)).collect()
     }
 
     pub fn get_statistics(&self) -> GroupStatistics {
@@ -183,9 +211,8 @@ impl ClientGroup {
     /// Returns how many nodes must agree on a claim that has no proof: q. A shorter list of
     /// followers can only deny access.
     pub(crate) fn get_witness_count(&self) -> usize {
-        self.get_committee()
-            .get_quorum()
-            .min(self.iter_nodes().len())
+        let quorum = self.get_committee().get_quorum();
+        (self.context.other_nodes.as_ref()).map_or(quorum, |nodes| quorum.min(nodes.len()))
     }
 
     pub(crate) fn iter_nodes(&self) -> std::ops::Range<NodeIndex> {

@@ -66,17 +66,27 @@ pub(crate) enum Purpose<'a> {
 /// The oldest block that an answer may rest on. A settlement receipt is final, so it is exempt;
 /// [`Client::find_current_settlement`] proves that no later one has its id.
 #[derive(Clone, Copy)]
-pub(crate) struct Freshness {
+pub(crate) struct Freshness<'a> {
+    /// The bounds follow its latest epoch, of which it may learn during the read.
+    pub client: &'a Client,
     pub minimum_height: u64,
-    pub minimum_timestamp_ms: u64,
+    pub started_at_ms: u64,
+    /// Replaces the bound that follows from `started_at_ms` and the client's maximum age.
+    pub minimum_timestamp_ms: Option<u64>,
 }
 
-impl Freshness {
+impl Freshness<'_> {
+    fn get_minimum_height(self) -> u64 {
+        // Retired keys can put any timestamp on a block of their epoch.
+        let first_height = self.client.get_group().get_committee().get_first_height();
+        self.minimum_height.max(first_height.into())
+    }
+
     pub fn check_block(self, height: Height, timestamp_ms: u64) -> Result<(), NodeError> {
-        let Self {
-            minimum_height,
-            minimum_timestamp_ms,
-        } = self;
+        let minimum_height = self.get_minimum_height();
+        let minimum_timestamp_ms = self.minimum_timestamp_ms.unwrap_or_else(|| {
+            (self.started_at_ms).saturating_sub(self.client.get_max_answer_age_ms())
+        });
         if height < minimum_height {
             return Err(NodeError::Stale {
                 height: u64::from(height),
@@ -97,7 +107,7 @@ impl<T> Answer<T> {
     fn verify_absence(
         absence: Absence,
         predicate: Predicate,
-        freshness: Freshness,
+        freshness: Freshness<'_>,
         committee: &Committee,
     ) -> Result<Self, NodeError> {
         let (height, timestamp_ms) = (Height(absence.height), absence.timestamp_ms);
@@ -254,7 +264,9 @@ impl Client {
         let hedge_delay = context.policy.lock().get_timeout(Stage::Commit);
         let ask_validator = |_, mut rpc_client: RpcClient| async move {
             let response = rpc_client
-                .get_head(GetHeadRequest { minimum_height })
+                .get_head(GetHeadRequest {
+                    minimum_height: freshness.get_minimum_height(),
+                })
                 .await?;
             let certificate: Arc<CommitCertificate> = decode(&response.get_ref().certificate)?;
             let block: BlockSummary = decode(&response.get_ref().block)?;
@@ -287,6 +299,7 @@ impl Client {
         validator_index: impl Into<ValidatorIndex>,
     ) -> Result<GetStatusResponse, NodeError> {
         let validator_index = NodeIndex::from(validator_index.into());
+        self.get_group().context.get_endpoint(validator_index)?;
         let connection = self
             .get_group()
             .get_shared_connection(validator_index, Instant::now());
@@ -307,7 +320,7 @@ impl Client {
         &self,
         claim: &Claim,
         business_date: Option<Day>,
-        freshness: Freshness,
+        freshness: Freshness<'_>,
         purpose: Purpose<'_>,
     ) -> Result<Answer<Settled>, ReadError> {
         // A sequence is consumed for every date.
@@ -316,11 +329,15 @@ impl Client {
             Purpose::Query | Purpose::Connect | Purpose::NextPage { .. } => None,
             Purpose::Submission { transaction, .. } => Some(transaction),
         };
-        // Only the payer's signature lets such a credential learn an absence.
-        let cannot_read = (self.get_group().get_grant()).is_some_and(|grant| {
-            !grant.has_scope(Scope::ReadOwn) && !grant.has_scope(Scope::ReadAll)
-        });
-        let context = &self.get_group().context;
+        let (group, context) = (self.get_group(), &self.get_group().context);
+        // Only the payer's signature lets such a credential learn an absence. With `read-own`, that
+        // concerns the customers of inactive members.
+        let cannot_read = || {
+            let committee = group.get_committee();
+            !group.has_scope(Scope::ReadAll)
+                && (!group.has_scope(Scope::ReadOwn)
+                    || committee.get_voter_count() < committee.get_size())
+        };
         let hedge_delay = context.policy.lock().get_timeout(Stage::Settlement);
         let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
             let nonce: AbsenceNonce = rand::random();
@@ -328,11 +345,11 @@ impl Client {
                 nonce: nonce.to_vec().into(),
                 transaction_id: submitted
                     .map_or_else(Default::default, |own| own.get_id().0.to_vec().into()),
-                transaction: (submitted.filter(|_| cannot_read))
+                transaction: (submitted.filter(|_| cannot_read()))
                     .map_or_else(Default::default, |own| own.get_bytes().clone()),
                 business_date: business_date.map_or(0, |date| date.0.into()),
                 known_certificates: context.result_certificates.list_known_certificates(),
-                ..GetSettlementRequest::from_claim(claim, freshness.minimum_height)
+                ..GetSettlementRequest::from_claim(claim, freshness.get_minimum_height())
             };
             let settlement = match require_result(
                 rpc_client
@@ -397,14 +414,15 @@ impl Client {
         let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
         let freshness = self.get_freshness(minimum_height);
         // A correct validator may wait for its next checkpoint to be certified.
-        let hedge_delay =
-            context.checkpoint_window + context.policy.lock().get_timeout(Stage::Settlement);
+        let checkpoint_window =
+            Duration::from_millis(context.get_genesis().get_checkpoint_window_ms());
+        let hedge_delay = checkpoint_window + context.policy.lock().get_timeout(Stage::Settlement);
         let ask_validator = |_, mut rpc_client: RpcClient| async move {
             let nonce: AbsenceNonce = rand::random();
             let request = GetAccountRequest {
                 nonce: nonce.to_vec().into(),
                 name: name.to_string(),
-                minimum_height,
+                minimum_height: freshness.get_minimum_height(),
                 with_sequences,
                 known_certificates: context.state_certificates.list_known_certificates(),
             };

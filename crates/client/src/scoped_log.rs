@@ -75,18 +75,12 @@ impl ScopedLogReader {
         if self.content != LogContent::Settlements {
             return self.merge_block().await;
         }
-        let mut epoch_number = self.client.get_group().context.epoch_number.subscribe();
+        let client = self.client.clone();
         loop {
             let (epoch, height) = (self.epoch, Height(self.get_next_height()));
-            let wait_for_change = async {
-                epoch_number
-                    .wait_for(|&number| number > epoch)
-                    .await
-                    .is_ok()
-            };
             let result = tokio::select! {
                 biased;
-                true = wait_for_change => None,
+                _ = client.get_group().wait_for_change(epoch) => None,
                 result = self.merge_block() => Some(result),
             };
             match result {

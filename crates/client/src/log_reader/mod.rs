@@ -2,7 +2,8 @@
 //!
 //! The whole log is as much traffic as a validator sends to its peers, so one validator cannot serve
 //! it beside them. Large blocks are therefore read in *stripes*, each from another node. A stripe's
-//! source is replaced on its own when it fails, or lags behind the other stripes.
+//! source is replaced on its own when it fails, or lags behind the other stripes. If replacements do not
+//! help, the reader's link is taken to be slow: it returns to one stripe, and then extends its timeouts.
 
 mod block;
 mod source;
@@ -21,7 +22,7 @@ use vatrena_types::{Height, ValidatorIndex, ValidatorSet};
 pub use self::block::VerifiedBlock;
 use self::{
     block::{assemble_block, verify_deliveries},
-    source::{BlockPace, Delivery, MAX_STALL_TIMEOUT, Source},
+    source::{BlockPace, Delivery, Source},
 };
 use crate::{
     Client, LogContent, NodeError, NodeIndex, ReadError, ValidatorHealth,
@@ -30,8 +31,13 @@ use crate::{
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// A reader that has received a body of this size uses all stripes from then on.
+/// A reader that has received a body of this size uses all stripes.
 const LARGE_BODY_BYTES: usize = 512 << 10;
+/// After this many timeouts of one stripe during one block, the reader returns to a single stripe.
+const MAX_STRIPE_TIMEOUT_COUNT: u32 = 4;
+/// How long it then stays with that. The time doubles with each return.
+const MIN_SINGLE_STRIPE_PERIOD: Duration = Duration::from_secs(15);
+const MAX_SINGLE_STRIPE_PERIOD: Duration = Duration::from_secs(600);
 
 /// Returns consecutive blocks, and resumes at another validator when one fails, stalls or lies.
 pub struct LogReader {
@@ -45,6 +51,9 @@ pub struct LogReader {
     pace: BlockPace,
     /// When the caller first asked for the next block.
     requested_at: Option<Instant>,
+    /// The reader has a single stripe at least until this time.
+    single_stripe_until: Instant,
+    next_single_stripe_period: Duration,
 }
 
 #[derive(Default)]
@@ -56,6 +65,8 @@ struct Stripe {
     delivery: Option<Delivery>,
     /// Whether a source has failed during this block, so that the next one waits before it connects.
     has_failed: bool,
+    /// The number of its sources that were late with this block.
+    timeout_count: u32,
 }
 
 impl Stripe {
@@ -109,6 +120,8 @@ impl LogReader {
             avoided_validators: VecDeque::new(),
             pace: BlockPace::default(),
             requested_at: None,
+            single_stripe_until: Instant::now(),
+            next_single_stripe_period: MIN_SINGLE_STRIPE_PERIOD,
         }
     }
 
@@ -155,6 +168,9 @@ impl LogReader {
                 self.stripes[stripe_index].has_failed = true;
                 self.avoid_validator(validator_index);
                 self.pace.record_failure();
+                if matches!(error, NodeError::NoAnswer) {
+                    self.record_timeout(stripe_index);
+                }
                 let is_denied = denial.is_some();
                 last_error = (validator_index, denial.unwrap_or(error));
                 if is_denied {
@@ -171,17 +187,48 @@ impl LogReader {
         })?;
         self.client.raise_high_water_mark(self.next_height);
         self.next_height += 1;
-        self.requested_at = None;
+        if let Some(time) = self.requested_at.take() {
+            self.pace.record_transfer(time.elapsed());
+        }
         for stripe in &mut self.stripes {
-            stripe.has_failed = false;
+            (stripe.has_failed, stripe.timeout_count) = (false, 0);
         }
         self.pace.record_block(block.header.timestamp_ms);
         let batch_sizes = block.batches.iter().map(|batch| batch.get_bytes().len());
-        if self.stripes.len() == 1 && batch_sizes.sum::<usize>() >= LARGE_BODY_BYTES {
+        if self.stripes.len() == 1
+            && batch_sizes.sum::<usize>() >= LARGE_BODY_BYTES
+            && Instant::now() >= self.single_stripe_until
+        {
             self.stripes = (0..MAX_STRIPE_COUNT).map(|_| Stripe::default()).collect();
             self.open_missing_sources();
         }
         Ok(block)
+    }
+
+    /// Counts a timeout of a stripe's source. It may replace all stripes by one without a source.
+    fn record_timeout(&mut self, stripe_index: usize) {
+        let certificates = &self.client.get_group().context.commit_certificates;
+        // Otherwise the network may have halted, or the header may share a large frame with batches.
+        let is_finalized = (certificates.list_known_certificates())
+            .is_some_and(|known| self.next_height <= known.highest_height);
+        self.stripes[stripe_index].timeout_count += 1;
+        match (self.stripes.len(), self.stripes[stripe_index].timeout_count) {
+            (1, 2..) => {
+                let divisor = if is_finalized { 1 } else { 4 };
+                self.pace
+                    .grow_allowance(self.client.get_timeout() / divisor);
+            }
+            (2.., MAX_STRIPE_TIMEOUT_COUNT..) => {
+                self.stripes = vec![Stripe::default()];
+                let mut period = MIN_SINGLE_STRIPE_PERIOD;
+                if is_finalized {
+                    period = self.next_single_stripe_period;
+                    self.next_single_stripe_period = (2 * period).min(MAX_SINGLE_STRIPE_PERIOD);
+                }
+                self.single_stripe_until = Instant::now() + period;
+            }
+            _ => {}
+        }
     }
 
     /// Returns the next block, or the first failure with its stripe and its validator.
@@ -200,8 +247,12 @@ impl LogReader {
                         self.avoid_validator(
                             late_source.expect("the stripe is open").validator_index,
                         );
-                        let replacement = self.open_source(index);
-                        self.stripes[index].next_source = Some(replacement);
+                        let stripe_count = self.stripes.len();
+                        self.record_timeout(index);
+                        if self.stripes.len() == stripe_count {
+                            self.stripes[index].next_source = Some(self.open_source(index));
+                        }
+                        self.open_missing_sources();
                     }
                 },
             }
@@ -248,7 +299,7 @@ impl LogReader {
 
     /// Returns the stripe that gets a replacement first unless it delivers, and when. That is a
     /// quarter of the stall timeout after half of the stripes have delivered. A replacement has the
-    /// whole stall timeout. Until half have delivered, each source has [`MAX_STALL_TIMEOUT`], since
+    /// whole stall timeout. Until half have delivered, each source has the block timeout, since
     /// its own timeout applies to each item and a block may have thousands.
     fn find_late_stripe(&self, requested_at: Instant) -> Option<(Instant, usize)> {
         let mut arrival_times: Vec<_> = (self.stripes.iter())
@@ -256,10 +307,11 @@ impl LogReader {
             .collect();
         arrival_times.sort_unstable();
         let median_time = arrival_times.get((self.stripes.len() - 1) / 2);
-        let stall_timeout = self.pace.stall_timeout;
+        let pace = self.pace.adapt_to_stripes(self.stripes.len());
+        let stall_timeout = pace.get_item_timeout();
         let get_deadline = |stripe: &Stripe| {
             let (start_time, time_limit) = match (median_time, &stripe.next_source) {
-                (None, _) => (requested_at, MAX_STALL_TIMEOUT),
+                (None, _) => (requested_at, pace.get_block_timeout()),
                 (Some(&time), Some(_)) => (time, stall_timeout),
                 (Some(&time), None) => (time, stall_timeout / 4),
             };
@@ -304,7 +356,7 @@ impl LogReader {
             &self.client.get_group().context,
             self.choose_validator(&self.stripes[stripe_index]),
             self.create_request(stripe_index),
-            self.pace,
+            self.pace.adapt_to_stripes(self.stripes.len()),
             RETRY_PAUSE * u32::from(self.stripes[stripe_index].has_failed),
         )
     }
@@ -313,7 +365,6 @@ impl LogReader {
     /// is not avoided, and that serves as few stripes as possible.
     fn choose_validator(&self, stripe: &Stripe) -> NodeIndex {
         let group = self.client.get_group();
-        // The endpoints are never locked after the policy.
         let is_active = |index: &NodeIndex| group.context.get_endpoint(*index).is_ok();
         let active_nodes = Vec::from_iter(group.iter_nodes().filter(is_active));
         let mut policy = group.context.policy.lock();

@@ -23,7 +23,7 @@ use crate::{
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 /// An idle network finalizes a block each second. A node is also left when it falls this far behind
 /// the pace of the block timestamps.
-pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// The decoded parts that wait for the reader. A larger part waits alone.
 const READ_AHEAD_BYTES: usize = 2 << 20;
 
@@ -31,7 +31,10 @@ const READ_AHEAD_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct BlockPace {
     last_timestamp_ms: u64,
-    pub stall_timeout: Duration,
+    stall_timeout: Duration,
+    /// Added to every timeout. It grows while the transfer of a block times out repeatedly,
+    /// since the reader's own link may be the cause.
+    transfer_allowance: Duration,
 }
 
 impl Default for BlockPace {
@@ -39,11 +42,44 @@ impl Default for BlockPace {
         Self {
             last_timestamp_ms: 0,
             stall_timeout: MAX_STALL_TIMEOUT,
+            transfer_allowance: Duration::ZERO,
         }
     }
 }
 
 impl BlockPace {
+    /// Returns the pace of a reader with `stripe_count` stripes. Only a single one has the allowance,
+    /// since several on a slow link must fail early.
+    pub fn adapt_to_stripes(mut self, stripe_count: usize) -> Self {
+        if stripe_count > 1 {
+            self.transfer_allowance = Duration::ZERO;
+        }
+        self
+    }
+
+    /// Returns the timeout of one item.
+    pub fn get_item_timeout(&self) -> Duration {
+        self.stall_timeout + self.transfer_allowance
+    }
+
+    /// Returns how long a block may take, and how far a source may fall behind the timestamps.
+    pub fn get_block_timeout(&self) -> Duration {
+        MAX_STALL_TIMEOUT + self.transfer_allowance
+    }
+
+    /// Fewer than half of the nodes are faulty, so with a factor below 2 they cause a bounded expected delay.
+    pub fn grow_allowance(&mut self, limit: Duration) {
+        let grown = (self.transfer_allowance * 3 / 2 + MAX_STALL_TIMEOUT).min(limit);
+        self.transfer_allowance = self.transfer_allowance.max(grown);
+    }
+
+    /// Reduces the allowance after a block that has needed little of it.
+    pub fn record_transfer(&mut self, duration: Duration) {
+        if duration < self.transfer_allowance / 4 {
+            self.transfer_allowance = self.transfer_allowance * 7 / 8;
+        }
+    }
+
     /// Returns the time since the previous block.
     pub fn record_block(&mut self, timestamp_ms: u64) -> Duration {
         let previous_ms = std::mem::replace(&mut self.last_timestamp_ms, timestamp_ms);
@@ -129,19 +165,19 @@ async fn read_parts(
         let response = connection.get_rpc_client().await?.read_log(request).await?;
         Ok::<_, NodeError>(response.into_inner())
     };
-    let responses = timeout(pace.stall_timeout, open_stream)
+    let responses = timeout(pace.get_item_timeout(), open_stream)
         .await
         .map_err(|_| NodeError::NoAnswer)??;
-    let mut stream = LogStream::new(responses, request, pace.stall_timeout);
+    let mut stream = LogStream::new(responses, request, pace.get_item_timeout());
     let read_ahead = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
     // By how much the time spent waiting for blocks has exceeded the time between them.
     let mut accumulated_delay = Duration::ZERO;
-    while accumulated_delay < MAX_STALL_TIMEOUT {
+    while accumulated_delay < pace.get_block_timeout() {
         let started_at = Instant::now();
         let part = stream.read_part(context).await?;
         let arrived_at = Instant::now();
         let block_interval = pace.record_block(part.timestamp_ms);
-        stream.stall_timeout = pace.stall_timeout;
+        stream.stall_timeout = pace.get_item_timeout();
         accumulated_delay =
             (accumulated_delay + (arrived_at - started_at)).saturating_sub(block_interval);
         let size_bytes = std::mem::take(&mut stream.received_bytes) + size_of::<Delivery>();

@@ -503,14 +503,8 @@ impl Submission {
             .committed
             .as_ref()
             .map_or(0, |committed| committed.get_height());
-        let mut freshness = client.get_freshness(height);
-        if self.expires_at.is_some_and(|time| time <= Instant::now()) {
-            freshness.minimum_timestamp_ms = self
-                .get_transaction()
-                .get_body()
-                .expires_at_ms
-                .saturating_add(1);
-        }
+        let is_expired = self.expires_at.is_some_and(|time| time <= Instant::now());
+        let expires_at_ms = self.get_transaction().get_body().expires_at_ms;
         let late_validator = self
             .copies
             .iter()
@@ -519,6 +513,8 @@ impl Submission {
         let transaction = self.get_transaction().clone();
         let date = transaction.get_business_date();
         Box::pin(async move {
+            let mut freshness = client.get_freshness(height);
+            freshness.minimum_timestamp_ms = is_expired.then(|| expires_at_ms.saturating_add(1));
             let purpose = Purpose::Submission {
                 transaction: &transaction,
                 late_validator,

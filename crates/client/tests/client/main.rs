@@ -4,4 +4,5 @@ mod failover;
 mod mock;
 mod proofs;
 mod reads;
+mod slow_link;
 mod submissions;

@@ -252,7 +252,7 @@ async fn log_reader_accepts_no_altered_header_batch_or_outcome() {
 const LARGE_BLOCK_BATCH_COUNT: u16 = 8;
 
 /// Starts 20 validators with a log of blocks that a reader takes in stripes from the second on.
-async fn start_with_large_blocks(behaviors: &[Behavior]) -> MockNetwork {
+pub async fn start_with_large_blocks(behaviors: &[Behavior]) -> MockNetwork {
     let mock = MockNetwork::start(20, behaviors).await;
     let sign_large_payment = |sequence| {
         let body = *mock.sign_payment(sequence).get_body();
@@ -272,7 +272,7 @@ async fn start_with_large_blocks(behaviors: &[Behavior]) -> MockNetwork {
     mock
 }
 
-async fn assert_large_log(mock: &MockNetwork, client: &Client) {
+pub async fn assert_large_log(mock: &MockNetwork, client: &Client) {
     let mut reader = client.read_log(1, LogContent::Outcomes);
     for height in 1..=BLOCK_COUNT {
         // A cancelled read loses nothing.

@@ -1,0 +1,93 @@
+//! The log reader behind a slow downlink, and timeouts at their extremes, in virtual time.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Mutex,
+    time::{Instant, sleep},
+};
+use vatrena_client::{ClientGroup, ClientOptions, NodeError};
+use vatrena_types::ValidatorIndex;
+
+use crate::{
+    mock::MockNetwork,
+    reads::{assert_large_log, start_with_large_blocks},
+};
+
+/// Forwards the connections of `listener` to `address`. The responses of all proxies share `link`.
+async fn run_proxy(listener: TcpListener, address: String, link: Arc<Mutex<u32>>) {
+    while let Ok((client, _)) = listener.accept().await {
+        let (server, link) = (TcpStream::connect(&address).await.unwrap(), link.clone());
+        for stream in [&client, &server] {
+            stream.set_nodelay(true).unwrap();
+        }
+        let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+            (client.into_split(), server.into_split());
+        tokio::spawn(async move {
+            let forward_responses = async {
+                let mut buffer = [0; 4_096];
+                while let Ok(length @ 1..) = responses.read(&mut buffer).await {
+                    let bytes_per_s = link.lock().await;
+                    sleep(Duration::from_secs(length as u64) / *bytes_per_s).await;
+                    drop(bytes_per_s);
+                    if to_client.write_all(&buffer[..length]).await.is_err() {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                () = forward_responses => {}
+                _ = tokio::io::copy(&mut requests, &mut to_server) => {}
+            }
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_reader_advances_on_a_slow_link() {
+    for bytes_per_s in [400_000, 100_000, 25_000] {
+        let mock = start_with_large_blocks(&[]).await;
+        let (mut genesis, link) = (
+            mock.network.genesis.clone(),
+            Arc::new(Mutex::new(bytes_per_s)),
+        );
+        for validator in &mut genesis.validators {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let address = std::mem::replace(&mut validator.api_address, address);
+            tokio::spawn(run_proxy(listener, address, link.clone()));
+        }
+        let client = (ClientGroup::new(&genesis).with_seed(1)).create_client(ClientOptions {
+            timeout: Duration::from_secs(300),
+            ..ClientOptions::default()
+        });
+        let started_at = Instant::now();
+        assert_large_log(&mock, &client).await;
+        let log_bytes: usize = (mock.ledger.lock().blocks.iter())
+            .flat_map(|block| &block.batches)
+            .map(|batch| batch.get_bytes().len())
+            .sum();
+        let (elapsed, ideal) = (
+            started_at.elapsed(),
+            Duration::from_secs(log_bytes as u64) / bytes_per_s,
+        );
+        println!("{bytes_per_s} B/s: {elapsed:?}, at least {ideal:?}");
+        assert!(elapsed < 5 * ideal, "{elapsed:?} at {bytes_per_s} B/s");
+    }
+}
+
+#[tokio::test]
+async fn extreme_arguments_cause_no_panic() {
+    let mock = MockNetwork::start(3, &[]).await;
+    let client = mock.create_group().create_client(ClientOptions {
+        timeout: Duration::MAX,
+        ..ClientOptions::default()
+    });
+    let mut submission = client.submit(mock.sign_payment(1));
+    submission.wait_for_settlement().await.unwrap();
+    client.get_head_height().await.unwrap();
+    let status = client.get_status(ValidatorIndex(3)).await;
+    assert!(matches!(status, Err(NodeError::Connection(_))));
+}
