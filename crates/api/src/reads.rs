@@ -248,6 +248,9 @@ fn find_visible_settlement(
         Ok(Some(receipt)) => can_read_receipt(receipt),
         _ if (api.settlements).read_ledger(|ledger| {
             can_read_absence(ledger, principal, claim, submitted.as_ref())
+                || (submitted.as_ref()).is_some_and(|submitted| {
+                    is_claim_at_inactive_member(ledger, &api.context.genesis, claim, submitted)
+                })
         }) =>
         {
             true
@@ -302,6 +305,25 @@ fn can_read_absence(
     });
     let has_scope = principal.has_scope(Scope::ReadOwn) || is_own_submission;
     principal.has_scope(Scope::ReadAll) || (has_scope && principal.owns_claim(ledger, claim))
+}
+
+/// Returns whether `submitted` is signed with the key of an inactive member's customer, and `claim`, which
+/// it has, belongs to that member. Such a customer has only the credentials of other members.
+fn is_claim_at_inactive_member(
+    ledger: &vatrena_ledger::Ledger,
+    genesis: &vatrena_types::Genesis,
+    claim: &Claim,
+    submitted: &Transaction,
+) -> bool {
+    let body = submitted.get_body();
+    ledger.find_account(&body.payer).is_some_and(|(_, payer)| {
+        let vatrena_types::Role::Customer { member, .. } = payer.role else {
+            return false;
+        };
+        payer.key == body.key
+            && !genesis.is_active_member(member)
+            && !matches!(*claim, Claim::Payment { member: owner, .. } if owner != member)
+    })
 }
 
 /// May read the disk.

@@ -1,18 +1,19 @@
 //! `client.toml`, and the account keys that it points to.
 
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_client::{ClientGroup, Credential, Grant};
 use vatrena_keys::file::{read_private_file, write_private_file};
-use vatrena_keys::{SigningKey, Token, read_public_key};
+use vatrena_keys::{SigningKey, Token};
 use vatrena_types::{AccountId, Genesis, MAX_VALIDATORS, PublicKey, ValidatorIndex};
 
 use crate::output_file::replace_file;
+use crate::pending_keys::is_key_file;
 
 pub const CLIENT_CONFIG_NAME: &str = "client.toml";
 const TOKEN_FILE_NAME: &str = "token.toml";
@@ -139,9 +140,8 @@ pub fn write_file(path: &Path, content: &[u8]) -> Result<()> {
 
 /// A directory of account keys. If it has a `token.toml`, new keys are generated in that token.
 ///
-/// A replacement key is first saved as `ACCOUNT.key.next`, and renamed once the
-/// ledger has accepted it. After a crash or an unknown outcome, one of the two files is the right
-/// key, and [`KeyDirectory::load_key`] selects it.
+/// After a crash or an unknown outcome of a rotation, the right key may be a
+/// [pending](crate::pending_keys) one, and [`KeyDirectory::load_key`] selects it.
 pub struct KeyDirectory(pub PathBuf);
 
 impl KeyDirectory {
@@ -154,15 +154,11 @@ impl KeyDirectory {
         self.0.join(format!("{account}.key"))
     }
 
-    fn get_next_key_path(&self, account: AccountId) -> PathBuf {
-        self.0.join(format!("{account}.key.next"))
-    }
-
     /// Fails unless there is a key file for `account`.
     pub fn check_key_exists(&self, account: AccountId) -> Result<()> {
         let path = self.get_key_path(account);
         ensure!(
-            path.exists() || self.get_next_key_path(account).exists(),
+            is_key_file(&path) || is_key_file(&self.get_pending_path(account, 1)),
             "no key for account {account}: {} does not exist",
             path.display()
         );
@@ -181,58 +177,49 @@ impl KeyDirectory {
         members.find(|&name| self.check_key_exists(name).is_ok())
     }
 
-    /// Returns the one or two keys of `account`, either of which may be the one in the ledger.
+    /// Returns the keys of `account`, any of which may be the one in the ledger: at least one, and
+    /// first that of `ACCOUNT.key`. Only that file must be readable.
     pub fn load_candidate_keys(&self, account: AccountId) -> Result<Vec<SigningKey>> {
         self.check_key_exists(account)?;
-        let paths = [self.get_key_path(account), self.get_next_key_path(account)];
-        let paths = paths.iter().filter(|path| path.exists());
-        paths.map(|path| SigningKey::read_file(path)).collect()
+        let (pending_paths, path) = (self.list_pending_paths(account), self.get_key_path(account));
+        // A concurrent rotation renames a pending key to `path`, so that is read last.
+        let (mut keys, mut last_error) = (Vec::new(), None);
+        for pending_path in pending_paths {
+            match SigningKey::read_file(&pending_path) {
+                Ok(key) => keys.push(key),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        if is_key_file(&path) {
+            keys.insert(0, SigningKey::read_file(&path)?);
+        }
+        match last_error {
+            _ if !keys.is_empty() => Ok(keys),
+            Some(error) => Err(error),
+            None => Err(anyhow!("no key for account {account}")),
+        }
     }
 
     /// Returns the secret key of `account` whose public key is `expected`.
     pub fn load_key(&self, account: AccountId, expected: PublicKey) -> Result<SigningKey> {
+        let path = self.get_key_path(account);
+        let is_expected = |key: &SigningKey| key.get_public_key() == expected;
+        // This avoids listing the directory for each payer of a file.
+        if let Some(key) = SigningKey::read_file(&path).ok().filter(is_expected) {
+            return Ok(key);
+        }
         let mut keys = self.load_candidate_keys(account)?.into_iter();
-        keys.find(|key| key.get_public_key() == expected)
-            .with_context(|| {
-                let path = self.get_key_path(account);
-                format!(
-                    "{} is not the current key of {account}, which is {expected}",
-                    path.display()
-                )
-            })
+        keys.find(is_expected).with_context(|| {
+            format!(
+                "{} is not the current key of {account}, which is {expected}",
+                path.display()
+            )
+        })
     }
 
     /// Generates the key of an account that the genesis file creates.
     pub fn generate_key(&self, account: AccountId) -> Result<SigningKey> {
         self.generate_key_file(&self.get_key_path(account))
-    }
-
-    /// Returns the key with which to open `account`.
-    pub fn prepare_first_key(&self, account: AccountId) -> Result<PublicKey> {
-        self.prepare_key_file(&self.get_key_path(account))
-    }
-
-    /// Returns the key that is to replace the current one of `account`.
-    pub fn prepare_next_key(&self, account: AccountId) -> Result<PublicKey> {
-        self.prepare_key_file(&self.get_next_key_path(account))
-    }
-
-    /// Makes the next key of `account` its current one, if it is the `registered` key.
-    pub fn promote_next_key(&self, account: AccountId, registered: PublicKey) -> Result<()> {
-        let path = self.get_next_key_path(account);
-        if path.exists() && read_public_key(&path)? == registered {
-            fs::rename(&path, self.get_key_path(account))
-                .with_context(|| format!("cannot rename {}", path.display()))?;
-        }
-        Ok(())
-    }
-
-    /// Returns the key in `path`, which is generated unless an earlier attempt left one.
-    fn prepare_key_file(&self, path: &Path) -> Result<PublicKey> {
-        if path.exists() {
-            return read_public_key(path);
-        }
-        Ok(self.generate_key_file(path)?.get_public_key())
     }
 
     /// Makes `token` generate the directory's keys from now on.
@@ -242,7 +229,7 @@ impl KeyDirectory {
             .with_context(|| self.describe_write_failure())
     }
 
-    fn create_directory(&self) -> Result<()> {
+    pub fn create_directory(&self) -> Result<()> {
         (DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -254,16 +241,11 @@ impl KeyDirectory {
         format!("cannot write to key directory {}", self.0.display())
     }
 
-    fn generate_key_file(&self, path: &Path) -> Result<SigningKey> {
+    pub fn generate_key_file(&self, path: &Path) -> Result<SigningKey> {
         self.create_directory()?;
         let token_path = self.0.join(TOKEN_FILE_NAME);
         // A dangling link must fail, or the key would be written to the disk.
         let token = (token_path.symlink_metadata().is_ok()).then(|| Token::read_file(&token_path));
-        let key = SigningKey::generate_file(path, token.transpose()?.as_ref())?;
-        // The directory entry must be durable before the ledger learns the public key.
-        fs::File::open(&self.0)
-            .and_then(|directory| directory.sync_all())
-            .with_context(|| self.describe_write_failure())?;
-        Ok(key)
+        SigningKey::generate_file(path, token.transpose()?.as_ref())
     }
 }

@@ -48,6 +48,14 @@ pub struct StateFile {
     chain_id: Digest,
 }
 
+/// Locks the files beside a `client.toml`, one of which is at `path`, until the result is dropped.
+pub fn lock_client_files(path: &Path) -> Result<File> {
+    let lock_path = path.with_extension("lock");
+    File::create(&lock_path)
+        .and_then(|file| file.lock().map(|()| file))
+        .with_context(|| format!("cannot lock {}", lock_path.display()))
+}
+
 impl StateFile {
     pub fn new(config_path: &Path, chain_id: Digest) -> Self {
         let path = config_path.with_added_extension("state");
@@ -144,10 +152,7 @@ impl StateFile {
     }
 
     fn update_state<T>(&self, apply_change: impl FnOnce(&mut State) -> T) -> Result<T> {
-        let lock_path = self.path.with_extension("lock");
-        let _lock = File::create(&lock_path)
-            .and_then(|file| file.lock().map(|()| file))
-            .with_context(|| format!("cannot lock {}", lock_path.display()))?;
+        let _lock = lock_client_files(&self.path)?;
         let previous_state = self.read_state()?;
         let mut state = previous_state.clone();
         let result = apply_change(&mut state);

@@ -4,13 +4,17 @@
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
+use tokio::task::AbortHandle;
 use vatrena_client::ClientGroup;
 use vatrena_node::config::read_genesis;
 use vatrena_types::Genesis;
 
 use crate::client_config::{ClientConfig, write_file};
+use crate::client_state::lock_client_files;
 use crate::output::warn_on_error;
 
 fn locate_file(config_path: &Path) -> PathBuf {
@@ -21,33 +25,81 @@ fn locate_file(config_path: &Path) -> PathBuf {
 pub fn read_current_genesis(config_path: &Path, config: &ClientConfig) -> Result<Genesis> {
     let (mut genesis, path) = (read_genesis(&config.genesis)?, locate_file(config_path));
     let mut apply_file = || -> Result<()> {
-        let stored = read_genesis(&path)?;
-        // The changes of another network count as none.
-        if stored.compute_chain_id() == genesis.compute_chain_id() {
+        if let Some(stored) = read_stored_genesis(&path, &genesis)? {
             genesis.apply_changes(&stored.list_changes(0))?;
         }
         Ok(())
     };
-    if path.exists() {
-        apply_file().with_context(|| format!("cannot use {}", path.display()))?;
-    }
+    apply_file().with_context(|| format!("cannot use {}", path.display()))?;
     Ok(genesis)
 }
 
-/// The network in the latest epoch that a command has verified. Dropping it stores that epoch.
+/// Reads the file at `path`. The changes of another network than that of `genesis` count as none.
+fn read_stored_genesis(path: &Path, genesis: &Genesis) -> Result<Option<Genesis>> {
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let stored = read_genesis(path)?;
+    Ok((stored.compute_chain_id() == genesis.compute_chain_id()).then_some(stored))
+}
+
+/// The network in the latest epoch that a command has verified. It stores each epoch at once.
 pub struct CurrentGenesis {
+    file: Arc<ChangesFile>,
+    task: AbortHandle,
+}
+
+struct ChangesFile {
     group: ClientGroup,
     path: PathBuf,
-    stored_epoch: u64,
+    /// The latest epoch that this command has read or has tried to write.
+    stored_epoch: AtomicU64,
+}
+
+impl ChangesFile {
+    fn store_changes(&self) {
+        let genesis = self.group.get_genesis();
+        if genesis.get_epoch() > self.stored_epoch.load(Ordering::Acquire) {
+            warn_on_error(self.write_genesis(genesis));
+            (self.stored_epoch).fetch_max(genesis.get_epoch(), Ordering::AcqRel);
+        }
+    }
+
+    /// Writes `genesis`, unless a concurrent command has stored the same epoch or a later one.
+    fn write_genesis(&self, genesis: &Genesis) -> Result<()> {
+        let _lock = lock_client_files(&self.path)?;
+        match read_stored_genesis(&self.path, genesis)? {
+            Some(stored) if stored.get_epoch() >= genesis.get_epoch() => Ok(()),
+            _ => write_file(&self.path, genesis.format_toml().as_bytes()),
+        }
+    }
 }
 
 impl CurrentGenesis {
+    /// Needs a Tokio runtime.
     pub fn new(group: ClientGroup, config_path: &Path) -> Self {
-        Self {
-            stored_epoch: group.get_genesis().get_epoch(),
+        let file = Arc::new(ChangesFile {
+            stored_epoch: group.get_genesis().get_epoch().into(),
             path: locate_file(config_path),
             group,
-        }
+        });
+        let task = tokio::spawn({
+            let file = file.clone();
+            async move {
+                loop {
+                    let epoch = file.stored_epoch.load(Ordering::Acquire);
+                    file.group.wait_for_change(epoch).await;
+                    file.store_changes();
+                }
+            }
+        });
+        let task = task.abort_handle();
+        Self { file, task }
+    }
+
+    /// Returns once the latest epoch is stored, or a warning is printed.
+    pub fn store_changes(&self) {
+        self.file.store_changes();
     }
 }
 
@@ -55,14 +107,13 @@ impl Deref for CurrentGenesis {
     type Target = Genesis;
 
     fn deref(&self) -> &Genesis {
-        self.group.get_genesis()
+        self.file.group.get_genesis()
     }
 }
 
 impl Drop for CurrentGenesis {
     fn drop(&mut self) {
-        if self.get_epoch() > self.stored_epoch {
-            warn_on_error(write_file(&self.path, self.format_toml().as_bytes()));
-        }
+        self.task.abort();
+        self.store_changes();
     }
 }

@@ -16,12 +16,14 @@ mod output;
 mod output_file;
 mod payment_file;
 mod payment_versions;
+mod pending_keys;
 mod sequences;
 mod session;
 mod supervisor;
 mod survey;
 mod table;
 mod transact;
+mod unreadable_payer;
 
 use std::io::Write;
 

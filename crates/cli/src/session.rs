@@ -4,10 +4,9 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio::sync::OnceCell;
+use tokio::{runtime::Handle, sync::OnceCell, task::block_in_place};
 use vatrena_client::{Client, ClientGroup, ClientOptions, ReadError, Scope, SubmitError};
 use vatrena_keys::SigningKey;
-use vatrena_ledger::AccountState;
 use vatrena_payment_file::{CSV_DATE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE};
 use vatrena_types::{
     Account, AccountId, AccountProof, Approval, BusinessDateError, Claim, Currency, CurrencyCode,
@@ -145,16 +144,6 @@ impl Session {
     pub fn open_config(arguments: &ConnectionArguments) -> Result<Self> {
         let config = ClientConfig::read_file(&arguments.config)?;
         let genesis = read_current_genesis(&arguments.config, &config)?;
-        let find_validator = |name: AccountId| {
-            let index = genesis
-                .validators
-                .iter()
-                .position(|entry| entry.name == name);
-            let path = config.genesis.display();
-            let index =
-                index.with_context(|| format!("preferred_validator {name} is not in {path}"));
-            index.map(|index| index as u16)
-        };
         let timeout = Duration::from_secs(arguments.timeout.unwrap_or(config.timeout_s));
         let followers = config.followers.iter();
         let followers: Vec<_> = followers
@@ -167,17 +156,30 @@ impl Session {
             ClientGroup::new(&genesis)
         };
         let group = config.attach_credential(group, &genesis)?;
-        let client = group.create_client(ClientOptions {
-            preferred_validator: config.preferred_validator.map(find_validator).transpose()?,
+        let mut options = ClientOptions {
             timeout,
             ..ClientOptions::default()
-        });
+        };
+        let current_genesis = CurrentGenesis::new(group.clone(), &arguments.config);
+        if let Some(name) = config.preferred_validator {
+            let client = group.create_client(options);
+            // This connects only if the name is not among the known members.
+            let member = block_in_place(|| Handle::current().block_on(find_member(&client, name)));
+            let member = member.with_context(|| {
+                format!(
+                    "preferred_validator {name} is not in {}",
+                    config.genesis.display()
+                )
+            })?;
+            options.preferred_validator = Some(member.into());
+        }
+        let client = group.create_client(options);
         let chain_id = genesis.compute_chain_id();
         let state_file = StateFile::new(&arguments.config, chain_id);
         Ok(Self {
             stored_high_water_mark: state_file.read_high_water_mark()?,
             keys: KeyDirectory(config.key_directory),
-            genesis: CurrentGenesis::new(group, &arguments.config),
+            genesis: current_genesis,
             chain_id,
             state_file,
             business_date: None,
@@ -195,8 +197,19 @@ impl Session {
         &self.client
     }
 
-    /// Persists the greatest verified height. Call it before showing the user what was verified.
+    /// Verifies a current block, so that `genesis` has the members and currencies of its epoch.
+    pub async fn follow_changes(&self) -> Result<(), ReadError> {
+        self.client.get_head_height().await.map(drop)
+    }
+
+    /// Returns the index of the member `name`, which a change may have added.
+    pub async fn find_member(&self, name: AccountId) -> Result<ValidatorIndex> {
+        find_member(&self.client, name).await
+    }
+
+    /// Persists the greatest verified height and epoch. Call it before showing the user what was verified.
     pub fn save_high_water_mark(&self) {
+        self.genesis.store_changes();
         let height = self.client.get_high_water_mark();
         warn_on_error(self.state_file.raise_high_water_mark(height));
     }
@@ -268,12 +281,20 @@ impl Session {
     ) -> Result<(Account, SigningKey)> {
         self.check_can_submit()?;
         self.keys.check_key_exists(name)?;
-        if let Some(grant) = self.client.get_group().get_grant()
-            && !grant.has_scope(Scope::ReadOwn)
+        let grant = self.client.get_group().get_grant();
+        if let Some(grant) = grant.filter(|grant| !grant.has_scope(Scope::ReadOwn))
+            && let Some(signer) = self.assume_signer(name, grant, currency).await?
         {
-            return self.assume_signer(name, grant.member, currency);
+            return Ok(signer);
         }
-        if let Some(AccountProof { account, .. }) = self.client.get_account(name).await?
+        let proof = match (self.client.get_account(name).await, grant) {
+            (Err(error), Some(grant)) if error.is_access_denied() => {
+                let signer = self.assume_signer(name, grant, currency).await?;
+                return signer.ok_or(error.into());
+            }
+            (result, _) => result?,
+        };
+        if let Some(AccountProof { account, .. }) = proof
             && let Ok(key) = self.keys.load_key(name, account.key)
         {
             return Ok((account, key));
@@ -281,34 +302,6 @@ impl Session {
         let account = self.read_account(name).await?.account;
         let key = self.keys.load_key(name, account.key)?;
         Ok((account, key))
-    }
-
-    /// Describes an account that the credential cannot read as a customer of `member` in `currency`, or
-    /// in the only one. The ledger rejects a payment for which that is wrong.
-    fn assume_signer(
-        &self,
-        name: AccountId,
-        member: AccountId,
-        currency: Option<CurrencyCode>,
-    ) -> Result<(Account, SigningKey)> {
-        let currency = match (currency, &self.genesis.currencies[..]) {
-            (Some(code), _) => code,
-            (None, [currency]) => currency.code,
-            (None, _) => bail!(
-                "the network has several currencies, and the credential lacks the scope read-own to find \
-                 that of {name}; pass --currency to `vatrena pay`"
-            ),
-        };
-        let member = self
-            .genesis
-            .find_member(&member)
-            .with_context(|| format!("{member} is not a member bank"))?;
-        let key = self.keys.load_candidate_keys(name)?.swap_remove(0);
-        let role = Role::Customer { member, currency };
-        Ok((
-            AccountState::new(name, role, key.get_public_key()).summarize_account(),
-            key,
-        ))
     }
 
     /// Returns the currency of an account that holds funds.
@@ -485,6 +478,14 @@ fn resolve_expiry(validity: Validity, absence_timestamp_ms: u64) -> Resolution {
             format_timestamp(absence_timestamp_ms)
         )),
     }
+}
+
+async fn find_member(client: &Client, name: AccountId) -> Result<ValidatorIndex> {
+    let find_known = || client.get_group().get_genesis().find_member(&name);
+    if find_known().is_none() {
+        client.get_head_height().await?;
+    }
+    find_known().with_context(|| format!("{name} is not a member bank"))
 }
 
 pub fn explain_date_error(error: BusinessDateError) -> anyhow::Error {

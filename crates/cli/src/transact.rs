@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
-use vatrena_types::{Genesis, Outcome, PaymentId, Receipt, SettlementReceipt};
+use vatrena_types::{Genesis, Operation, Outcome, PaymentId, Receipt, SettlementReceipt};
 
 use crate::added_ids::describe_unresolved_id;
 use crate::client_config::write_file;
@@ -32,6 +32,10 @@ pub struct TransactionArguments {
     /// Print the outcome as JSON
     #[arg(long)]
     pub json: bool,
+    /// Set by a rotation whose command line names no key. Like any omitted detail, the key is then
+    /// not compared with that of an earlier attempt.
+    #[arg(skip)]
+    pub omits_new_key: bool,
 }
 
 impl TransactionArguments {
@@ -106,6 +110,13 @@ impl IdempotencyKey {
     }
 }
 
+/// The outcome that a command has printed.
+pub struct Report {
+    pub exit: Exit,
+    /// That of this attempt, or of an earlier one with the same instruction.
+    pub receipt: Option<SettlementReceipt>,
+}
+
 /// Sends `instruction`, prints its outcome and returns the matching exit code.
 pub async fn send_instruction(
     session: &Session,
@@ -113,6 +124,18 @@ pub async fn send_instruction(
     instruction: Instruction<'_>,
     key: &SigningKey,
 ) -> Result<Exit> {
+    Ok(send_and_report(session, arguments, instruction, key)
+        .await?
+        .exit)
+}
+
+/// Like [`send_instruction`], and also returns the receipt.
+pub async fn send_and_report(
+    session: &Session,
+    arguments: &TransactionArguments,
+    instruction: Instruction<'_>,
+    key: &SigningKey,
+) -> Result<Report> {
     if let Some(path) = &arguments.receipt {
         check_writable(path)?;
     }
@@ -154,6 +177,13 @@ pub async fn send_instruction(
             break (sequence, resolution);
         }
     };
+    if let Resolution::SequenceUsed(receipt) = &resolution
+        && let Operation::RotateKey { account, .. } = receipt.transaction.get_body().operation
+        && arguments.omits_new_key
+        && instruction.operation.get_target() == Some(&account)
+    {
+        resolution = Resolution::Repeated(receipt.clone());
+    }
     let mut possible_version = None;
     if !ids.is_empty() {
         let result = tokio::select! {
@@ -186,7 +216,11 @@ pub async fn send_instruction(
     } else {
         print_line(text)
     });
-    Ok(exit)
+    let receipt = match resolution {
+        Resolution::Executed(receipt) | Resolution::Repeated(receipt) => Some(receipt),
+        _ => None,
+    };
+    Ok(Report { exit, receipt })
 }
 
 /// Submits `instruction`, and keeps its expiry in the state file until its outcome is final. A deadline

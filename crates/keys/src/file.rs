@@ -1,11 +1,6 @@
 //! Key files: `vatrena-secret-key-1:` and the 32-byte Ed25519 seed in hexadecimal, or a reference to a token.
 
-use std::{
-    fs::OpenOptions,
-    io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::Path,
-};
+use std::{fs::Permissions, io::Write, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use vatrena_types::{Digest, SecretKey};
@@ -16,15 +11,16 @@ const PREFIX: &str = "vatrena-secret-key-1:";
 /// The first line of a reference. TOML follows.
 const REFERENCE_HEADER: &str = "# vatrena-token-key-1";
 
-/// Creates a file that only its owner can read. Never overwrites an existing file.
+/// Creates a file that only its owner can read, atomically and durably. Never overwrites an existing file.
 pub fn write_private_file(path: &Path, text: &str) -> std::io::Result<()> {
-    let mut file = OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path)?;
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o600))
+        .tempfile_in(&directory)?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    std::fs::File::open(directory)?.sync_all()
 }
 
 /// Reads a file, and refuses one that other users can access.

@@ -3,7 +3,8 @@
 //! Each command finds the account that must sign from the verified state of its target.
 
 use anyhow::{Context, Result, bail};
-use vatrena_types::{Account, AccountId, CurrencyCode, Operation, PublicKey, Role};
+use vatrena_keys::read_public_key;
+use vatrena_types::{Account, AccountId, CurrencyCode, Operation, PublicKey, Role, SecretKey};
 
 use super::approval::{ApprovalArguments, send_or_approve};
 use super::credential::print_revocation_delay;
@@ -137,6 +138,8 @@ pub async fn redeem_funds(arguments: AmountArguments) -> Result<Exit> {
 async fn open_account(arguments: OpenArguments) -> Result<Exit> {
     let target = &arguments.target;
     let session = Session::open_config(&target.transaction.connection)?;
+    // This read follows the changes, which may have added a currency or a member.
+    let directory = session.get_reader().get_directory().await?;
     let currency = match (arguments.currency, &session.genesis.currencies[..]) {
         (Some(code), _) => code,
         (None, [currency]) => currency.code,
@@ -144,7 +147,6 @@ async fn open_account(arguments: OpenArguments) -> Result<Exit> {
             "the network has several currencies; pass --currency".into()
         )),
     };
-    let directory = session.get_reader().get_directory().await?;
     let owner = (directory.as_ref())
         .and_then(|directory| Some(directory.find_owner(&target.account)?.name))
         .filter(|&owner| session.keys.check_key_exists(owner).is_ok());
@@ -155,16 +157,29 @@ async fn open_account(arguments: OpenArguments) -> Result<Exit> {
     {
         print_diagnostic(format_args!("{error}; see `vatrena member directory`"));
     }
+    let (mut _lock, mut generated_key) = (None, None);
     let key = match arguments.public_key {
         Some(key) => key,
-        None => session.keys.prepare_first_key(target.account)?,
+        // The ledger rejects the name, and a file with it would pass for that member's administrative key.
+        None if session.genesis.find_member(&target.account).is_some() => {
+            SecretKey::generate().get_public_key()
+        }
+        None => {
+            let lock = (session.keys).lock_account(target.account, session.get_timeout());
+            generated_key = _lock.insert(lock.await?).generate_first_key()?;
+            read_public_key(&session.keys.get_key_path(target.account))?
+        }
     };
     let operation = Operation::OpenAccount {
         account: target.account,
         currency,
         key,
     };
-    send_operation(&session, target, member, operation).await
+    let exit = send_operation(&session, target, member, operation).await?;
+    if let (Some(key), Exit::Rejected | Exit::Error) = (generated_key, exit) {
+        warn_on_error(key.delete_file());
+    }
+    Ok(exit)
 }
 
 async fn set_frozen(target: TargetArguments, is_frozen: bool) -> Result<Exit> {
@@ -183,45 +198,93 @@ async fn set_frozen(target: TargetArguments, is_frozen: bool) -> Result<Exit> {
     .await
 }
 
-async fn rotate_key(arguments: RotateKeyArguments) -> Result<Exit> {
-    let target = &arguments.target;
-    let session = Session::open_config(&target.transaction.connection)?;
-    let account = session.read_account(target.account).await?.account;
-    let signer = if arguments.as_member {
-        get_member(&session, &account)?
-    } else {
-        account.id
-    };
-    // An earlier rotation may have taken effect after its command ended.
-    session.keys.promote_next_key(account.id, account.key)?;
+async fn rotate_key(mut arguments: RotateKeyArguments) -> Result<Exit> {
+    let (name, connection) = (
+        arguments.target.account,
+        &arguments.target.transaction.connection,
+    );
     let is_approving = arguments.approval.approve_with.is_some();
-    let key = match arguments.public_key {
-        Some(key) => key,
-        None if is_approving => bail!(UsageError(
+    if is_approving && arguments.public_key.is_none() {
+        bail!(UsageError(
             "--approve-with needs the new key in --public-key".into()
-        )),
-        None => session.keys.prepare_next_key(account.id)?,
+        ));
+    }
+    let mut session = Session::open_config(connection)?;
+    let pending_paths = session.keys.list_pending_paths(name);
+    let mut lock = None;
+    if !is_approving && (arguments.public_key.is_none() || !pending_paths.is_empty()) {
+        lock = Some(
+            session
+                .keys
+                .lock_account(name, session.get_timeout())
+                .await?,
+        );
+        // The previous holder may have raised the high-water mark, or replaced the key of the credential.
+        session = Session::open_config(connection)?;
+    }
+    let proof = session.read_account(name).await?;
+    let account = &proof.account;
+    let signer = if arguments.as_member {
+        get_member(&session, account)?
+    } else {
+        name
     };
-    let operation = Operation::RotateKey {
-        account: account.id,
-        key,
+    let mut generated_key = None;
+    if let Some(lock) = &lock {
+        // An earlier rotation may have taken effect after its command ended.
+        lock.promote_key(account.key)?;
+    }
+    let key = match (arguments.public_key, &lock) {
+        (Some(key), _) => key,
+        (None, Some(lock)) if arguments.approval.approval.is_none() => {
+            generated_key
+                .insert(lock.generate_pending_key()?)
+                .public_key
+        }
+        // An approval is valid only for the key that its signer has seen.
+        (None, _) => match session.keys.list_pending_paths(name).first() {
+            Some(path) => read_public_key(path)?,
+            None => read_public_key(&session.keys.get_key_path(name))?,
+        },
     };
     if matches!(account.role, Role::Member { .. }) && !is_approving {
         print_revocation_delay(&session, "the credentials of the previous key");
     }
-    let exit = send_or_approve(
+    arguments.target.transaction.omits_new_key = arguments.public_key.is_none();
+    let report = send_or_approve(
         &session,
-        (&target.transaction, &arguments.approval),
+        (&arguments.target.transaction, &arguments.approval),
         signer,
-        operation,
+        Operation::RotateKey { account: name, key },
     )
     .await?;
-    if exit == Exit::Success && !is_approving {
-        warn_on_error(session.keys.promote_next_key(account.id, key));
-    } else if exit == Exit::Unknown && arguments.public_key.is_none() {
-        print_diagnostic("both keys are kept; later commands use the one that the ledger has");
+    let mut settled_key = None;
+    if let Some(receipt) = report.receipt.filter(|_| report.exit == Exit::Success)
+        && let Operation::RotateKey { key, .. } = receipt.transaction.get_body().operation
+    {
+        settled_key = Some(key);
+        // The key of an older rotation is in `proof`, or has been replaced.
+        if let Some(lock) = &lock
+            && receipt.proof.header.height > proof.certificate.statement.height
+        {
+            warn_on_error(lock.promote_key(key));
+        }
     }
-    Ok(exit)
+    match generated_key {
+        Some(key) if report.exit == Exit::Unknown => print_diagnostic(format_args!(
+            "both keys are kept, the new one as {}; later commands use the one that the ledger has",
+            key.path.display()
+        )),
+        // The attempt was rejected or not sent, or an earlier one with another key has settled.
+        Some(key)
+            if report.exit != Exit::Success
+                || settled_key.is_some_and(|settled| settled != key.public_key) =>
+        {
+            warn_on_error(key.delete_file());
+        }
+        _ => {}
+    }
+    Ok(report.exit)
 }
 
 async fn set_second_key(arguments: SecondKeyArguments) -> Result<Exit> {
@@ -246,6 +309,7 @@ async fn set_second_key(arguments: SecondKeyArguments) -> Result<Exit> {
         operation,
     )
     .await
+    .map(|report| report.exit)
 }
 
 async fn send_as_issuer(
@@ -261,7 +325,11 @@ async fn send_as_issuer(
         parse_amount_argument(&arguments.amount, currency)?,
     );
     let arguments = (&target.transaction, &arguments.approval);
-    send_or_approve(&session, arguments, currency.issuer, operation).await
+    Ok(
+        send_or_approve(&session, arguments, currency.issuer, operation)
+            .await?
+            .exit,
+    )
 }
 
 /// Returns the administrative account of the bank that holds a customer's account.
@@ -282,5 +350,7 @@ async fn send_operation(
     operation: Operation,
 ) -> Result<Exit> {
     let arguments = (&target.transaction, &ApprovalArguments::default());
-    send_or_approve(session, arguments, signer, operation).await
+    Ok(send_or_approve(session, arguments, signer, operation)
+        .await?
+        .exit)
 }

@@ -10,7 +10,7 @@ use vatrena_types::{AccountId, Approval, Operation, PublicKey, Role, Transaction
 use crate::describe::describe_operation;
 use crate::output::{Exit, UsageError, format_timestamp, print_line};
 use crate::session::{Instruction, Session};
-use crate::transact::{Deadline, TransactionArguments, send_instruction};
+use crate::transact::{Deadline, Report, TransactionArguments, send_and_report};
 
 const DEFAULT_VALIDITY_MS: u64 = 86_400_000;
 
@@ -21,7 +21,7 @@ pub struct ApprovalArguments {
     pub approve_with: Option<PathBuf>,
     /// The approval that the holder of the issuer's second key printed for this command
     #[arg(long, value_name = "TEXT", requires = "sequence")]
-    approval: Option<Approval>,
+    pub approval: Option<Approval>,
 }
 
 /// Sends `operation` on the authority of `signer`, with an approval if that account needs one. With
@@ -31,7 +31,7 @@ pub async fn send_or_approve(
     (arguments, approval_arguments): (&TransactionArguments, &ApprovalArguments),
     signer: AccountId,
     operation: Operation,
-) -> Result<Exit> {
+) -> Result<Report> {
     let ApprovalArguments {
         approve_with,
         approval,
@@ -74,7 +74,11 @@ pub async fn send_or_approve(
             }
             body.expires_at_ms =
                 deadline_ms.unwrap_or(vatrena_node::get_unix_time_ms() + DEFAULT_VALIDITY_MS);
-            return print_approval(session, &body, &key, arguments.json);
+            let exit = print_approval(session, &body, &key, arguments.json)?;
+            return Ok(Report {
+                exit,
+                receipt: None,
+            });
         }
         None if approve_with.is_some() => bail!(create_needless_approval_error(signer)),
         second_key => {
@@ -96,7 +100,7 @@ pub async fn send_or_approve(
         .map(|approval| approval.to_string())
         .unwrap_or_default();
     instruction.remittance = remittance.as_bytes();
-    send_instruction(session, arguments, instruction, &key).await
+    send_and_report(session, arguments, instruction, &key).await
 }
 
 fn create_needless_approval_error(signer: AccountId) -> UsageError {

@@ -78,6 +78,7 @@ async fn make_payment(network: &LocalNetwork) -> Result<()> {
             deadline: None,
             receipt: Some(receipt_path.clone()),
             json: false,
+            omits_new_key: false,
         },
     });
     ensure!(exit.await? == Exit::Success, "the payment did not settle");

@@ -34,6 +34,7 @@ pub async fn print_directory(arguments: ConnectionArguments) -> Result<Exit> {
 
 pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.transaction.connection)?;
+    session.follow_changes().await?;
     let directory = read_directory(&arguments.file, &session.genesis)
         .with_context(|| format!("cannot use directory {}", arguments.file.display()))?;
     check_settlement_accounts(&session).await?;
@@ -55,7 +56,7 @@ pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
             _ => print_diagnostic(format_args!(
                 "the directory takes effect when {} of the {} members have approved it",
                 committee.get_quorum(),
-                committee.get_size()
+                committee.get_voter_count()
             )),
         }
     }

@@ -1,6 +1,6 @@
 //! `vatrena feed`: the transactions of a member or of an account, verified to be complete.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
 use vatrena_types::{AccountId, FeedCursor, FeedSubject, Genesis, Outcome, SettlementReceipt};
 
@@ -76,11 +76,11 @@ async fn select_subject(session: &Session, arguments: &Arguments) -> Result<Feed
         return Ok(FeedSubject::Account(account));
     }
     let grant = session.get_reader().get_group().get_grant();
-    let member = session.select_member(arguments.member.or(grant.map(|grant| grant.member)))?;
-    let index = session.genesis.find_member(&member);
-    index
-        .map(FeedSubject::Member)
-        .with_context(|| format!("{member} is not a member bank"))
+    let name = match arguments.member.or(grant.map(|grant| grant.member)) {
+        Some(name) => name,
+        None => session.select_member(None)?,
+    };
+    Ok(FeedSubject::Member(session.find_member(name).await?))
 }
 
 fn format_entry(genesis: &Genesis, entry: &SettlementReceipt, is_json: bool) -> String {

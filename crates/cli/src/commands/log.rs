@@ -42,7 +42,7 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let mut reader = client.read_scoped_log(arguments.from, content);
     while arguments.follow || reader.get_next_height() <= saved_height {
         let block = match reader.read_block().await {
-            Err(error) if arguments.follow => {
+            Err(error) if arguments.follow && !error.is_access_denied() => {
                 let height = reader.get_next_height();
                 print_diagnostic(format_args!("still waiting for block {height}: {error}"));
                 continue;

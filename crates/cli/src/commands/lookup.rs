@@ -54,21 +54,14 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.connection)?;
-    let (reference, mut receipt) = (arguments.reference.as_ref(), None);
-    let mut is_partial = false;
-    if let Some(verbatim) = reference.and_then(|reference| reference.verbatim.as_ref()) {
-        let claims = list_claims(&session, &arguments, Some(verbatim)).await?;
-        receipt = find_receipt(&session, &claims, &mut is_partial).await?;
-    }
-    let claims = list_claims(
-        &session,
-        &arguments,
-        reference.map(|reference| &reference.normal),
-    )
-    .await?;
-    if receipt.is_none() {
-        receipt = find_receipt(&session, &claims, &mut is_partial).await?;
-    }
+    // The lookups follow the changes, which may add members whose claims must be looked up too.
+    let (claims, receipt, is_partial) = loop {
+        let epoch = session.genesis.get_epoch();
+        let result = search_claims(&session, &arguments).await;
+        if session.genesis.get_epoch() == epoch {
+            break result?;
+        }
+    };
     session.save_high_water_mark();
     let (exit, text, object) = match (receipt.as_ref().and_then(describe_unresolved_id), receipt) {
         (Some(cause), _) => (
@@ -130,6 +123,25 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     Ok(exit)
 }
 
+/// Returns the claims of the known members, the receipt of one, and whether a claim is left out.
+async fn search_claims(
+    session: &Session,
+    arguments: &Arguments,
+) -> Result<(Vec<Claim>, Option<SettlementReceipt>, bool)> {
+    let (reference, mut receipt) = (arguments.reference.as_ref(), None);
+    let mut is_partial = false;
+    if let Some(verbatim) = reference.and_then(|reference| reference.verbatim.as_ref()) {
+        let claims = list_claims(session, arguments, Some(verbatim)).await?;
+        receipt = find_receipt(session, &claims, &mut is_partial).await?;
+    }
+    let normal = reference.map(|reference| &reference.normal);
+    let claims = list_claims(session, arguments, normal).await?;
+    if receipt.is_none() {
+        receipt = find_receipt(session, &claims, &mut is_partial).await?;
+    }
+    Ok((claims, receipt, is_partial))
+}
+
 /// Returns the claims that the arguments may denote: at least one.
 async fn list_claims(
     session: &Session,
@@ -142,10 +154,7 @@ async fn list_claims(
     let reference = reference.cloned().map(PaymentId::Reference);
     let id = (arguments.uetr.map(PaymentId::Uetr).or(reference)).context("an id is required")?;
     let members = match (arguments.member, arguments.payer) {
-        (Some(name), _) => {
-            let member = session.genesis.find_member(&name);
-            vec![member.with_context(|| format!("{name} is not a member bank"))?]
-        }
+        (Some(name), _) => vec![session.find_member(name).await?],
         (_, Some(payer)) => match session.read_account(payer).await?.account.role {
             Role::Customer { member, .. } => vec![member],
             _ => bail!("{payer} is not a customer account"),

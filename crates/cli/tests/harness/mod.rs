@@ -174,6 +174,17 @@ impl Devnet {
             spawn_devnet(self.directory.path(), self.validator_count, "");
     }
 
+    /// Restarts the network without `anonymous_access`, so that its nodes enforce scopes.
+    pub fn require_credentials(&mut self) {
+        for index in 0..self.validator_count {
+            let name = format!("validator-{index}/node.toml");
+            let config = self.read_file(&name);
+            let config = config.replace("anonymous_access = true", "anonymous_access = false");
+            self.write_file(&name, config);
+        }
+        self.restart_network();
+    }
+
     pub fn get_directory(&self) -> &Path {
         self.directory.path()
     }

@@ -1,0 +1,125 @@
+//! The key, the member and the currency of a payer whose account the credential cannot read.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use vatrena_client::{Grant, ReadError, Scope};
+use vatrena_keys::SigningKey;
+use vatrena_ledger::AccountState;
+use vatrena_types::{
+    Account, AccountId, CurrencyCode, Operation, PaymentDetails, Role, Transaction, ValidatorIndex,
+};
+
+use crate::session::{Instruction, Session};
+
+/// How long a payment waits for a current block. Without one it is sent all the same, since the
+/// network may resume before the payment expires.
+const MAX_EPOCH_WAIT: Duration = Duration::from_secs(5);
+
+impl Session {
+    /// Describes `name` as a customer that holds `currency`, or the only one. The ledger rejects a
+    /// payment for which that is wrong. Its member is that of `grant`, or one that is not active.
+    ///
+    /// Returns `None` if `grant` has `read-own`, and `name` is no customer of an inactive member.
+    pub async fn assume_signer(
+        &self,
+        name: AccountId,
+        grant: &Grant,
+        currency: Option<CurrencyCode>,
+    ) -> Result<Option<(Account, SigningKey)>> {
+        if currency.is_some_and(|code| self.genesis.find_currency(code).is_none()) {
+            self.follow_changes().await?;
+        } else {
+            let timeout = MAX_EPOCH_WAIT.min(self.get_timeout() / 4);
+            _ = tokio::time::timeout(timeout, self.follow_changes()).await;
+        }
+        let granted_member = match grant.has_scope(Scope::ReadOwn) {
+            true => None,
+            false => Some(self.find_member(grant.member).await?),
+        };
+        let inactive_members = ValidatorIndex::iter_below(self.genesis.validators.len())
+            .filter(|&member| !self.genesis.is_active_member(member));
+        let keys = self.keys.load_candidate_keys(name)?;
+        let candidates = Vec::from_iter(
+            (granted_member.into_iter().chain(inactive_members))
+                .flat_map(|member| keys.iter().map(move |key| (member, key))),
+        );
+        let default = granted_member.map(|member| (member, &keys[0]));
+        let confirmed = match (default, candidates.len()) {
+            (Some(_), 1) => None,
+            (None, _) => self.find_confirmed_signer(name, &candidates).await?,
+            (Some(_), _) => match self.get_reader().get_account(name).await {
+                Err(error) if error.is_access_denied() => {
+                    self.find_confirmed_signer(name, &candidates).await?
+                }
+                // A node with `anonymous_access` serves the account, and would confirm any key.
+                result => {
+                    let account = (result?.map(|proof| proof.account))
+                        .with_context(|| format!("account {name} does not exist"))?;
+                    let key = self.keys.load_key(name, account.key)?;
+                    return Ok(Some((account, key)));
+                }
+            },
+        };
+        let Some((member, key)) = confirmed.or(default) else {
+            return Ok(None);
+        };
+        let currency = match (currency, &self.genesis.currencies[..]) {
+            (Some(code), _) => code,
+            (None, [currency]) => currency.code,
+            (None, _) => bail!(
+                "the network has several currencies, and the credential lacks the scope read-own to find \
+                 that of {name}; pass --currency to `vatrena pay`"
+            ),
+        };
+        let role = Role::Customer { member, currency };
+        let account = AccountState::new(name, role, key.get_public_key()).summarize_account();
+        Ok(Some((account, key.clone())))
+    }
+
+    /// Returns the member and the key of `payer`, if they are among `candidates`. A correct node proves
+    /// that an id of a member is unused only to the holder of the key of that member's customer. After a
+    /// faulty node's confirmation, the ledger rejects the payment without consuming its sequence or ids.
+    async fn find_confirmed_signer<'a>(
+        &self,
+        payer: AccountId,
+        candidates: &[(ValidatorIndex, &'a SigningKey)],
+    ) -> Result<Option<(ValidatorIndex, &'a SigningKey)>> {
+        let currencies = &self.genesis.currencies;
+        let instruction = Instruction {
+            payer,
+            operation: Operation::Pay {
+                payee: payer,
+                currency: currencies.first().context("there is no currency")?.code,
+                amount: 0,
+            },
+            details: None,
+            remittance: &[],
+        };
+        let mut lookups = FuturesUnordered::new();
+        for &(member, key) in candidates {
+            let details = PaymentDetails {
+                member,
+                reference: Some(format!("{:032x}", rand::random::<u128>()).parse()?),
+                ..PaymentDetails::default()
+            };
+            // It has expired, so it can have no effect.
+            let body = instruction.create_body(self.chain_id, key, 0);
+            let proof =
+                Transaction::sign_with_nonce(body, Some(&details), rand::random(), &[], key)?;
+            lookups.push(async move {
+                let client = self.get_reader();
+                (client.get_settlement_as_payer(proof.get_claim(), None, &proof)).await?;
+                Ok::<_, ReadError>((member, key))
+            });
+        }
+        while let Some(result) = lookups.next().await {
+            match result {
+                Err(error) if error.is_access_denied() => {}
+                result => return Ok(Some(result?)),
+            }
+        }
+        Ok(None)
+    }
+}

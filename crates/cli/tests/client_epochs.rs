@@ -1,0 +1,259 @@
+//! Commands and readers whose genesis file predates a change.
+
+mod harness;
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use harness::changes::{prepare_change, submit_change};
+use harness::cluster::Cluster;
+use harness::{Devnet, Output, PORTS_PER_NODE, Process, Signal, reserve_ports, wait_until};
+use vatrena_client::{ClientGroup, ClientOptions, LogContent};
+use vatrena_node::config::read_genesis;
+
+fn apply_change(directory: &std::path::Path, options: &str, member_count: usize) {
+    let names = Vec::from_iter((0..member_count).map(|index| format!("member-{index}")));
+    let members = Vec::from_iter(names.iter().map(|name| (&**name, "client.toml".to_owned())));
+    submit_change(directory, &prepare_change(directory, options, &members));
+}
+
+#[track_caller]
+fn run_checked(devnet: &Devnet, arguments: &str) -> Output {
+    devnet.run_command(arguments).assert_exit(0)
+}
+
+/// Runs a command with a configuration that has seen no change.
+fn run_uninformed(devnet: &Devnet, config: &str, arguments: &str) -> Output {
+    let name = format!("uninformed-{:x}.toml", rand::random::<u64>());
+    devnet.write_file(&name, config);
+    devnet.run_command(&format!("{arguments} --config {name}"))
+}
+
+/// Issues a credential of member-0, and returns the line that selects it.
+fn issue_credential(devnet: &Devnet, name: &str, scopes: &str) -> String {
+    run_checked(
+        devnet,
+        &format!("credential issue {name} --scope {scopes} --member member-0"),
+    );
+    format!("credential = '{name}.pem'\n")
+}
+
+fn add_currency(devnet: &Devnet) {
+    let key = run_checked(devnet, "key generate keys/issuer-chf.key").stdout;
+    let options = format!("--add-currency CHF:2={key}");
+    apply_change(devnet.get_directory(), &options, 2);
+}
+
+#[test]
+fn commands_use_an_added_member() {
+    let devnet = Devnet::start(3);
+    let port = reserve_ports(PORTS_PER_NODE);
+    run_checked(
+        &devnet,
+        &format!("member init --dir bank-d --name bank-d --host 127.0.0.1 --base-port {port}"),
+    );
+    apply_change(
+        devnet.get_directory(),
+        "--add-member bank-d/descriptor.toml",
+        2,
+    );
+    let path = devnet.get_directory();
+    fs::copy(
+        path.join("bank-d/keys/bank-d.key"),
+        path.join("keys/bank-d.key"),
+    )
+    .unwrap();
+    run_uninformed(&devnet, "", "account open dora --member bank-d").assert_exit(0);
+    run_checked(&devnet, "issue dora --amount 10");
+    run_checked(
+        &devnet,
+        "pay --from dora --to bob --amount 1 --reference INV-17",
+    );
+    for arguments in [
+        "lookup --reference INV-17",
+        "lookup --reference INV-17 --member bank-d",
+        "feed --member bank-d",
+    ] {
+        (run_uninformed(&devnet, "", arguments).assert_exit(0)).assert_contains("dora pays 1.00");
+    }
+    run_uninformed(&devnet, "preferred_validator = 'bank-d'", "balance dora").assert_exit(0);
+    run_uninformed(&devnet, "preferred_validator = 'bank-e'", "balance dora")
+        .assert_exit(1)
+        .assert_contains("preferred_validator bank-e");
+}
+
+#[test]
+fn commands_use_an_added_currency() {
+    let devnet = Devnet::start(3);
+    let gateway = issue_credential(&devnet, "gateway", "submit");
+    add_currency(&devnet);
+    (run_uninformed(&devnet, "", "account open anna").assert_exit(2)).assert_contains("--currency");
+    for arguments in [
+        "account open anna --currency CHF",
+        "account open beat --currency CHF",
+        "issue anna --amount 100",
+    ] {
+        run_checked(&devnet, arguments);
+    }
+    let payment = "pay --from anna --to beat --amount 12.50 --reference INV-1";
+    (run_uninformed(&devnet, &gateway, payment).assert_exit(1)).assert_contains("--currency");
+    run_uninformed(&devnet, &gateway, &format!("{payment} --currency CHF")).assert_exit(0);
+}
+
+#[test]
+fn scoped_log_beside_followers_knows_an_added_currency() {
+    let devnet = Devnet::start(3);
+    let genesis = read_genesis(&devnet.get_directory().join("genesis.toml")).unwrap();
+    let node = &genesis.validators[0];
+    let config = issue_credential(&devnet, "reader", "read-own")
+        + &format!(
+            "[[followers]]\nkey = '{}'\napi_address = '{}'",
+            node.get_transport_key(),
+            node.api_address
+        );
+    devnet.write_file("reader.toml", config);
+    let arguments = "log --follow --transactions --config reader.toml";
+    let reader = Process::spawn_command(devnet.get_directory(), arguments);
+    wait_until("the reader prints a block", || {
+        reader.read_output().contains("batches")
+    });
+    add_currency(&devnet);
+    run_checked(&devnet, "account open anna --currency CHF");
+    run_checked(&devnet, "issue anna --amount 12.50");
+    wait_until("the reader prints the issue", || {
+        reader.read_output().contains("issuer-chf")
+    });
+    let output = reader.read_output();
+    assert!(output.contains("12.50 CHF"), "{output}");
+}
+
+#[test]
+fn following_command_stores_a_change_before_it_is_killed() {
+    let devnet = Devnet::start(3);
+    devnet.write_file("reader.toml", "");
+    let arguments = "feed --follow --account bob --config reader.toml";
+    let mut reader = Process::spawn_command(devnet.get_directory(), arguments);
+    apply_change(devnet.get_directory(), "--quota member-0=7", 2);
+    run_checked(&devnet, "pay --from alice --to bob --amount 17.25");
+    wait_until("the reader prints the payment", || {
+        reader.read_output().contains("17.25")
+    });
+    reader.stop_with(Signal::KILL);
+    let stored = read_genesis(&devnet.get_directory().join("reader.toml.changes"));
+    assert_eq!(stored.unwrap().get_epoch(), 1);
+}
+
+#[test]
+fn following_log_ends_with_its_credential() {
+    let mut devnet = Devnet::start(1);
+    devnet.require_credentials();
+    let config = issue_credential(&devnet, "reader", "read-all");
+    devnet.write_file("reader.toml", config);
+    let arguments = "log --follow --config reader.toml";
+    let mut reader = Process::spawn_command(devnet.get_directory(), arguments);
+    wait_until("the reader prints a block", || {
+        reader.read_output().contains("batches")
+    });
+    run_checked(&devnet, "credential revoke reader");
+    assert_eq!(reader.wait_for_exit().code(), Some(1));
+    assert!(reader.read_output().contains("error: access denied"));
+}
+
+#[test]
+fn group_follows_a_change_while_its_health_is_polled() {
+    const GROUP_COUNT: usize = 50;
+    let devnet = Devnet::start(3);
+    apply_change(devnet.get_directory(), "--quota member-0=7", 2);
+    let genesis = read_genesis(&devnet.get_directory().join("genesis.toml")).unwrap();
+    let (sender, epochs) = mpsc::channel();
+    // A deadlock also stops the timeouts of the runtime, so the test waits outside it.
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for _ in 0..GROUP_COUNT {
+            let (group, is_done) = (ClientGroup::new(&genesis), Arc::<AtomicBool>::default());
+            let poller = std::thread::spawn({
+                let (group, is_done) = (group.clone(), is_done.clone());
+                move || {
+                    while !is_done.load(Relaxed) {
+                        assert_eq!(group.get_validator_health().len(), 3);
+                    }
+                }
+            });
+            let client = group.create_client(ClientOptions::default());
+            runtime.block_on(client.get_head_height()).unwrap();
+            is_done.store(true, Relaxed);
+            poller.join().unwrap();
+            sender.send(group.get_genesis().get_epoch()).unwrap();
+        }
+    });
+    for _ in 0..GROUP_COUNT {
+        assert_eq!(epochs.recv_timeout(Duration::from_secs(60)), Ok(1));
+    }
+}
+
+#[test]
+fn log_reader_outlasts_an_outage_after_a_suspension() {
+    let mut cluster = Cluster::create_stopped(4);
+    cluster.start_validators();
+    apply_change(&cluster.get_path("."), "--suspend member-3", 3);
+    let genesis = read_genesis(&cluster.get_path("client.toml.changes")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let client = ClientGroup::new(&genesis).create_client(ClientOptions {
+        timeout: Duration::from_secs(2),
+        ..ClientOptions::default()
+    });
+    let mut reader = client.read_scoped_log(1, LogContent::Settlements);
+    wait_until("the reader has a block", || {
+        runtime.block_on(reader.read_block()).is_ok()
+    });
+    for name in cluster.list_validators() {
+        cluster.processes.remove(&name);
+    }
+    while runtime.block_on(reader.read_block()).is_ok() {}
+    cluster.start_validators();
+    wait_until("the reader resumes", || {
+        runtime.block_on(reader.read_block()).is_ok()
+    });
+}
+
+/// Returns a network that has suspended the member of the account dora.
+fn start_with_suspended_member() -> Devnet {
+    let mut devnet = Devnet::start(4);
+    devnet.require_credentials();
+    run_checked(&devnet, "account open dora --member member-3");
+    run_checked(&devnet, "issue dora --amount 100");
+    apply_change(devnet.get_directory(), "--suspend member-3", 3);
+    devnet
+}
+
+#[test]
+fn customer_of_a_suspended_member_pays_through_another_member() {
+    let devnet = start_with_suspended_member();
+    for (name, scopes) in [("reader", "submit,read-own"), ("gateway", "submit")] {
+        let config = issue_credential(&devnet, name, scopes);
+        let payment = "pay --from dora --to alice --amount 1";
+        run_uninformed(&devnet, &config, payment).assert_exit(0);
+        let with_id = format!("{payment} --reference {name}");
+        run_uninformed(&devnet, &config, &with_id).assert_exit(0);
+        (run_uninformed(&devnet, &config, &with_id).assert_exit(0))
+            .assert_contains("nothing was done twice");
+        run_uninformed(&devnet, &config, "balance dora").assert_exit(1);
+    }
+    assert_eq!(devnet.read_balance("dora"), "96.00");
+}
+
+#[test]
+#[should_panic(expected = "pay-file needs the scope read-all for this payer")]
+fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
+    let devnet = start_with_suspended_member();
+    let config = issue_credential(&devnet, "reader", "submit,read-own");
+    devnet.write_file("rows.csv", "payer,payee,amount\ndora,alice,1.00\n");
+    let output = run_uninformed(&devnet, &config, "pay-file rows.csv --batch-id first");
+    assert!(
+        output.exit_code == Some(0),
+        "pay-file needs the scope read-all for this payer: {output:?}"
+    );
+}

@@ -1,0 +1,163 @@
+//! Key files after repeated, concurrent, rejected and interrupted commands.
+
+mod harness;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use harness::{Devnet, Output, run_command, wait_until};
+
+const PAYMENT: &str = "pay --from alice --to bob --amount 1";
+
+fn list_key_files(devnet: &Devnet, account: &str) -> Vec<String> {
+    let entries = devnet.get_directory().join("keys").read_dir().unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let mut names = Vec::from_iter(names.filter(|name| name.starts_with(account)));
+    names.sort();
+    names
+}
+
+fn show_key(devnet: &Devnet, name: &str) -> String {
+    let output = devnet.run_command(&format!("key show keys/{name}"));
+    output.assert_exit(0).stdout.trim().to_owned()
+}
+
+fn read_registered_key(devnet: &Devnet) -> String {
+    let output = devnet.run_command("balance alice --json").assert_exit(0);
+    output.parse_json()["key"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn repeated_rotation_reports_the_first_outcome() {
+    let devnet = Devnet::start(1);
+    let (rotation, old_key) = (
+        "account rotate-key alice --sequence 7",
+        devnet.read_file("keys/alice.key"),
+    );
+    devnet.run_command(rotation).assert_exit(0);
+    let new_key = devnet.read_file("keys/alice.key");
+    let assert_repeated = || {
+        (devnet.run_command(rotation).assert_exit(0)).assert_contains("nothing was done twice");
+        assert_eq!(list_key_files(&devnet, "alice"), ["alice.key"]);
+        assert_eq!(devnet.read_file("keys/alice.key"), new_key);
+    };
+    assert_repeated();
+
+    // The state after a lost reply.
+    let keys = devnet.get_directory().join("keys");
+    fs::copy(keys.join("alice.key"), keys.join("alice.key.next")).unwrap();
+    devnet.write_file("keys/alice.key", old_key);
+    assert_repeated();
+
+    let other_key = show_key(&devnet, "bob.key");
+    (devnet.run_command(&format!("{rotation} --public-key {other_key}")))
+        .assert_exit(3)
+        .assert_contains("sequence_used");
+}
+
+#[test]
+fn rotation_never_installs_the_key_of_an_earlier_attempt() {
+    let devnet = Devnet::start(1);
+    (devnet.run_command(&format!("{PAYMENT} --sequence 7"))).assert_exit(0);
+    (devnet.run_command("account rotate-key alice --sequence 7")).assert_exit(3);
+    assert_eq!(list_key_files(&devnet, "alice"), ["alice.key"]);
+
+    (devnet.run_command("key generate keys/alice.key.next")).assert_exit(0);
+    let stale_key = show_key(&devnet, "alice.key.next");
+    (devnet.run_command("account rotate-key alice")).assert_exit(0);
+    let registered_key = read_registered_key(&devnet);
+    assert_ne!(registered_key, stale_key);
+    assert_eq!(registered_key, show_key(&devnet, "alice.key"));
+}
+
+#[test]
+fn concurrent_rotations_all_settle_and_keep_the_registered_key() {
+    let devnet = Devnet::start(1);
+    let directory = devnet.get_directory();
+    std::thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| {
+                let rotation = "account rotate-key alice --as-member --timeout 100";
+                run_command(directory, rotation).assert_exit(0)
+            });
+        }
+    });
+    assert_eq!(read_registered_key(&devnet), show_key(&devnet, "alice.key"));
+    assert_eq!(list_key_files(&devnet, "alice"), ["alice.key"]);
+    let feed = devnet.run_command("feed --account alice").assert_exit(0);
+    let keys = feed.stdout.split("sets the key of alice to ").skip(1);
+    let keys = std::collections::BTreeSet::from_iter(keys.map(|text| &text[..64]));
+    assert_eq!(keys.len(), 6, "{feed:?}");
+}
+
+#[test]
+fn failed_write_of_a_key_blocks_no_command() {
+    let devnet = Devnet::start(1);
+    let mut command = Command::new("sh");
+    command.current_dir(devnet.get_directory()).args([
+        "-c",
+        "ulimit -c 0; ulimit -f 0; exec \"$0\" account rotate-key alice",
+        env!("CARGO_BIN_EXE_vatrena"),
+    ]);
+    assert_ne!(Output::capture_command(&mut command).exit_code, Some(0));
+    assert!(!list_key_files(&devnet, "alice").contains(&"alice.key.next".to_owned()));
+
+    // What version 0.4.0 left.
+    for name in ["alice.key.next", "member-0.key.next", "dora.key"] {
+        let path = devnet.get_directory().join("keys").join(name);
+        fs::write(&path, "").unwrap();
+        fs::set_permissions(path, fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    for arguments in [
+        PAYMENT,
+        "account rotate-key alice",
+        "account open dora",
+        PAYMENT,
+    ] {
+        devnet.run_command(arguments).assert_exit(0);
+    }
+}
+
+#[test]
+fn payment_with_only_the_scope_submit_finds_the_registered_key() {
+    let mut devnet = Devnet::start(1);
+    (devnet.run_command("credential issue gateway --scope submit")).assert_exit(0);
+    devnet.write_file("gateway.toml", "credential = 'gateway.pem'");
+    let payment = format!("{PAYMENT} --config gateway.toml");
+    (devnet.run_command("key generate keys/alice.key.next")).assert_exit(0);
+    devnet.run_command(&payment).assert_exit(0);
+
+    // Another key directory makes the rotation, so that this one keeps both files.
+    let key = show_key(&devnet, "alice.key.next");
+    let directory = devnet.get_directory();
+    fs::create_dir(directory.join("copy")).unwrap();
+    fs::copy(
+        directory.join("keys/alice.key"),
+        directory.join("copy/alice.key"),
+    )
+    .unwrap();
+    devnet.write_file("copy.toml", "key_directory = 'copy'");
+    let rotation = format!("account rotate-key alice --public-key {key} --config copy.toml");
+    devnet.run_command(&rotation).assert_exit(0);
+    wait_until("the key is registered", || {
+        read_registered_key(&devnet) == key
+    });
+    devnet.run_command(&payment).assert_exit(0);
+    devnet.require_credentials();
+    devnet.run_command(&payment).assert_exit(0);
+}
+
+#[test]
+fn rejected_opening_leaves_no_key_file() {
+    let devnet = Devnet::start(2);
+    let directory = devnet.get_directory();
+    for name in ["member-0.key", "alice.key"] {
+        fs::remove_file(directory.join("keys").join(name)).unwrap();
+    }
+    for name in ["member-0", "alice"] {
+        (devnet.run_command(&format!("account open {name}"))).assert_exit(3);
+        assert!(!directory.join(format!("keys/{name}.key")).exists());
+    }
+    devnet.run_command("account open dora").assert_exit(0);
+}
