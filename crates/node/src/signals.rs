@@ -21,7 +21,7 @@ impl StopSignals {
     }
 
     /// Runs `stop_threads`, and returns its result and whether a signal has arrived. After a signal it waits
-    /// only for [`STOP_TIMEOUT`], since a thread may be in a system call that never returns.
+    /// only for `STOP_TIMEOUT`, since a thread may be in a system call that never returns.
     pub async fn run_stop<T: Send + 'static>(
         &mut self,
         is_signaled: bool,
