@@ -148,19 +148,38 @@ fn transport_key_may_ask_for_changes_before_the_first_one() {
 
 #[test]
 fn follower_without_its_changes_starts_after_an_admission() {
+    restart_follower_without_changes(&["follower"]);
+}
+
+/// It knows no API address of its upstream, and no validator admits its key.
+#[test]
+#[should_panic(expected = "the follower has exited")]
+fn follower_of_a_follower_without_its_changes_starts_after_an_admission() {
+    restart_follower_without_changes(&["relay", "follower"]);
+}
+
+/// Each of `names` follows the one before it, and the first follows `validator-0`.
+fn restart_follower_without_changes(names: &[&str]) {
     let mut cluster = start_cluster(3);
     let port = reserve_ports(PORTS_PER_NODE);
     let init = format!("member init --dir added --name added --host 127.0.0.1 --base-port {port}");
     cluster.run_command(&init).assert_exit(0);
-    let port = reserve_ports(PORTS_PER_NODE);
-    let init = "follower init --dir follower --genesis genesis.toml --upstream member-0";
-    (cluster.run_command(&format!("{init} --base-port {port}"))).assert_exit(0);
-    let key = cluster.read_key("follower");
     cluster.stop_node("validator-0", Signal::TERM);
-    cluster.edit_config("validator-0", |config| config.followers.push(key));
-    for name in ["validator-0", "follower"] {
-        cluster.start_node(name);
+    let mut upstream = "validator-0";
+    for &name in names {
+        let (key, address) = (
+            cluster.read_key(upstream),
+            cluster.read_config(upstream).bulk_listen,
+        );
+        let port = reserve_ports(PORTS_PER_NODE);
+        let init = format!("follower init --dir {name} --genesis genesis.toml --base-port {port}");
+        (cluster.run_command(&format!("{init} --upstream {key}@{address}"))).assert_exit(0);
+        let key = cluster.read_key(name);
+        cluster.edit_config(upstream, |config| config.followers.push(key));
+        cluster.start_node(upstream);
+        upstream = name;
     }
+    cluster.start_node("follower");
     apply_change(
         &cluster,
         "--add-member added/descriptor.toml --suspend added",
@@ -176,5 +195,10 @@ fn follower_without_its_changes_starts_after_an_admission() {
     cluster.stop_node("follower", Signal::TERM);
     remove_changes(&cluster.get_path("follower"));
     cluster.start_node("follower");
+    wait_until("the follower starts", || {
+        let process = cluster.processes.get_mut("follower").unwrap();
+        assert!(process.is_running(), "the follower has exited");
+        process.read_output().contains("the node has started")
+    });
     wait_for_follower(&cluster);
 }
