@@ -1,6 +1,7 @@
 """A gRPC channel to one validator, authenticated by its key in the genesis file."""
 
 import ssl
+import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -94,7 +95,29 @@ class Connection:
         call: Any = self._channel.unary_unary(
             _SERVICE_PATH + method, type(request).SerializeToString, response_type.FromString
         )
-        return cast(_Response, call(request, timeout=timeout))
+        # gRPC returns `None` if the server ends the call with the status OK and no message.
+        if (response := call(request, timeout=timeout)) is None:
+            raise VerificationError(f"the answer to {method} has no message")
+        return cast(_Response, response)
+
+    @contextmanager
+    def limit_duration(self, timeout_s: float) -> Iterator[None]:
+        """Close the connection and raise `TimeoutError` if the block takes over `timeout_s`."""
+        is_expired = threading.Event()
+
+        def close_expired() -> None:
+            is_expired.set()
+            self.close()
+
+        timer = threading.Timer(timeout_s, close_expired)
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            timer.join()
+            if is_expired.is_set():
+                raise TimeoutError(f"no complete answer within {timeout_s:.1f} s")
 
     @contextmanager
     def open_stream(
@@ -102,7 +125,7 @@ class Connection:
         method: str,
         requests: Iterable[Message],
         response_type: type[_Response],
-        timeout: float,
+        timeout: float | None,
     ) -> Iterator[Iterator[_Response]]:
         """Send `requests` and yield the responses. Leaving the block cancels the call."""
         call: Any = self._channel.stream_stream(

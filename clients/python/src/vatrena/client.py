@@ -2,6 +2,8 @@
 
 import collections
 import contextlib
+import itertools
+import math
 import os
 import random
 import secrets
@@ -92,7 +94,7 @@ from .v1 import ledger_pb2
 
 # One validator gets this long, or 20 delta if that is longer, before the next one is asked.
 _MIN_ATTEMPT_TIMEOUT_S = 3.0
-# A log stream has no read timeout, so it is reopened at the next validator after this many
+# A validator could hold a reader back, so a log stream moves to the next one after this many
 # attempt timeouts.
 _LOG_STREAM_TIMEOUT_FACTOR = 3
 # The pause after as many attempts as there are validators.
@@ -254,6 +256,10 @@ class Client:
         self._attempts: dict[Claim, dict[bytes, int]] = {}
         # Whether the current attempt follows a failed one, and has only the rest of the timeout.
         self._is_partial_retry = False
+        # Whether the validator of the current attempt has begun to send its answer.
+        self._is_answer_started = False
+        # The Unix time at which the current read began.
+        self._read_started_at_s = 0.0
         self._enter_epoch()
 
     def _enter_epoch(self) -> None:
@@ -307,6 +313,8 @@ class Client:
         """
         if (sequence is None) != bool(details and details.list_claims()):
             raise FormatError("expected either a sequence, or details with a UETR or a reference")
+        if all(entry.code != currency for entry in self.genesis.currencies):
+            self._refresh_genesis()
         operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
         if self.genesis.version == 1 and not (details and details.creditor_agent):
             details = self._add_settling_agent(payer, normalize_account(payee), details)
@@ -449,9 +457,7 @@ class Client:
         def find_receipt(payment_id: uuid.UUID | str) -> SettlementReceipt | None:
             # It proves the payer's key, and has expired, so it cannot take effect.
             proof = self._sign_reservation(key, submitted, payment_id, deadline=_PAST_DEADLINE)
-            receipt = self._find_claim(
-                proof.list_claims()[0], self._get_minimum_timestamp_ms(), proof
-            )
+            receipt = self._find_claim(proof.list_claims()[0], None, proof)
             return receipt and self._find_original(receipt)
 
         try:
@@ -640,11 +646,11 @@ class Client:
     def find_receipt(self, payer: str, sequence: int) -> SettlementReceipt | None:
         """Return the receipt of the transaction that consumed a sequence, or `None` if none has."""
         claim = SequenceClaim(normalize_account(payer), sequence)
-        return self._find_claim(claim, self._get_minimum_timestamp_ms())
+        return self._find_claim(claim)
 
     def find_payment(self, member: str, payment_id: uuid.UUID | str) -> SettlementReceipt | None:
         """Return the receipt for a UETR or a reference of the payer's `member`, or `None`."""
-        member_index = self.genesis.get_validator_index(member)
+        member_index = self._find_member_index(member)
         receipts = (self._find_id(member_index, id_) for id_ in list_payment_ids(payment_id))
         receipt = next(filter(None, receipts), None)
         return receipt and self._resolve_added_id(receipt)
@@ -655,14 +661,14 @@ class Client:
         ):
             return None
         claim, retention_days = PaymentClaim(member, payment_id), self.genesis.id_retention_days
-        receipt = self._find_claim(claim, self._get_minimum_timestamp_ms())
+        receipt = self._find_claim(claim)
         # An id that the network forgets can have several receipts. One is the answer only if the id
         # cannot have been used again, or is proven unused for all later dates.
         while receipt and retention_days is not None:
             reuse_date = compute_reuse_date(retention_days, receipt)
             if is_future_date(reuse_date, (time.time() + _REUSE_MARGIN_S) * 1000):
                 break
-            later = self._find_claim(claim, self._get_minimum_timestamp_ms(), None, reuse_date)
+            later = self._find_claim(claim, None, None, reuse_date)
             if later is None:
                 # Once this use is forgotten, a later one may be too.
                 age = convert_to_day(self._absence_timestamp_ms) - reuse_date
@@ -675,10 +681,20 @@ class Client:
         status = self.get_account(self.genesis.validators[0].name).status
         return status.directory if isinstance(status, MemberRecord) else None
 
+    def _refresh_genesis(self) -> None:
+        """Follow the changes up to a current block. Any credential may read the directory."""
+        self.get_directory()
+
+    def _find_member_index(self, name: str) -> int:
+        """Return the index of a member, which a change may have added."""
+        if all(validator.name != name for validator in self.genesis.validators):
+            self._refresh_genesis()
+        return self.genesis.get_validator_index(name)
+
     def _find_claim(
         self,
         claim: Claim,
-        minimum_timestamp_ms: int,
+        minimum_timestamp_ms: int | None = None,
         submitted: Transaction | None = None,
         business_date: date | None = None,
     ) -> SettlementReceipt | None:
@@ -711,7 +727,6 @@ class Client:
         """Return the verified state of an account."""
         name = normalize_account(name)
         encode_value(name, AccountName)
-        minimum_timestamp_ms = self._get_minimum_timestamp_ms()
         request = ledger_pb2.GetAccountRequest(name=name, minimum_height=self.high_water_mark)
         request.nonce = secrets.token_bytes(_NONCE_BYTES)
 
@@ -719,13 +734,13 @@ class Client:
             response_type = ledger_pb2.GetAccountResponse
             response = connection.call_method("GetAccount", request, response_type, timeout_s)
             if response.HasField("absence"):
-                self._check_freshness(response.absence, minimum_timestamp_ms)
+                self._check_freshness(response.absence)
                 verify_assertion(response.absence, AccountAbsent(request.nonce, name), self.genesis)
                 return None
             proof = decode_value(AccountProof, response.proof)
             if proof.account.name != name:
                 raise VerificationError(f"proof of account {proof.account.name}, expected {name}")
-            self._check_freshness(proof.certificate.statement, minimum_timestamp_ms)
+            self._check_freshness(proof.certificate.statement)
             proof.verify_proof(self.genesis)
             self._raise_high_water_mark(proof.certificate.statement.height)
             return proof.account
@@ -758,7 +773,7 @@ class Client:
         """
         subject: MemberSubject | AccountSubject
         if member is not None and account is None:
-            subject = MemberSubject(self.genesis.get_validator_index(member))
+            subject = MemberSubject(self._find_member_index(member))
         elif account is not None and member is None:
             subject = AccountSubject(normalize_account(account))
         else:
@@ -777,13 +792,12 @@ class Client:
         self, subject: MemberSubject | AccountSubject, start: FeedCursor, *, waits: bool
     ) -> FeedPage:
         request = create_request(subject, start, self.high_water_mark, waits=waits)
-        minimum_timestamp_ms = self._get_minimum_timestamp_ms()
 
         def ask_validator(connection: Connection, timeout_s: float) -> FeedPage:
             response_type = ledger_pb2.GetFeedResponse
             response = connection.call_method("GetFeed", request, response_type, timeout_s)
             page = verify_page(subject, start, response, self.genesis)
-            self._check_freshness(response.ranges[-1], minimum_timestamp_ms)
+            self._check_freshness(response.ranges[-1])
             if waits and page.next_cursor == start:
                 raise VerificationError(f"the page does not advance beyond cursor {start}")
             self._raise_high_water_mark(response.ranges[-1].height)
@@ -835,30 +849,47 @@ class Client:
     ) -> Generator[_T, None, None]:
         """Yield one item per block, from validators that no other stream has in `occupied`."""
         next_height, epoch = max(from_height, 1), self.genesis.epoch
-        stream_timeout_s = _LOG_STREAM_TIMEOUT_FACTOR * self._attempt_timeout_s
+
+        def note_response(response: ledger_pb2.ReadLogResponse) -> ledger_pb2.ReadLogResponse:
+            self._is_answer_started = True
+            return response
+
+        def read_items(connection: Connection, timeout_s: float) -> Generator[_T, None, None]:
+            request = ledger_pb2.ReadLogRequest(from_height=next_height, content=content)
+            ends_at_s = time.monotonic() + _LOG_STREAM_TIMEOUT_FACTOR * timeout_s
+            with connection.open_stream(
+                "ReadLog", [request], ledger_pb2.ReadLogResponse, None
+            ) as responses:
+                items = verify_items(map(note_response, responses), next_height, self.genesis)
+                while True:
+                    with connection.limit_duration(timeout_s):
+                        item = next(items)
+                    yield item
+                    if time.monotonic() >= ends_at_s:
+                        return
+
+        def start_stream(
+            connection: Connection, timeout_s: float
+        ) -> tuple[int, _T, Generator[_T, None, None]]:
+            items = read_items(connection, timeout_s)
+            return self._queue[0], next(items), items
+
+        def is_occupied(index: int) -> bool:
+            # After a change, the other streams may occupy every validator that remains.
+            return index in occupied and self.genesis.epoch == epoch
+
         while True:
-            first_height = next_height
-            request = ledger_pb2.ReadLogRequest(from_height=first_height, content=content)
-            for index, timeout_s in self._iterate_attempts(stream_timeout_s):
-                # After a change, the other streams may occupy every validator that remains.
-                if index in occupied and self.genesis.epoch == epoch:
-                    continue
-                occupied.add(index)
-                with self._absorb_failure(index):
-                    connection = self._connect_validator(index)
-                    with connection.open_stream(
-                        "ReadLog", [request], ledger_pb2.ReadLogResponse, timeout_s
-                    ) as responses:
-                        for item in verify_items(responses, first_height, self.genesis):
-                            self._raise_high_water_mark(next_height)
-                            next_height += 1
-                            yield item
-                occupied.discard(index)
-                if next_height > first_height:
-                    self._queue.rotate(-1)
-                    break
-            else:
-                raise UnavailableError(self._describe_timeout(f"block {next_height}"))
+            subject = f"block {next_height}"
+            index, first_item, items = self._read_value(start_stream, is_occupied, subject)
+            occupied.add(index)
+            with self._absorb_failure(index), contextlib.closing(items):
+                for item in itertools.chain([first_item], items):
+                    self._raise_high_water_mark(next_height)
+                    next_height += 1
+                    yield item
+            occupied.discard(index)
+            if self._queue[0] == index:
+                self._queue.rotate(-1)
 
     def _settle_group(self, transactions: Sequence[Transaction]) -> list[Settlement | VatrenaError]:
         pending = dict(enumerate(transactions))
@@ -975,28 +1006,42 @@ class Client:
         self._raise_high_water_mark(proof.header.height)
         return receipt
 
-    def _read_value(self, ask_validator: Callable[[Connection, float], _T]) -> _T:
+    def _read_value(
+        self,
+        ask_validator: Callable[[Connection, float], _T],
+        is_excluded: Callable[[int], bool] = lambda _: False,
+        subject: str = "answer",
+    ) -> _T:
         """Return the first proven answer.
 
         Up to f validators that do not answer are asked once each, and their time is not counted.
+        The timeout of an attempt doubles when it has ended a transfer, or has expired q times.
         """
-        unresponsive = set[int]()
+        unresponsive, timeout_count = set[int](), 0
+        self._read_started_at_s = time.time()
         deadline = time.monotonic() + self.timeout_s
-        timeout_s = min(self._attempt_timeout_s, self.timeout_s)
-        # The connection and the call each have that timeout.
-        allowance_s = 2 * self._fault_limit * timeout_s
-        for index, _ in self._iterate_attempts(timeout_s, allowance_s):
+        timeout_s = initial_timeout_s = min(self._attempt_timeout_s, self.timeout_s)
+        for index, _ in self._iterate_attempts(timeout_s, allowance_s=math.inf):
             if (started_at_s := time.monotonic()) >= deadline:
                 break
-            if index in unresponsive:
+            if index in unresponsive or is_excluded(index):
                 continue
+            epoch, self._is_answer_started = self.genesis.epoch, False
+            timeout_s = max(min(timeout_s, deadline - started_at_s), initial_timeout_s)
             with self._absorb_failure(index):
                 return ask_validator(self._connect_validator(index), timeout_s)
             elapsed_s = time.monotonic() - started_at_s
-            if elapsed_s >= timeout_s and len(unresponsive) < self._fault_limit:
-                unresponsive.add(index)
-                deadline += elapsed_s
-        raise UnavailableError(self._describe_timeout("answer"))
+            if self.genesis.epoch != epoch:
+                unresponsive.clear()
+                initial_timeout_s = min(self._attempt_timeout_s, self.timeout_s)
+            elif elapsed_s >= timeout_s:
+                timeout_count += 1
+                if self._is_answer_started or timeout_count % self.genesis.get_quorum() == 0:
+                    timeout_s *= 2
+                if len(unresponsive) < self._fault_limit:
+                    unresponsive.add(index)
+                    deadline += elapsed_s
+        raise UnavailableError(self._describe_timeout(subject))
 
     def _iterate_attempts(
         self, attempt_timeout_s: float, allowance_s: float = 0
@@ -1024,6 +1069,8 @@ class Client:
             cause = error.details() if isinstance(error, grpc.Call) else error
             # An attempt that the call's own timeout ends says less than the failure before it.
             is_timeout = isinstance(error, grpc.Call) and error.code() == _TIMEOUT_CODE
+            if is_timeout and isinstance(error, grpc.Call) and error.initial_metadata():
+                self._is_answer_started = True
             if not (is_timeout and self._is_partial_retry):
                 self._last_error = f"validator {index}: {cause}"
             if connection := self._connections.pop(index, None):
@@ -1057,14 +1104,16 @@ class Client:
             self.close()
             raise ConnectionError(f"the network has entered epoch {genesis.epoch}")
 
-    def _get_minimum_timestamp_ms(self) -> int:
-        return int(max(time.time() - self.max_answer_age_s, 0) * 1000)
-
     def _check_freshness(
         self,
         block: ledger_pb2.Absence | ledger_pb2.FeedRange | StateHeader,
-        minimum_timestamp_ms: int,
+        minimum_timestamp_ms: int | None = None,
     ) -> None:
+        if minimum_timestamp_ms is None:
+            # The read may have followed a change of the default age.
+            minimum_timestamp_ms = int(
+                max(self._read_started_at_s - self.max_answer_age_s, 0) * 1000
+            )
         if block.height < self.high_water_mark:
             raise VerificationError(
                 f"stale answer at height {block.height}, expected at least {self.high_water_mark}"
