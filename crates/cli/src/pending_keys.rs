@@ -20,7 +20,7 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Returns whether `path` may hold a key. Versions up to 0.4.0 left an empty file after a failed write.
 pub fn is_key_file(path: &Path) -> bool {
     match path.metadata() {
-        Ok(metadata) => metadata.len() > 0,
+        Ok(metadata) => metadata.len() > 0 || !metadata.is_file(),
         Err(error) => error.kind() != std::io::ErrorKind::NotFound,
     }
 }

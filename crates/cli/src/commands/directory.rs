@@ -34,9 +34,11 @@ pub async fn print_directory(arguments: ConnectionArguments) -> Result<Exit> {
 
 pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
     let session = Session::open_config(&arguments.transaction.connection)?;
+    let describe_failure = || format!("cannot use directory {}", arguments.file.display());
+    let directory = read_directory(&arguments.file).with_context(describe_failure)?;
     session.follow_changes().await?;
-    let directory = read_directory(&arguments.file, &session.genesis)
-        .with_context(|| format!("cannot use directory {}", arguments.file.display()))?;
+    let directory =
+        complete_directory(directory, &session.genesis).with_context(describe_failure)?;
     check_settlement_accounts(&session).await?;
     let member = session.select_member(arguments.member)?;
     let (_, key) = session.load_signer(member).await?;
@@ -85,9 +87,12 @@ async fn check_settlement_accounts(session: &Session) -> Result<()> {
     Ok(())
 }
 
+fn read_directory(path: &Path) -> Result<Directory> {
+    Ok(toml::from_str(&vatrena_storage::read_bounded_text(path)?)?)
+}
+
 /// Returns the profiles in committee order, so that the order in the file does not affect the approval.
-fn read_directory(path: &Path, genesis: &Genesis) -> Result<Directory> {
-    let directory: Directory = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
+fn complete_directory(directory: Directory, genesis: &Genesis) -> Result<Directory> {
     let member_names = genesis.list_member_names();
     directory.validate_profiles(&member_names)?;
     for name in &member_names {
