@@ -17,6 +17,6 @@ No client rule ends these:
 | A program that signs its own transactions | The ledger would have to consume ids on `id_used`, which changes the replay of stored logs |
 | An earlier binary gets a file, or its payment is resent with ids that it did not record | Nothing on the ledger links the two |
 
-**Tests.** The [enumeration](payment-enumeration.md#without-exceptions), `repeat_ids_within_a_message` in `crates/cli/tests/payment_cases`, and `test_no_id_of_a_withheld_payment_is_paid_later` in Python.
+**Tests.** The [enumeration](payment-enumeration.md#without-exceptions), `repeat_ids_within_a_message` in `crates/cli/tests/payment_cases`, and `test_no_id_of_a_withheld_payment_is_paid_later` in Python. `legacy_claims.rs` there has expected failures for the last two cases.
 
 **Cost.** A withheld row that is in fact new needs all its ids replaced.

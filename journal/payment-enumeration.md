@@ -40,7 +40,7 @@ The first oracle was wrong in both directions. It counted a new UETR with a new 
 version, although that is the documented exception. And it knew a withheld row as a version only by its UETR, so it missed the first fault until four-step
 sequences showed it by chance.
 
-## What still pays again
+## What still paid again in version 0.4.0
 
 - **A reused `TxId`.** "A payment claims all of its ids" and "`daily-counter-2.xml` must be paid" contradict each other: that file keeps the `TxId` of
   `daily-counter-1.xml`, with a new UETR and a new date, exactly as a resending with those two edits would. The product pays it.
@@ -48,6 +48,31 @@ sequences showed it by chance.
   it may be a new payment that must keep its UETR. Sent with only that new id, it is paid. The sender was first told of the possible duplicate.
 
 A credential with only the scope `submit` could still be told `rejected` in the third case above, until [the final check](promise-check.md#final-check-of-040).
+
+## Without exceptions
+
+Version 0.5.0 [ends the inference](bug-retention-reused-txid-paid-twice.md), so the oracle lost its exceptions for reused `TxId`s, for `InstrId`s and for withheld rows. It also compares a dry run
+with each run outside a race. Four families are new. Version 0.4.0 fails the default sample of 8 of the 11 families.
+
+| Family | Sequences on the final code | Violations |
+|---|---|---|
+| Each of the five families of messages and files above | 12,000 | 0 |
+| Retention of 2 days, with steps on days 0, 3, 4 and 7 | 12,000 | 0 |
+| Payers that are frozen during any of three steps | 12,000 | 0 |
+| Two concurrent messages after a first one | 12,000 | 0 |
+| The scopes `submit` and `read-own`; three submissions, also `pay` | 400 each | 0 |
+
+The first version of the fix failed in four ways:
+
+| Sequence | Fix |
+|---|---|
+| A dry run skipped the `InstrId` of a row whose other id belonged to another transfer | It looks that up too |
+| A withheld row named a lapsed id as its original, and so did not renew it | A lapsed id goes before any other finding |
+| A rejected transaction, then a withheld one with only the `InstrId`, then new ids: paid | The reservation of the withheld one binds all but the holder that it names |
+| The same with two payers: `RJCT` for a version of a withheld row | The `InstrId` gets a marker, as any id of another transfer does |
+
+The oracle keeps two exceptions. A CSV row that is withheld for its batch id or sequence binds nothing, since it is corrected under the same ids. And the ledger's rejection of a
+transaction stays its outcome after a new attempt with the same `InstrId`.
 
 ## Access, tried with one-off scripts
 

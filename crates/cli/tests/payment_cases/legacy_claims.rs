@@ -1,4 +1,4 @@
-//! Payments and reservations that only earlier versions make. The tests sign them as those versions did.
+//! Payments and reservations that only earlier versions or other programs make. The tests sign them as those do.
 
 use vatrena_client::{ClientGroup, ClientOptions};
 use vatrena_keys::SigningKey;
@@ -41,7 +41,7 @@ fn create_details(reference: Option<Reference>, attributes: &[(&str, &str)]) -> 
 }
 
 impl Network {
-    /// Settles a transaction of acme.
+    /// Submits a transaction of acme, and asserts that its ids lead to a settled one.
     fn settle_transaction(&self, operation: Operation, details: &PaymentDetails, remittance: &str) {
         let genesis = Genesis::parse_toml(&self.devnet.read_file("genesis.toml")).unwrap();
         let key =
@@ -65,7 +65,6 @@ impl Network {
             let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
             let mut submission = client.submit(transaction.unwrap());
             let settled = submission.wait_for_settlement().await.unwrap();
-            assert!(!settled.is_other_transaction);
             assert_eq!(settled.receipt.proof.outcome, Outcome::Settled);
         });
         // The commands accept no state from before a block of their own.
@@ -170,4 +169,30 @@ fn what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again() {
         );
     }
     network.assert_credits(&[("emma", 6)]);
+}
+
+#[test]
+#[should_panic(expected = "the balance of emma")]
+fn an_id_that_a_program_adds_in_its_own_transaction_is_not_paid_again() {
+    let mut network = Network::start();
+    let (reference, uetr) = ("A".parse().ok(), create_uetr(1).parse().ok());
+    for (reference, uetr) in [(reference.clone(), None), (reference, uetr), (None, uetr)] {
+        let details = PaymentDetails {
+            uetr,
+            ..create_details(reference, &[])
+        };
+        network.settle_transaction(create_payment(1), &details, "");
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+#[should_panic(expected = "the balance of emma")]
+fn a_file_that_version_0_2_0_paid_without_ids_is_not_paid_again_with_ids_and_without_its_batch_id()
+{
+    let mut network = start_fixture("0.2.0", 2);
+    let rows =
+        "payment_id,payer,payee,amount,remittance\nA,acme,emma,100,Salary\nB,acme,finn,200,Salary";
+    network.pay_text(rows, "");
+    network.assert_credits(&[]);
 }

@@ -2,6 +2,10 @@
 
 use std::io::Read;
 
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use vatrena_client::MAX_READ_QUEUE_DELAY;
+
+use crate::harness::{Process, Signal};
 use crate::resending::{create_message, format_ids};
 use crate::{Network, read_message};
 
@@ -209,7 +213,8 @@ fn a_batch_is_finished_although_its_title_is_ignored_in_the_rerun() {
 
 #[test]
 fn a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows() {
-    const ROW_COUNT: u64 = 9_000;
+    const ROW_COUNT: u64 = 20_000;
+    const PAUSE_COUNT: usize = 8;
     let mut network = Network::start();
     network.require_credentials();
     let create_file = |message_id: &str, format_row_ids: fn(u64) -> String, row_count: u64| {
@@ -220,34 +225,36 @@ fn a_file_with_more_duplicates_than_the_read_queue_holds_reaches_its_new_rows() 
     let format_transaction_id = |index| format!("<TxId>T-{index}</TxId>");
     let format_both_ids = |index| format_ids(&format!("T-{index}"), index);
     let options = "--config bank-0.toml --json";
-    for (text, exit_code, settled_count) in [
-        (
-            create_file(">M1<", format_transaction_id, ROW_COUNT),
-            0,
-            ROW_COUNT,
-        ),
-        (
-            create_file(">M2<", format_transaction_id, ROW_COUNT + 1),
-            3,
-            1,
-        ),
-        // Each row gains a UETR, whose reservation the rerun then follows to the payment.
-        (
-            create_file(">M1<", format_both_ids, ROW_COUNT),
-            0,
-            ROW_COUNT,
-        ),
-        (
-            create_file(">M1<", format_both_ids, ROW_COUNT),
-            0,
-            ROW_COUNT,
-        ),
-    ] {
+    let first = create_file(">M1<", format_transaction_id, ROW_COUNT);
+    network.pay_text(&first, options).assert_exit(0);
+    // On one core, and with pauses, the reads of a client queue up if nothing bounds them.
+    let second = create_file(">M2<", format_transaction_id, ROW_COUNT + 1);
+    network.devnet.write_file("second.xml", second);
+    let spawn_run = || {
+        let mut cores = CpuSet::new();
+        cores.set(sched_getcpu());
+        sched_setaffinity(None, &cores).unwrap();
+        let arguments = format!("pay-file second.xml {options}");
+        Process::spawn_command(network.devnet.get_directory(), &arguments)
+    };
+    let mut run = std::thread::scope(|scope| scope.spawn(spawn_run).join().unwrap());
+    for _ in 0..PAUSE_COUNT {
+        std::thread::sleep(MAX_READ_QUEUE_DELAY / 4);
+        if run.is_running() {
+            run.send_signal(Signal::STOP);
+            std::thread::sleep(MAX_READ_QUEUE_DELAY);
+            run.send_signal(Signal::CONT);
+        }
+    }
+    assert_eq!(run.wait_for_exit().code(), Some(3), "{}", run.read_output());
+    // Each row gains a UETR, whose reservation the rerun then follows to the payment.
+    let third = create_file(">M1<", format_both_ids, ROW_COUNT / 2);
+    for _ in 0..2 {
         let summary = network
-            .pay_text(&text, options)
-            .assert_exit(exit_code)
+            .pay_text(&third, options)
+            .assert_exit(0)
             .parse_json();
-        assert_eq!(summary["settled"], settled_count);
+        assert_eq!(summary["settled"], ROW_COUNT / 2);
     }
     network.assert_credits(&[("emma", ROW_COUNT + 1)]);
 }
