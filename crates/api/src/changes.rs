@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use hyper::{Request, Response};
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tonic::{
@@ -22,13 +23,35 @@ use vatrena_client::{
 use vatrena_replica::change_sync::MAX_CHANGES_PER_MESSAGE;
 use vatrena_types::{Genesis, MemberStatus, PublicKey, encode};
 
-use crate::{buffers::RequestBody, connection::MAX_READ_REQUEST_BYTES};
+use crate::{ApiState, buffers::RequestBody, connection::MAX_READ_REQUEST_BYTES};
 
-pub(crate) fn list_changes(genesis: &Genesis, request: &GetChangesRequest) -> GetChangesResponse {
+/// Returns a result certificate of epoch 0, or no bytes. In a later epoch, a change proves as much.
+pub(crate) async fn read_any_certificate(api: &ApiState) -> Bytes {
+    let read_certificate = async || {
+        let settlements = api.settlements.clone();
+        let read_block = move || settlements.get_block(settlements.get_certified_height());
+        match tokio::task::spawn_blocking(read_block).await {
+            Ok(Ok(Some(block))) => Ok(encode(block.get_certificate()).into()),
+            _ => Err(()),
+        }
+    };
+    if api.context.genesis.get_epoch() > 0 {
+        return Bytes::new();
+    }
+    let certificate = api.any_certificate.get_or_try_init(read_certificate).await;
+    certificate.cloned().unwrap_or_default()
+}
+
+pub(crate) fn list_changes(
+    genesis: &Genesis,
+    certificate: Bytes,
+    request: &GetChangesRequest,
+) -> GetChangesResponse {
     let changes = genesis.list_changes(request.after_epoch);
     let changes = changes.iter().take(MAX_CHANGES_PER_MESSAGE);
     GetChangesResponse {
         changes: changes.map(|change| encode(change).into()).collect(),
+        certificate,
     }
 }
 
@@ -59,23 +82,29 @@ pub(crate) fn find_readable_epoch<'a>(
         .find_map(|(key, epoch)| certificate.verify_signer(key).is_ok().then_some(epoch))
 }
 
-struct ChangesService(Arc<Genesis>);
+struct ChangesService(Arc<Genesis>, Bytes);
 
 impl UnaryService<GetChangesRequest> for ChangesService {
     type Response = GetChangesResponse;
     type Future = Ready<Result<tonic::Response<GetChangesResponse>, Status>>;
 
     fn call(&mut self, request: tonic::Request<GetChangesRequest>) -> Self::Future {
-        ready(Ok(list_changes(&self.0, request.get_ref()).into()))
+        ready(Ok(
+            list_changes(&self.0, self.1.clone(), request.get_ref()).into()
+        ))
     }
 }
 
 /// Answers `GetChanges` on a connection without a member's credential.
 pub(crate) async fn answer_node(
+    api: Arc<ApiState>,
     genesis: Arc<Genesis>,
     request: Request<RequestBody>,
 ) -> Response<Body> {
     let mut server =
         Grpc::new(SmallBufferCodec::default()).max_decoding_message_size(MAX_READ_REQUEST_BYTES);
-    server.unary(ChangesService(genesis), request).await
+    let certificate = read_any_certificate(&api).await;
+    server
+        .unary(ChangesService(genesis, certificate), request)
+        .await
 }

@@ -140,7 +140,7 @@ pub(crate) async fn serve_connection(
 
 /// Answers every call but a health check of a client without a valid credential with the reason, and never succeeds then.
 async fn authenticate_client(
-    api: &ApiState,
+    api: &Arc<ApiState>,
     stream: std::net::TcpStream,
     source: u64,
 ) -> Result<(TlsStream<PacedStream>, Arc<Principal>)> {
@@ -185,6 +185,7 @@ async fn authenticate_client(
     let readable_epoch = certificate
         .and_then(|der| find_readable_epoch(genesis, &api.context.config.followers, der))
         .map(|epoch| Arc::new(epoch.clone()));
+    let node_api = api.clone();
     let refuse_call = service_fn(move |request: Request<RequestBody>| {
         if is_health_call(&request) {
             return Either::Left(routes.clone().call(request).boxed());
@@ -195,7 +196,11 @@ async fn authenticate_client(
         if let Some(genesis) = &readable_epoch
             && find_method(&request) == "GetChanges"
         {
-            return Either::Left(answer_node(genesis.clone(), request).map(Ok).boxed());
+            return Either::Left(
+                answer_node(node_api.clone(), genesis.clone(), request)
+                    .map(Ok)
+                    .boxed(),
+            );
         }
         metrics.count_call(find_method(&request), status.code());
         Either::Right(std::future::ready(Ok(status.clone().into_http::<Body>())))

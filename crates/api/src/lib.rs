@@ -89,6 +89,8 @@ const READ_THREADS_PER_SHARD: usize = 2;
 struct ApiState {
     context: Arc<ApiContext>,
     settlements: Settlements,
+    /// The result of [`changes::read_any_certificate`], once there is one.
+    any_certificate: tokio::sync::OnceCell<bytes::Bytes>,
     filter: Option<Arc<dyn ApiFilter>>,
     tls_acceptor: TlsAcceptor,
     principals: Principals,
@@ -125,6 +127,7 @@ pub fn start_threads(
     let api = Arc::new(ApiState {
         context: context.clone(),
         settlements,
+        any_certificate: tokio::sync::OnceCell::new(),
         filter,
         tls_acceptor: TlsAcceptor::new(&context.transport_key, !config.anonymous_access)?,
         principals: Principals::new(context.genesis.clone()),

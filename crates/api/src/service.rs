@@ -213,7 +213,8 @@ impl Ledger for LedgerService {
         &self,
         request: Request<proto::GetChangesRequest>,
     ) -> Result<Response<proto::GetChangesResponse>, Status> {
-        let response = list_changes(&self.api.context.genesis, request.get_ref());
+        let certificate = crate::changes::read_any_certificate(&self.api).await;
+        let response = list_changes(&self.api.context.genesis, certificate, request.get_ref());
         Ok(Response::new(response))
     }
 

@@ -102,7 +102,7 @@ impl ClientConfig {
         })
     }
 
-    pub fn load_credential(&self, genesis: &Genesis) -> Result<Option<Credential>> {
+    fn load_credential(&self, genesis: &Genesis) -> Result<Option<Credential>> {
         let chain_id = genesis.compute_chain_id();
         let Some(path) = &self.credential else {
             let keys = KeyDirectory(self.key_directory.clone());

@@ -4,15 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use vatrena_client::{
-    Credential,
-    proto::{CertificateKind, GetCertificateRequest, GetChangesRequest, GetStatusRequest},
-    transport::Endpoint,
-};
-use vatrena_node::{config::NodeDirectory, first_start::has_finalized_block};
-use vatrena_types::{AccountId, Genesis, ResultCertificate, Validator, decode};
+use vatrena_client::{Credential, Grant, proto::GetChangesRequest, transport::Endpoint};
+use vatrena_node::{config::NodeDirectory, first_start::has_finalized_block, read_transport_key};
+use vatrena_types::{Genesis, ResultCertificate, Validator, decode};
 
-use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig};
 use crate::output::{Exit, print_diagnostic};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,12 +16,16 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn check_never_finalized(
     directory: &NodeDirectory,
     genesis: &Genesis,
-    own_name: AccountId,
+    own_entry: &Validator,
 ) -> Result<Exit> {
-    let config = ClientConfig::read_file(&directory.0.join(CLIENT_CONFIG_NAME));
-    // The account keys may be on another host. A validator that then refuses counts as silent.
-    let credential = (config.and_then(|config| config.load_credential(genesis))).unwrap_or(None);
-    let others = (genesis.validators.iter()).filter(|validator| validator.name != own_name);
+    let grant = Grant {
+        scopes: Vec::new(),
+        ..Grant::create_unrestricted(genesis.compute_chain_id(), own_entry.name)
+    };
+    // The account keys may be on another host, and the transport key authorizes `GetChanges`.
+    let credential =
+        Credential::issue_in_memory(grant, &[read_transport_key(directory, own_entry)?]);
+    let others = (genesis.validators.iter()).filter(|validator| validator.name != own_entry.name);
     let answers = join_all(others.map(async |validator| {
         let request = fetch_finality_proof(genesis, validator, credential.clone());
         let result = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
@@ -51,31 +50,25 @@ pub(super) async fn check_never_finalized(
     Ok(Exit::Success)
 }
 
-/// Returns true for a verified certificate or change, and false if `validator` reports no settled block.
+/// Returns true for a verified certificate or change, and false if `validator` has neither.
 async fn fetch_finality_proof(
     genesis: &Genesis,
     validator: &Validator,
-    credential: Option<Credential>,
+    credential: Credential,
 ) -> Result<bool> {
     let mut endpoint = Endpoint::new(validator.get_transport_key(), &validator.api_address);
-    if let Some(credential) = credential {
-        endpoint.set_credential(credential);
-    }
+    // A change may have replaced the validator's key, and its proofs are verified.
+    endpoint.unpin_key();
+    endpoint.set_credential(credential);
     let mut client = endpoint.connect().await?;
     let response = (client.get_changes(GetChangesRequest { after_epoch: 0 })).await?;
     if let Some(change) = response.get_ref().changes.first() {
         genesis.clone().apply_changes(&[decode(change)?])?;
         return Ok(true);
     }
-    let status = client.get_status(GetStatusRequest {}).await?;
-    let (kind, height) = (
-        CertificateKind::Result.into(),
-        status.get_ref().settled_height,
-    );
-    if height == 0 {
+    if response.get_ref().certificate.is_empty() {
         return Ok(false);
     }
-    let response = (client.get_certificate(GetCertificateRequest { kind, height })).await?;
     let certificate: Arc<ResultCertificate> = decode(&response.get_ref().certificate)?;
     certificate.verify_quorum(&genesis.build_committee())?;
     Ok(true)

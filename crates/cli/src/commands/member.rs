@@ -295,7 +295,11 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         genesis.format_toml().as_bytes(),
     )?;
     if arguments.first_start {
-        crate::run_async(check_never_finalized(&node_directory, &genesis, name))?;
+        crate::run_async(check_never_finalized(
+            &node_directory,
+            &genesis,
+            &descriptor.validator,
+        ))?;
     }
     let has_unused_key = consume_unused_key_record(&node_directory)?;
     let is_suspended =

@@ -128,7 +128,8 @@ fn first_start_option_works_only_until_the_network_has_run() {
     launch.open_account();
 
     nodes[1].stop_with(Signal::TERM);
-    launch.run_shell("rm -r bank-b/data");
+    // A node's host has no account keys.
+    launch.run_shell("rm -r bank-b/{data,keys,client.toml}");
     (launch.join_network("bank-b", first_start).assert_exit(1))
         .assert_contains("the network has finalized a block");
     // Without a running peer, the node's own log is the proof.

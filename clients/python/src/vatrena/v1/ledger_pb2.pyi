@@ -347,10 +347,12 @@ class GetChangesRequest(_message.Message):
     def __init__(self, after_epoch: _Optional[int] = ...) -> None: ...
 
 class GetChangesResponse(_message.Message):
-    __slots__ = ("changes",)
+    __slots__ = ("changes", "certificate")
     CHANGES_FIELD_NUMBER: _ClassVar[int]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
     changes: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, changes: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    certificate: bytes
+    def __init__(self, changes: _Optional[_Iterable[bytes]] = ..., certificate: _Optional[bytes] = ...) -> None: ...
 
 class OfferChangeRequest(_message.Message):
     __slots__ = ("change",)
