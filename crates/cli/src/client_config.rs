@@ -66,7 +66,8 @@ impl ClientConfig {
             path.display()
         );
         let parse_file = || -> Result<Self> {
-            let config: Self = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
+            let config: Self =
+                vatrena_types::parse_toml(&vatrena_storage::read_bounded_text(path)?)?;
             let timeout_s = config.timeout_s;
             ensure!(
                 (1..=MAX_TIMEOUT_S).contains(&timeout_s),

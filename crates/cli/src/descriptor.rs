@@ -59,7 +59,8 @@ impl Descriptor {
     /// Reads and verifies a descriptor.
     pub fn read_file(path: &Path) -> Result<Self> {
         let parse_file = || -> Result<Self> {
-            let descriptor: Self = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
+            let descriptor: Self =
+                vatrena_types::parse_toml(&vatrena_storage::read_bounded_text(path)?)?;
             descriptor.verify_signatures()?;
             Ok(descriptor)
         };

@@ -161,3 +161,29 @@ fn rejected_opening_leaves_no_key_file() {
     }
     devnet.run_command("account open dora").assert_exit(0);
 }
+
+#[test]
+fn key_file_in_place_of_a_toml_file_is_not_printed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, "key generate secret.key").assert_exit(0);
+    let text = fs::read_to_string(path.join("secret.key")).unwrap();
+    let (_, digits) = text.trim().split_once(':').unwrap();
+    fs::write(path.join("node.toml"), &text).unwrap();
+    fs::write(
+        path.join("value.toml"),
+        format!("timeout_s = '{}'", text.trim()),
+    )
+    .unwrap();
+    for arguments in [
+        "balance alice --config secret.key",
+        "balance alice --config value.toml",
+        "genesis show secret.key",
+        "genesis assemble --name test --delta-ms 50 secret.key",
+        "node --dir .",
+    ] {
+        let output = run_command(path, arguments).assert_exit(1);
+        assert!(!output.stderr.contains(digits), "{output:?}");
+        output.assert_contains("line 1");
+    }
+}

@@ -118,7 +118,7 @@ impl NodeConfig {
 
     pub fn read_file(path: &Path) -> Result<Self> {
         parse_file(path, |text| {
-            let config: Self = toml::from_str(&blank_retired_keys(text))?;
+            let config: Self = vatrena_types::parse_toml(&blank_retired_keys(text))?;
             config.validate_fields()?;
             Ok(config)
         })

@@ -424,7 +424,7 @@ impl Genesis {
 
     /// Applies the `[[change]]` tables of a genesis file.
     pub(crate) fn apply_change_tables(&mut self, text: &str) -> Result<(), GenesisError> {
-        let tables: ChangeTables = toml::from_str(text).map_err(GenesisError::Syntax)?;
+        let tables: ChangeTables = crate::parse_toml(text).map_err(GenesisError::Syntax)?;
         let decode_table = |table: &ChangeTable| {
             decode(&hex::decode(&table.proof).map_err(DecodeError::new::<CertifiedChange>)?)
         };

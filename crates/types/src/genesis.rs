@@ -26,7 +26,7 @@ const MAX_WINDOW_ROUNDS: u64 = 1_024;
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
     #[error("malformed genesis file: {0}")]
-    Syntax(toml::de::Error),
+    Syntax(crate::TomlError),
     #[error("genesis version {0} is not supported, expected 1 to {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("genesis {name} is {value}, expected {minimum} to {maximum}")]
@@ -232,7 +232,7 @@ pub struct Genesis {
 impl Genesis {
     /// Parses a genesis file and validates what its chain id covers; see also [`Self::check_addresses`].
     pub fn parse_toml(text: &str) -> Result<Self, GenesisError> {
-        let mut genesis: Self = toml::from_str(text).map_err(GenesisError::Syntax)?;
+        let mut genesis: Self = crate::parse_toml(text).map_err(GenesisError::Syntax)?;
         genesis.validate_fields()?;
         genesis.apply_change_tables(text)?;
         Ok(genesis)

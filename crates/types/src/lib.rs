@@ -42,6 +42,7 @@ pub mod simulation;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod ticket;
+mod toml_text;
 mod transaction;
 mod validator_set;
 
@@ -93,6 +94,7 @@ pub use signature_batch::{
     BatchBackend, SignatureCheck, find_invalid_signatures, verify_signatures,
 };
 pub use ticket::Ticket;
+pub use toml_text::{TomlError, parse_toml};
 pub use transaction::{
     MAX_TRANSACTION_BYTES, Operation, Transaction, TransactionBody, TransactionError,
 };

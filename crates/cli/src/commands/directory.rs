@@ -88,7 +88,9 @@ async fn check_settlement_accounts(session: &Session) -> Result<()> {
 }
 
 fn read_directory(path: &Path) -> Result<Directory> {
-    Ok(toml::from_str(&vatrena_storage::read_bounded_text(path)?)?)
+    Ok(vatrena_types::parse_toml(
+        &vatrena_storage::read_bounded_text(path)?,
+    )?)
 }
 
 /// Returns the profiles in committee order, so that the order in the file does not affect the approval.

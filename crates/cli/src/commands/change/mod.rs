@@ -109,7 +109,8 @@ impl Proposal {
     /// `genesis` may be in any epoch.
     fn read_file(path: &Path, genesis: &Genesis) -> Result<Self> {
         let parse_file = || {
-            let file: ProposalFile = toml::from_str(&vatrena_storage::read_bounded_text(path)?)?;
+            let file: ProposalFile =
+                vatrena_types::parse_toml(&vatrena_storage::read_bounded_text(path)?)?;
             let version = file.version;
             ensure!(
                 version == PROPOSAL_VERSION,
