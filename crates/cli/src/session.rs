@@ -1,7 +1,7 @@
 //! A command's connection to the network: configuration, keys, client and persistent state.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::{runtime::Handle, sync::OnceCell, task::block_in_place};
@@ -356,8 +356,8 @@ impl Session {
 
     /// Returns the Unix time at which a transaction without a deadline expires.
     pub fn compute_default_expiry_ms(&self) -> Result<u64> {
-        let time = (SystemTime::now() + self.timeout + EXPIRY_MARGIN).duration_since(UNIX_EPOCH)?;
-        Ok(time.as_millis().try_into()?)
+        let validity_ms = (self.timeout + EXPIRY_MARGIN).as_millis().try_into()?;
+        Ok(self.client.get_ledger_time_ms().saturating_add(validity_ms))
     }
 
     /// Signs and submits `instruction`, and waits for its verified outcome.

@@ -62,6 +62,8 @@ struct ClientState {
     max_answer_age: Option<Duration>,
     preferred_validator: NodeIndex,
     high_water_mark: Arc<AtomicU64>,
+    /// The latest timestamp of a verified head or account.
+    latest_timestamp_ms: AtomicU64,
     /// A client of `group.committee_group`, with the same high-water mark.
     committee_client: Option<Client>,
     routing: Mutex<Routing>,
@@ -108,6 +110,7 @@ impl Client {
             timeout: options.timeout.min(MAX_TIMEOUT),
             preferred_validator,
             high_water_mark,
+            latest_timestamp_ms: AtomicU64::new(0),
             committee_client,
             routing: Mutex::new(Routing {
                 route: Route::new(preferred_validator),
@@ -129,6 +132,16 @@ impl Client {
     pub fn raise_high_water_mark(&self, height: impl Into<Height>) {
         let height = u64::from(height.into());
         self.0.high_water_mark.fetch_max(height, Ordering::AcqRel);
+    }
+
+    /// Returns the Unix time from which a transaction's validity should count: this machine's, or that of
+    /// the last verified head or account if the log is dated ahead.
+    pub fn get_ledger_time_ms(&self) -> u64 {
+        get_unix_time_ms().max(self.0.latest_timestamp_ms.load(Ordering::Acquire))
+    }
+
+    pub(crate) fn record_timestamp(&self, timestamp_ms: u64) {
+        (self.0.latest_timestamp_ms).fetch_max(timestamp_ms, Ordering::AcqRel);
     }
 
     /// Sends a transaction. The returned handle retries and hedges while it is awaited.

@@ -284,6 +284,7 @@ impl Client {
                 .commit_certificates
                 .verify_certificate(certificate)?;
             self.raise_high_water_mark(height);
+            self.record_timestamp(block.timestamp_ms);
             Ok(Answer::Proven(height))
         };
         Ok(self
@@ -457,6 +458,7 @@ impl Client {
                 .state_certificates
                 .restore_certificate(proof.certificate)?;
             self.raise_high_water_mark(height);
+            self.record_timestamp(proof.certificate.statement.timestamp_ms);
             Ok(Answer::Proven(proof))
         };
         Ok(self

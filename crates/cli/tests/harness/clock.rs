@@ -6,17 +6,22 @@ use std::sync::LazyLock;
 
 use vatrena_types::Day;
 
-use super::{Devnet, Output, Signal};
+use super::{Devnet, Signal};
 
 /// Holds the offset of every process that runs in its directory, in seconds.
 const OFFSET_FILE: &str = "clock-offset";
 pub const DAY_S: i64 = 86_400;
 
-static LIBRARY: LazyLock<String> = LazyLock::new(|| {
-    let mut command = Command::new("faketime");
-    command.args(["-m", "now", "printenv", "LD_PRELOAD"]);
-    let output = Output::capture_command(&mut command).assert_exit(0);
-    output.stdout.trim().to_owned()
+/// The `faketime` wrapper is not asked for it, since that fails if a process with its id has left a semaphore.
+pub static LIBRARY: LazyLock<String> = LazyLock::new(|| {
+    let directories = std::fs::read_dir("/usr/lib").unwrap();
+    (directories.map(|entry| entry.unwrap().path()))
+        .chain(["/usr/lib", "/usr/lib64"].map(Into::into))
+        .map(|directory| directory.join("faketime/libfaketimeMT.so.1"))
+        .find(|path| path.exists())
+        .expect("libfaketime is not installed")
+        .display()
+        .to_string()
 });
 
 fn read_offset_s(directory: &Path) -> Option<i64> {
@@ -30,6 +35,7 @@ pub fn apply_day_offset(directory: &Path, command: &mut Command) {
             ("FAKETIME", &*format!("{offset_s:+}")),
             ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
             ("FAKETIME_FORCE_MONOTONIC_FIX", "0"),
+            ("FAKETIME_DISABLE_SHM", "1"),
             ("TZ", "UTC"),
         ]);
     }

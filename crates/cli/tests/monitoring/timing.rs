@@ -116,17 +116,14 @@ fn set_clock_offset(cluster: &Cluster, index: usize, offset_s: i64) {
 
 /// Starts a validator whose clock follows [`set_clock_offset`].
 fn start_with_clock_offset(cluster: &mut Cluster, index: usize, offset_s: i64) {
-    let output = Command::new("faketime")
-        .args(["-m", "now", "printenv", "LD_PRELOAD"])
-        .output();
-    let library = String::from_utf8(output.unwrap().stdout).unwrap();
     set_clock_offset(cluster, index, offset_s);
     let mut wrapper = Command::new("env");
     wrapper
-        .arg(format!("LD_PRELOAD={}", library.trim()))
+        .arg(format!("LD_PRELOAD={}", *crate::harness::clock::LIBRARY))
         .arg(format!("FAKETIME_TIMESTAMP_FILE=clock-{index}"))
         .args([
             "FAKETIME_CACHE_DURATION=1",
+            "FAKETIME_DISABLE_SHM=1",
             "FAKETIME_DONT_FAKE_MONOTONIC=1",
         ]);
     cluster.start_wrapped(&get_node_name(index), wrapper);

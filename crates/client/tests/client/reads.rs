@@ -171,6 +171,21 @@ async fn new_client_skips_validators_that_answer_from_the_past() {
     assert_eq!(mock.create_client().get_head_height().await.unwrap(), 3);
 }
 
+/// A known issue: the timestamp of a log that is dated ahead says nothing about an answer's age.
+#[tokio::test]
+#[should_panic(expected = "the client accepted a superseded balance")]
+async fn new_client_skips_a_validator_that_answers_from_the_past_of_a_log_that_is_dated_ahead() {
+    let mock = MockNetwork::start(3, &[Behavior::CutOff]).await;
+    mock.ledger.lock().clock_lead_ms = 3_600_000;
+    mock.append_payments(1);
+    mock.ledger.lock().clock_lead_ms = 10_800_000;
+    mock.append_payments(2);
+    let name = parse_account(ACCOUNT_NAME);
+    let proof = mock.create_client().get_account(name).await.unwrap();
+    let balance = proof.unwrap().account.balance;
+    assert_eq!(balance, 3, "the client accepted a superseded balance");
+}
+
 #[tokio::test]
 async fn default_client_accepts_no_old_balance_absence_or_head() {
     let mock = start_with_old_block(&[Behavior::CutOff; 3]).await;

@@ -38,6 +38,7 @@ pub struct MockLedger {
     pub blocks: Vec<MockBlock>,
     /// How far the timestamps of new blocks are behind the wall clock.
     pub clock_lag_ms: u64,
+    pub clock_lead_ms: u64,
     consumed_sequences: HashSet<u64>,
     settlements: HashMap<(AccountId, u64), Settlement>,
     /// The receipts of the payments with ids, oldest first. Each of those settles.
@@ -50,6 +51,7 @@ impl MockLedger {
             network,
             blocks: Vec::new(),
             clock_lag_ms: 0,
+            clock_lead_ms: 0,
             consumed_sequences: HashSet::new(),
             settlements: HashMap::new(),
             id_receipts: Vec::new(),
@@ -107,7 +109,8 @@ impl MockLedger {
             &batches.values().map(Batch::get_id).collect::<Vec<_>>(),
         );
         let header = BlockHeader::new(BlockFields {
-            timestamp_ms: (get_unix_time_ms() - self.clock_lag_ms).max(parent.timestamp_ms + 1),
+            timestamp_ms: (get_unix_time_ms() + self.clock_lead_ms - self.clock_lag_ms)
+                .max(parent.timestamp_ms + 1),
             ..BlockFields::clone(&header)
         });
         let certificate = Arc::new(self.network.certify_statement(CommitVote(header.get_ref())));
