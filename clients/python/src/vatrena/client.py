@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import itertools
 import math
 import os
@@ -252,6 +253,8 @@ class Client:
         self._last_error = "no validator was asked"
         # That of the block up to which the last absence of a claim was proven.
         self._absence_timestamp_ms = 0
+        # The latest timestamp of a verified account. It exceeds the clock if the log is dated ahead.
+        self._account_timestamp_ms = 0
         # The expiry of each submitted transaction that has no final outcome, by claim and id.
         self._attempts: dict[Claim, dict[bytes, int]] = {}
         # Whether the current attempt follows a failed one, and has only the rest of the timeout.
@@ -318,7 +321,8 @@ class Client:
         operation = Pay(payee, currency, self.genesis.get_currency(currency).parse_amount(amount))
         if self.genesis.version == 1 and not (details and details.creditor_agent):
             details = self._add_settling_agent(payer, normalize_account(payee), details)
-        transaction = self.sign_operation(
+        sign_payment = functools.partial(
+            self.sign_operation,
             key,
             payer,
             sequence or 0,
@@ -329,8 +333,15 @@ class Client:
             business_date=business_date,
         )
         settle = self._settle_transaction if deadline is None else self.submit_until_final
+        transaction = sign_payment()
         try:
-            settlement = settle(transaction)
+            try:
+                settlement = settle(transaction)
+            except _NoEffectError:
+                if deadline or not self._has_log_passed(transaction.body.expires_at_ms):
+                    raise
+                transaction = sign_payment()
+                settlement = settle(transaction)
         except (IdUsedError, ExpiredError):
             self._check_no_version_settled(key, transaction, None)
             raise
@@ -364,6 +375,13 @@ class Client:
                     f"and not the settlement account of {name}"
                 )
         return details
+
+    def _has_log_passed(self, expires_at_ms: int) -> bool:
+        """Return whether a verified block is dated after `expires_at_ms`."""
+        with contextlib.suppress(VatrenaError):
+            # Every credential may read a member's administrative account.
+            self.get_account(self.genesis.validators[0].name)
+        return self._account_timestamp_ms > expires_at_ms
 
     def _get_member(self, account: str) -> int:
         role = self.get_account(account).role
@@ -512,7 +530,8 @@ class Client:
         details = details and self._normalize_details(details)
         if validity_s is None:
             validity_s = self.timeout_s + _EXPIRY_MARGIN_S
-        expires_at_s = time.time() + validity_s if deadline is None else deadline.timestamp()
+        now_s = max(time.time(), self._account_timestamp_ms / 1000)
+        expires_at_s = now_s + validity_s if deadline is None else deadline.timestamp()
         body = TransactionBody(
             self.genesis.chain_id,
             key.public_key,
@@ -743,6 +762,8 @@ class Client:
             self._check_freshness(proof.certificate.statement)
             proof.verify_proof(self.genesis)
             self._raise_high_water_mark(proof.certificate.statement.height)
+            timestamp_ms = proof.certificate.statement.timestamp_ms
+            self._account_timestamp_ms = max(self._account_timestamp_ms, timestamp_ms)
             return proof.account
 
         account = self._read_value(ask_validator)
