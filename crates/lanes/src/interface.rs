@@ -79,9 +79,11 @@ impl PacedRates {
 /// The space of the disk that stores the batches.
 #[derive(Debug, Clone, Copy)]
 pub struct DiskSpace {
-    /// What the log took when the node started.
-    pub recovered_bytes: u64,
+    /// What the log takes. `None` if no segment was added or archived since the previous input.
+    pub unarchived_bytes: Option<u64>,
     pub free_bytes: u64,
+    /// The free space below which the node refuses payments.
+    pub min_free_bytes: u64,
 }
 
 /// A batch to read for a peer: `range.tip`.

@@ -10,6 +10,7 @@
 
 mod budget;
 mod contributions;
+mod disk_share;
 mod fetcher;
 mod intake;
 mod interface;

@@ -17,7 +17,7 @@ use vatrena_flow::{MIN_ANSWER_BYTES, PeerScores, RateLimit, RateLimiter};
 use vatrena_types::{BatchHeader, BlockHeader, Height, MAX_BATCH_BYTES, ValidatorIndex};
 
 use crate::{
-    DiskSpace,
+    disk_share::DiskShares,
     starvation::{DISPUTED_LINK_SHARE, Starvation},
 };
 
@@ -38,9 +38,6 @@ const SMALL_BATCH_BYTES: u32 = 16 << 10;
 const SMALL_BATCH_LIMIT: RateLimit = RateLimit::per_second(1_000, 2_048);
 /// More ordered heights than this in one step mean that this node was away, and has no sizes for them.
 const MAX_STEP_HEIGHTS: u64 = 4_096;
-/// Once the log has taken this multiple of the space that is still free, the remainder is reserved
-/// for the lanes that have used less than an equal part of it and of what the log took since the start.
-const DISK_RESERVE_RATIO: u64 = 9;
 const MAX_UNSPREAD_BLOCKS: usize = 4_096;
 
 /// The rate limit under which a block that has not spread is released. It indexes `Windows::limiters`.
@@ -62,8 +59,6 @@ struct LaneWindow {
     estimates: BTreeMap<u64, (Allowance, u64)>,
     /// The lane's part of the recently assembled bytes.
     recent_bytes: f64,
-    /// All that was assembled since this node started.
-    total_bytes: u64,
     spread_height: u64,
     assembled_height: u64,
     small_batches: RateLimiter,
@@ -96,8 +91,7 @@ pub(crate) struct Windows {
     shared_bytes: f64,
     /// The recently assembled bytes. Beyond `shared_bytes`, new bytes displace old ones proportionally.
     recent_bytes: f64,
-    /// The `total_bytes` from which the disk has no room for a lane.
-    max_lane_bytes: u64,
+    pub disk_shares: DiskShares,
     link_bytes_per_second: f64,
     paced_bytes_per_second: f64,
     quorum: usize,
@@ -114,7 +108,6 @@ impl Windows {
             largest_batch_bytes,
             estimates: BTreeMap::new(),
             recent_bytes: 0.0,
-            total_bytes: 0,
             spread_height,
             assembled_height: spread_height,
             small_batches: RateLimiter::new(SMALL_BATCH_LIMIT),
@@ -127,22 +120,12 @@ impl Windows {
             limiters: [DISPUTED_LINK_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
-            max_lane_bytes: u64::MAX,
+            disk_shares: DiskShares::new(lane_heights.len()),
             link_bytes_per_second,
             paced_bytes_per_second: link_bytes_per_second,
             quorum,
             starvation: Starvation::default(),
         }
-    }
-
-    pub fn set_disk_space(&mut self, space: DiskSpace) {
-        let used_bytes: u64 = self.lanes.iter().map(|lane| lane.total_bytes).sum();
-        self.max_lane_bytes =
-            if (space.recovered_bytes + used_bytes) / DISK_RESERVE_RATIO > space.free_bytes {
-                (used_bytes + space.free_bytes) / self.lanes.len() as u64
-            } else {
-                u64::MAX
-            };
     }
 
     /// Blocks that only a quorum has reported count as spread at a share of this rate.
@@ -193,7 +176,7 @@ impl Windows {
         };
         let is_admitted = ((lane.used_bytes - rival_bytes) as f64)
             < equal_part.max(lane.largest_batch_bytes as f64) + share
-            && lane.total_bytes < self.max_lane_bytes
+            && self.disk_shares.has_room(header.lane)
             && (header.size_bytes >= SMALL_BATCH_BYTES
                 || lane.small_batches.try_consume_tokens(now, 1));
         if is_admitted {
@@ -300,7 +283,7 @@ impl Windows {
         for header in headers {
             let (lane, size) = (&mut self.lanes[header.lane], get_size(header));
             lane.assembled_height = lane.assembled_height.max(header.height);
-            lane.total_bytes += size;
+            self.disk_shares.add_bytes(header.lane, size);
             lane.recent_bytes += size as f64;
             recent_bytes += size as f64;
             if let Some((allowance, estimate)) = lane.estimates.remove(&header.height) {

@@ -234,8 +234,9 @@ fn assert_disk_reserve(recovered_bytes: u64, min_free_mib: u64) {
         cluster.deliver_input(
             1,
             Input::DiskSpace(vatrena_lanes::DiskSpace {
-                recovered_bytes,
+                unarchived_bytes: (free_mib == 20).then_some(recovered_bytes),
                 free_bytes: free_mib << 20,
+                min_free_bytes: 0,
             }),
         );
         assert_eq!(
@@ -248,8 +249,8 @@ fn assert_disk_reserve(recovered_bytes: u64, min_free_mib: u64) {
 }
 
 #[test]
-fn the_last_tenth_of_the_disk_is_reserved_for_lanes_that_used_little() {
-    assert_disk_reserve(0, 2);
+fn two_fifths_of_the_disk_are_reserved_for_lanes_that_used_little() {
+    assert_disk_reserve(0, 8);
 }
 
 /// The node starts in its reserve, of which the lane gets a third.

@@ -15,7 +15,7 @@ use vatrena_types::{
 
 use crate::{
     harness::{cluster::Cluster, wait_until},
-    network::DELTA_MS,
+    network::{DELTA_MS, get_node_name},
 };
 
 const NODE: &str = "validator-0";
@@ -97,6 +97,34 @@ fn expired_payments_leave_most_of_the_disk() {
         usable_mib >= USABLE_MIB / 3,
         "{usable_mib} MiB: {refusal:?}"
     );
+}
+
+/// The validators of a development network apply no quota, as a Byzantine one would not.
+#[test]
+#[ignore = "needs a user namespace"]
+fn one_lane_leaves_disk_space_to_the_others() {
+    let mut cluster = Cluster::create_monitored(3, DELTA_MS);
+    let holders = [1, 2].map(get_node_name);
+    cluster.start_node(NODE);
+    for name in &holders {
+        cluster.start_on_small_disk(name, DISK_MIB);
+    }
+    cluster.wait_until_healthy();
+    let (initial_mib, endpoint) = (
+        get_usable_mib(&cluster, &holders[0]),
+        cluster.create_endpoint(NODE),
+    );
+    wait_until("the lane stops after it has taken half of the disk", || {
+        let has_stalled = submit_payments(&cluster, &endpoint, u64::MAX)
+            .is_none_or(|refusals| !refusals.is_empty());
+        let usable_mib = get_usable_mib(&cluster, &holders[0]);
+        assert!(
+            usable_mib > initial_mib / 5,
+            "{usable_mib} of {initial_mib} MiB remain"
+        );
+        has_stalled && usable_mib < initial_mib / 2
+    });
+    cluster.submit_payment(1).join().unwrap();
 }
 
 #[test]

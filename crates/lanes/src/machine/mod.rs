@@ -169,7 +169,7 @@ impl<L: Copy> Lanes<L> {
                 self.windows.set_paced_rate(rates.egress.min(rates.ingress));
                 self.fetcher.pacer.rates = rates;
             }
-            Input::DiskSpace(space) => self.windows.set_disk_space(space),
+            Input::DiskSpace(space) => self.windows.disk_shares.set_space(now, space),
             Input::Congested(peer, is_congested) => {
                 self.uplink.set_congested(now, peer, is_congested)
             }

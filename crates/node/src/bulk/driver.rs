@@ -20,7 +20,7 @@ use vatrena_runtime::{
     stages::Stage,
     watch::{BulkRoundTripMicros, ConnectedValidatorCount},
 };
-use vatrena_storage::{BatchWriter, Location};
+use vatrena_storage::{BatchWriter, LocalSegmentMeter, Location};
 use vatrena_types::{BlockHeader, MemberStatus, PeerIndex, SignedBatchHeader};
 
 use super::{
@@ -106,8 +106,6 @@ pub(crate) fn start_threads(
     queues.shares.set_waker(create_waker());
     pipeline.completions.set_waker(create_waker());
 
-    let segments =
-        vatrena_storage::list_sealed_segments(&context.directory.get_batches_directory(), 0)?;
     let driver = Driver {
         context: context.clone(),
         queues,
@@ -120,7 +118,7 @@ pub(crate) fn start_threads(
         started_at: Instant::now(),
         next_maintenance: Duration::ZERO,
         received_bytes: 0,
-        recovered_bytes: segments.iter().map(|segment| segment.size_bytes).sum(),
+        segment_meter: LocalSegmentMeter::new(&context.directory.get_batches_directory()),
     };
     context
         .supervisor
@@ -140,7 +138,7 @@ struct Driver {
     next_maintenance: Duration,
     received_bytes: u64,
     /// The size of the batch store's sealed segments at start-up, without the archived ones.
-    recovered_bytes: u64,
+    segment_meter: LocalSegmentMeter,
 }
 
 impl Driver {
@@ -377,11 +375,14 @@ impl Driver {
     fn run_maintenance(&mut self, now: Duration) {
         self.change_sync.handle_timers(now);
         // The operator's thread reports a failure of this call.
-        if let Ok(disk) = rustix::fs::statvfs(self.context.directory.get_data_directory()) {
-            let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        if let Ok(disk) = rustix::fs::statvfs(self.context.directory.get_batches_directory()) {
+            let total_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
+            let min_free_mib = self.context.config.min_free_disk_mib;
             let space = vatrena_lanes::DiskSpace {
-                recovered_bytes: self.recovered_bytes,
-                free_bytes,
+                // The next call repeats a listing that has failed.
+                unarchived_bytes: self.segment_meter.measure_after_change().unwrap_or(None),
+                free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
+                min_free_bytes: vatrena_api::compute_min_free_bytes(min_free_mib, total_bytes),
             };
             self.plane.handle_input(now, Input::DiskSpace(space));
         }

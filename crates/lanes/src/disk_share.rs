@@ -1,0 +1,157 @@
+//! The part of this node's disk that one lane may take.
+//!
+//! Quotas apply where a transaction is admitted, so they do not bind a validator's own lane. Every
+//! ordered batch has an honest holder, and holders stop a lane that would leave the others no space.
+
+use std::time::Duration;
+
+use vatrena_types::ValidatorIndex;
+
+use crate::DiskSpace;
+
+/// A lane may have recently stored this multiple of the space that is still usable. A member may have
+/// stored once as much, so that one member's clients cannot stop the lane of an honest validator.
+const RECENT_USAGE_RATIO: f64 = 1.5;
+/// The time constant with which stored bytes cease to be recent.
+const USAGE_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
+/// Once the log has taken this multiple of the space that is still usable, the remainder is reserved
+/// for the lanes that have used less than an equal part.
+const DISK_RESERVE_RATIO: f64 = 9.0;
+
+#[derive(Debug, Clone, Default)]
+struct LaneUsage {
+    /// What was assembled since this node started, and is not archived.
+    total_bytes: f64,
+    /// The same, with each byte weighted down by its age.
+    recent_bytes: f64,
+}
+
+#[derive(Debug)]
+pub(crate) struct DiskShares {
+    lanes: Vec<LaneUsage>,
+    /// The part of the log that no lane is charged for, such as what preceded this node's start.
+    unattributed_bytes: f64,
+    measured_at: Duration,
+    /// A lane with fewer `total_bytes` always has room.
+    equal_part_bytes: f64,
+    max_recent_bytes: f64,
+}
+
+impl DiskShares {
+    pub fn new(lane_count: usize) -> Self {
+        Self {
+            lanes: vec![LaneUsage::default(); lane_count],
+            unattributed_bytes: 0.0,
+            measured_at: Duration::ZERO,
+            equal_part_bytes: f64::INFINITY,
+            max_recent_bytes: f64::INFINITY,
+        }
+    }
+
+    pub fn add_bytes(&mut self, lane: ValidatorIndex, size_bytes: u64) {
+        self.lanes[lane].total_bytes += size_bytes as f64;
+        self.lanes[lane].recent_bytes += size_bytes as f64;
+    }
+
+    pub fn has_room(&self, lane: ValidatorIndex) -> bool {
+        let usage = &self.lanes[lane];
+        usage.total_bytes < self.equal_part_bytes || usage.recent_bytes < self.max_recent_bytes
+    }
+
+    pub fn set_space(&mut self, now: Duration, space: DiskSpace) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.measured_at, now));
+        let decay = (-elapsed.div_duration_f64(USAGE_LIFETIME)).exp();
+        let charged_bytes: f64 = self.lanes.iter().map(|lane| lane.total_bytes).sum();
+        let mut used_bytes = charged_bytes;
+        if let Some(unarchived_bytes) = space.unarchived_bytes {
+            used_bytes = charged_bytes.min(unarchived_bytes as f64);
+            self.unattributed_bytes = unarchived_bytes as f64 - used_bytes;
+        }
+        // Archiving reduces the usage of all lanes in equal proportion.
+        let unarchived_share = used_bytes / charged_bytes.max(1.0);
+        for lane in &mut self.lanes {
+            lane.total_bytes *= unarchived_share;
+            lane.recent_bytes *= unarchived_share * decay;
+        }
+        let usable_bytes = space.free_bytes.saturating_sub(space.min_free_bytes) as f64;
+        // Once payments are refused, the lanes share the rest for revocations.
+        let shared_bytes = match usable_bytes > 0.0 {
+            true => usable_bytes,
+            false => space.free_bytes as f64,
+        };
+        self.equal_part_bytes = (used_bytes + shared_bytes) / self.lanes.len() as f64;
+        let is_reserved = self.unattributed_bytes + used_bytes > DISK_RESERVE_RATIO * usable_bytes;
+        self.max_recent_bytes = match is_reserved {
+            true => 0.0,
+            false => RECENT_USAGE_RATIO * usable_bytes,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIN_FREE_BYTES: u64 = 500;
+    const HOT_LANE: ValidatorIndex = ValidatorIndex(0);
+
+    /// The log of four lanes on a disk with 1,000 usable bytes.
+    struct Disk {
+        shares: DiskShares,
+        log_bytes: u64,
+        now: Duration,
+    }
+
+    impl Disk {
+        fn new() -> Self {
+            Self {
+                shares: DiskShares::new(4),
+                log_bytes: 0,
+                now: Duration::ZERO,
+            }
+        }
+
+        /// Stores one byte of `lane` after `delay`, unless the lane has no room.
+        fn try_store_byte(&mut self, lane: ValidatorIndex, delay: Duration) -> bool {
+            self.now += delay;
+            let space = DiskSpace {
+                unarchived_bytes: Some(self.log_bytes),
+                free_bytes: MIN_FREE_BYTES + 1_000 - self.log_bytes,
+                min_free_bytes: MIN_FREE_BYTES,
+            };
+            self.shares.set_space(self.now, space);
+            let has_room = self.shares.has_room(lane);
+            self.shares.add_bytes(lane, has_room.into());
+            self.log_bytes += u64::from(has_room);
+            has_room
+        }
+    }
+
+    #[test]
+    fn one_lane_takes_three_fifths_at_once_and_never_the_last_tenth() {
+        let mut disk = Disk::new();
+        while disk.try_store_byte(HOT_LANE, Duration::ZERO) {}
+        assert_eq!(disk.log_bytes, 600);
+        while disk.try_store_byte(HOT_LANE, USAGE_LIFETIME) {}
+        assert_eq!(disk.log_bytes, 901);
+        assert!(disk.try_store_byte(ValidatorIndex(1), Duration::ZERO));
+    }
+
+    #[test]
+    fn a_hot_lane_continues_while_the_log_is_archived() {
+        let mut disk = Disk::new();
+        for _ in 0..100 {
+            assert!((0..400).all(|_| disk.try_store_byte(HOT_LANE, Duration::ZERO)));
+            disk.log_bytes = 100;
+        }
+    }
+
+    #[test]
+    fn equal_lanes_use_the_whole_disk_and_continue_below_the_minimum() {
+        let mut disk = Disk::new();
+        for lane in (0..1_000).map(|index| ValidatorIndex(index % 4)) {
+            assert!(disk.try_store_byte(lane, Duration::ZERO));
+        }
+        assert!(disk.try_store_byte(HOT_LANE, Duration::ZERO));
+    }
+}
