@@ -228,12 +228,12 @@ impl Principal {
         self.credential.as_ref().map(|_| self.member.index)
     }
 
-    /// Verifies a revocation that a quota would refuse. Returns false without a verification if the
+    /// Verifies a transaction that is exempt from a quota. Returns false without a verification if the
     /// credential has sent too many forged ones.
-    pub fn verify_revocation(&self, now: Duration, transaction: &Transaction) -> bool {
+    pub fn verify_exemption(&self, now: Duration, transaction: &Transaction) -> bool {
         let verify = || (transaction.verify_signature(transaction.get_body().chain_id)).is_ok();
         match &self.credential {
-            Some(credential) => credential.usage.quota.verify_revocation(now, verify),
+            Some(credential) => credential.usage.quota.verify_exemption(now, verify),
             None => verify(),
         }
     }

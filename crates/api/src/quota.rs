@@ -28,8 +28,8 @@ const FAILURE_BURST_BYTES: u64 = 32 << 20;
 const SETTLED_CREDIT_DIVISOR: u64 = 8;
 /// An invalid signature fails a whole batch verification, and costs about 1 ms to isolate.
 const INVALID_SIGNATURES_PER_SECOND: u64 = 500;
-/// Per credential. A revocation is verified even if the quota of invalid signatures is exhausted.
-const FORGED_REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
+/// Per credential. A transaction that is exempt from the quotas is verified even if they are exhausted.
+const FORGED_EXEMPTION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
 /// Counts the bytes that consumed no claim this many times against a transaction that is expected to
 /// consume none, so that such transactions leave a part of the disk share to the member's payments.
 const UNCONSUMED_WEIGHT: f64 = 2.0;
@@ -72,7 +72,7 @@ pub(crate) struct SubmitterQuota(Mutex<SubmitterLimiters>);
 struct SubmitterLimiters {
     failures: RateLimiter,
     invalid_signatures: RateLimiter,
-    forged_revocations: RateLimiter,
+    forged_exemptions: RateLimiter,
 }
 
 impl SubmitterLimiters {
@@ -102,7 +102,7 @@ impl SubmitterQuota {
                 INVALID_SIGNATURES_PER_SECOND,
                 2 * INVALID_SIGNATURES_PER_SECOND,
             ),
-            forged_revocations: RateLimiter::new(FORGED_REVOCATION_LIMIT),
+            forged_exemptions: RateLimiter::new(FORGED_EXEMPTION_LIMIT),
         }))
     }
 
@@ -147,14 +147,14 @@ impl SubmitterQuota {
         true
     }
 
-    /// Returns the result of `verify`, or false if the quota of forged revocations is exhausted.
-    pub fn verify_revocation(&self, now: Duration, verify: impl FnOnce() -> bool) -> bool {
-        if !self.0.lock().forged_revocations.try_consume_tokens(now, 1) {
+    /// Returns the result of `verify`, or false if the quota of forged exempt transactions is exhausted.
+    pub fn verify_exemption(&self, now: Duration, verify: impl FnOnce() -> bool) -> bool {
+        if !self.0.lock().forged_exemptions.try_consume_tokens(now, 1) {
             return false;
         }
         let is_valid = verify();
         if is_valid {
-            self.0.lock().forged_revocations.refund_tokens(now, 1);
+            self.0.lock().forged_exemptions.refund_tokens(now, 1);
         }
         is_valid
     }
@@ -164,7 +164,7 @@ impl SubmitterQuota {
         let limiters = self.0.lock();
         limiters.failures.is_full(now)
             && limiters.invalid_signatures.is_full(now)
-            && limiters.forged_revocations.is_full(now)
+            && limiters.forged_exemptions.is_full(now)
     }
 }
 

@@ -26,6 +26,9 @@ use crate::{
 const LOCKED_GROUP_SIZE: usize = 256;
 /// Revocations that a member may send beyond its quotas, which a stolen credential can exhaust.
 const REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
+/// Bytes of approvals of changes, freezes and key replacements that a member may send beyond its quotas.
+/// A customer can exhaust those through a Byzantine lane, and the member must be able to stop both.
+const ADMINISTRATION_LIMIT: RateLimit = RateLimit::per_second(1 << 10, 128 << 10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Forecast {
@@ -68,12 +71,14 @@ pub(crate) enum Signatures {
 
 pub(crate) struct Screener {
     revocation_limiters: Vec<RateLimiter>,
+    administration_limiters: Vec<RateLimiter>,
 }
 
 impl Screener {
     pub fn new(member_count: usize) -> Self {
         Self {
             revocation_limiters: vec![RateLimiter::new(REVOCATION_LIMIT); member_count],
+            administration_limiters: vec![RateLimiter::new(ADMINISTRATION_LIMIT); member_count],
         }
     }
 
@@ -122,7 +127,7 @@ impl Screener {
                 };
                 verdicts.push(match obstacle {
                     Some(refusal)
-                        if !self.admit_revocation(principal, transaction, forecast, now) =>
+                        if !self.admit_exemption(principal, transaction, forecast, now) =>
                     {
                         Verdict::Refuse(refusal)
                     }
@@ -142,30 +147,37 @@ impl Screener {
         verdicts
     }
 
-    /// A forged revocation must not use the allowance, so this verifies the signature itself.
-    fn admit_revocation(
+    /// Returns whether a member's transaction is admitted although a quota or the disk refuses it.
+    /// A forgery must not use the allowance, so this verifies the signature itself.
+    fn admit_exemption(
         &mut self,
         principal: &Principal,
         transaction: &Transaction,
         forecast: Forecast,
         now: Duration,
     ) -> bool {
-        let body = transaction.get_body();
-        let (
-            Operation::RevokeCredential { .. },
-            Forecast::Authorized {
-                payer: Role::Member { member },
-                is_failure_expected: false,
-            },
-        ) = (body.operation, forecast)
+        let Forecast::Authorized {
+            payer: Role::Member { member },
+            is_failure_expected: false,
+        } = forecast
         else {
             return false;
         };
-        let limiter = &mut self.revocation_limiters[usize::from(member)];
-        transaction.get_remittance().is_empty()
-            && limiter.has_tokens(now)
-            && principal.verify_revocation(now, transaction)
-            && limiter.try_consume_tokens(now, 1)
+        let (limiter, token_count) = match transaction.get_body().operation {
+            Operation::RevokeCredential { .. } if transaction.get_remittance().is_empty() => {
+                (&mut self.revocation_limiters[member], 1)
+            }
+            Operation::ApproveChange
+            | Operation::SetFrozen { .. }
+            | Operation::RotateKey { .. } => (
+                &mut self.administration_limiters[member],
+                transaction.get_bytes().len() as u64,
+            ),
+            _ => return false,
+        };
+        limiter.get_available_tokens(now) >= token_count
+            && principal.verify_exemption(now, transaction)
+            && limiter.try_consume_tokens(now, token_count)
     }
 }
 

@@ -11,7 +11,10 @@ use vatrena_client::{
     },
 };
 use vatrena_node::config::NodeConfig;
-use vatrena_types::{Operation, Outcome, Transaction, testing::derive_key};
+use vatrena_types::{
+    Operation, Outcome, Transaction, TransactionBody,
+    testing::{derive_key, parse_account},
+};
 
 use crate::{
     cluster::{Cluster, VALIDATOR_COUNT, submit_directly, wait_for_value},
@@ -22,6 +25,22 @@ fn count_refusals(answers: &[Vec<Event>], text: &str) -> usize {
     let has_text =
         |event: &&Event| matches!(event, Event::Refusal(refusal) if refusal.message.contains(text));
     answers.iter().flatten().filter(has_text).count()
+}
+
+/// Starts a cluster whose validator 0 is below `min_free_disk_mib`.
+async fn start_with_full_disk() -> Cluster {
+    let mut cluster = Cluster::start().await;
+    cluster.edit_config(0, |config| config.min_free_disk_mib = Some(1 << 40));
+    cluster.restart_nodes();
+    wait_for_value("the node reports its disk", async || {
+        let status = cluster.client.get_status(0).await.ok()?;
+        (status.refusal?.message.contains("nearly full") && status.is_current).then_some(())
+    })
+    .await;
+    for index in 1..VALIDATOR_COUNT as u16 {
+        cluster.wait_for_validator(index).await;
+    }
+    cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -119,17 +138,7 @@ async fn lookups_for_forgeries_delay_no_later_settlement() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn forged_revocations_exhaust_only_their_credentials_verifications() {
-    let mut cluster = Cluster::start().await;
-    cluster.edit_config(0, |config| config.min_free_disk_mib = Some(1 << 40));
-    cluster.restart_nodes();
-    wait_for_value("the node reports its disk", async || {
-        let status = cluster.client.get_status(0).await.ok()?;
-        (status.refusal?.message.contains("nearly full") && status.is_current).then_some(())
-    })
-    .await;
-    for index in 1..VALIDATOR_COUNT as u16 {
-        cluster.wait_for_validator(index).await;
-    }
+    let cluster = start_with_full_disk().await;
     let sign_revocation = |serial| {
         let operation = Operation::RevokeCredential { serial };
         (cluster.network).sign_operation("member-0", 3 + serial, operation)
@@ -175,4 +184,33 @@ async fn a_revocation_ends_the_pending_reads_of_its_credential() {
         }
     }
     panic!("the pending reads ended with {codes:?}, expected Unauthenticated");
+}
+
+/// A customer can exhaust its member's disk share through a lane that applies no quota.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_without_disk_space_can_approve_changes_and_freeze_accounts() {
+    let cluster = start_with_full_disk().await;
+    let credential = cluster.issue_credential("member-0", &Scope::ALL);
+    let endpoint = cluster.create_endpoint(0, Some(&credential));
+    let mut rpc_client = endpoint.connect().await.unwrap();
+    let freeze = Operation::SetFrozen {
+        account: parse_account("alice"),
+        is_frozen: true,
+    };
+    let transactions = [(3, Operation::ApproveChange), (4, freeze)].map(|(sequence, operation)| {
+        (cluster.network).sign_operation("member-0", sequence, operation)
+    });
+    let answers = submit_directly(&mut rpc_client, &transactions).await;
+    assert_eq!(count_refusals(&answers, ""), 0, "{answers:?}");
+
+    let sign_large_approval = |sequence| {
+        let body = TransactionBody {
+            sequence,
+            ..*transactions[0].get_body()
+        };
+        Transaction::sign_body(body, &[7; 60_000], &derive_key("member-0")).unwrap()
+    };
+    let approvals: Vec<_> = (5..15).map(sign_large_approval).collect();
+    let answers = submit_directly(&mut rpc_client, &approvals).await;
+    assert!(count_refusals(&answers, "") >= 7);
 }
