@@ -14,7 +14,7 @@ use std::{
 };
 
 use vatrena_flow::{MIN_ANSWER_BYTES, PeerScores, RateLimit, RateLimiter};
-use vatrena_types::{BatchHeader, BlockHeader, Height, MAX_BATCH_BYTES, ValidatorIndex};
+use vatrena_types::{BatchHeader, BlockHeader, Committee, Height, MAX_BATCH_BYTES, ValidatorIndex};
 
 use crate::{
     disk_share::DiskShares,
@@ -95,11 +95,13 @@ pub(crate) struct Windows {
     link_bytes_per_second: f64,
     paced_bytes_per_second: f64,
     quorum: usize,
+    /// Of the active members, whereas every member has a lane.
+    fault_limit: usize,
     pub starvation: Starvation,
 }
 
 impl Windows {
-    pub fn new(lane_heights: &[u64], quorum: usize, link_bytes_per_second: f64) -> Self {
+    pub fn new(lane_heights: &[u64], committee: &Committee, link_bytes_per_second: f64) -> Self {
         let largest_batch_bytes = (MAX_BATCH_BYTES as u64)
             .min((MAX_BATCH_TIME.as_secs_f64() * link_bytes_per_second) as u64);
         let create_window = |&spread_height| LaneWindow {
@@ -123,7 +125,8 @@ impl Windows {
             disk_shares: DiskShares::new(lane_heights.len()),
             link_bytes_per_second,
             paced_bytes_per_second: link_bytes_per_second,
-            quorum,
+            quorum: committee.get_quorum(),
+            fault_limit: committee.get_fault_limit(),
             starvation: Starvation::default(),
         }
     }
@@ -135,8 +138,7 @@ impl Windows {
 
     /// Sets the rate for a block that `reporter_count` validators have and `lagging_count` lack.
     fn update_disputed_rate(&mut self, now: Duration, reporter_count: usize, lagging_count: usize) {
-        let fault_limit = self.lanes.len() - self.quorum;
-        let holder_count = reporter_count.max(self.quorum) - fault_limit;
+        let holder_count = reporter_count.max(self.quorum) - self.fault_limit;
         let share = (self.starvation).get_share(now, holder_count, lagging_count);
         let limit = create_limit(share * self.paced_bytes_per_second);
         self.limiters[Allowance::Quorum as usize].set_limit(now, limit);

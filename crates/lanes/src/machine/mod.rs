@@ -91,7 +91,7 @@ impl<L: Copy> Lanes<L> {
     pub fn new(config: Config, committee: Arc<Committee>, recovered: Recovered<L>) -> Self {
         let (peer_count, link_rate) = (config.sources.len(), config.link_bytes_per_second);
         let (lane_count, quorum) = (committee.get_size(), committee.get_quorum());
-        let windows = Windows::new(&recovered.lane_heights, quorum, link_rate);
+        let windows = Windows::new(&recovered.lane_heights, &committee, link_rate);
         let lanes = committee.iter_validators().zip(recovered.lane_heights);
         let mut machine = Self {
             lanes: lanes
