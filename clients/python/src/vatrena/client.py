@@ -253,7 +253,7 @@ class Client:
         self._last_error = "no validator was asked"
         # That of the block up to which the last absence of a claim was proven.
         self._absence_timestamp_ms = 0
-        # The latest timestamp of a verified account. It exceeds the clock if the log is dated ahead.
+        # The latest timestamp of a verified account, for a log that is dated ahead.
         self._account_timestamp_ms = 0
         # The expiry of each submitted transaction that has no final outcome, by claim and id.
         self._attempts: dict[Claim, dict[bytes, int]] = {}
