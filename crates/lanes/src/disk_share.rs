@@ -29,6 +29,8 @@ struct LaneUsage {
 #[derive(Debug)]
 pub(crate) struct DiskShares {
     lanes: Vec<LaneUsage>,
+    /// The lanes of suspended and removed members get no part.
+    active_count: usize,
     /// The part of the log that no lane is charged for, such as what preceded this node's start.
     unattributed_bytes: f64,
     measured_at: Duration,
@@ -38,9 +40,10 @@ pub(crate) struct DiskShares {
 }
 
 impl DiskShares {
-    pub fn new(lane_count: usize) -> Self {
+    pub fn new(lane_count: usize, active_count: usize) -> Self {
         Self {
             lanes: vec![LaneUsage::default(); lane_count],
+            active_count,
             unattributed_bytes: 0.0,
             measured_at: Duration::ZERO,
             equal_part_bytes: f64::INFINITY,
@@ -79,7 +82,7 @@ impl DiskShares {
             true => usable_bytes,
             false => space.free_bytes as f64,
         };
-        self.equal_part_bytes = (used_bytes + shared_bytes) / self.lanes.len() as f64;
+        self.equal_part_bytes = (used_bytes + shared_bytes) / self.active_count as f64;
         let is_reserved = self.unattributed_bytes + used_bytes > DISK_RESERVE_RATIO * usable_bytes;
         self.max_recent_bytes = match is_reserved {
             true => 0.0,
@@ -95,7 +98,7 @@ mod tests {
     const MIN_FREE_BYTES: u64 = 500;
     const HOT_LANE: ValidatorIndex = ValidatorIndex(0);
 
-    /// The log of four lanes on a disk with 1,000 usable bytes.
+    /// The log of four active and two inactive lanes on a disk with 1,000 usable bytes.
     struct Disk {
         shares: DiskShares,
         log_bytes: u64,
@@ -105,7 +108,7 @@ mod tests {
     impl Disk {
         fn new() -> Self {
             Self {
-                shares: DiskShares::new(4),
+                shares: DiskShares::new(6, 4),
                 log_bytes: 0,
                 now: Duration::ZERO,
             }

@@ -122,7 +122,7 @@ impl Windows {
             limiters: [DISPUTED_LINK_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
-            disk_shares: DiskShares::new(lane_heights.len()),
+            disk_shares: DiskShares::new(lane_heights.len(), committee.get_voter_count()),
             link_bytes_per_second,
             paced_bytes_per_second: link_bytes_per_second,
             quorum: committee.get_quorum(),
