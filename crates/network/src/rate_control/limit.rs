@@ -90,7 +90,7 @@ pub(super) const TUNINGS: [Tuning; PRIORITY_COUNT] = [
     },
 ];
 
-/// Indexed by [`ClientClass`](crate::ClientClass). Any client can start a burst, so it starts far below
+/// Indexed by [`ClientClass`]. Any client can start a burst, so it starts far below
 /// a configured rate that may be overstated, and exceeds a proven rate by little.
 pub(super) const CLIENT_TUNINGS: [Tuning; ClientClass::COUNT] = [
     Tuning {
