@@ -516,6 +516,10 @@ fn crashes_around_a_boundary_lose_nothing() {
         read_minor_units(cluster.run_command("balance --json bob"))
             == opening_balance + settled_count
     });
+    // A validator votes during its backfill, and `audit` requires the whole log.
+    cluster.wait_for_report(&validators[2], "the end of its backfill", |report| {
+        report.certified_height > 0 && report.missing_heights.is_none()
+    });
     cluster.assert_passes_audit(&validators[2]);
 }
 
