@@ -412,6 +412,21 @@ impl Principals {
         Ok(self.known.lock().entry(digest).or_insert(principal).clone())
     }
 
+    /// Returns whether a member has signed `certificate` for this network, whether or not it is still valid.
+    pub fn is_signed_by_member(&self, certificate: &CertificateDer<'_>) -> bool {
+        CredentialCertificate::parse_der(certificate).is_ok_and(|certificate| {
+            let grant = certificate.get_grant();
+            grant.chain_id == self.chain_id
+                && self
+                    .genesis
+                    .find_member(&grant.member)
+                    .is_some_and(|member| {
+                        let admin_key = self.authorities.read()[usize::from(member)].admin_key;
+                        certificate.verify_signer(admin_key).is_ok()
+                    })
+        })
+    }
+
     /// Copies the members' keys and revocations, and returns whether any has changed.
     pub fn update_authorities(&self, ledger: &Ledger) -> bool {
         let accounts = self.genesis.validators.iter().map(|validator| {

@@ -186,6 +186,7 @@ async fn authenticate_client(
         .and_then(|der| find_readable_epoch(genesis, &api.context.config.followers, der))
         .map(|epoch| Arc::new(epoch.clone()));
     let node_api = api.clone();
+    let is_member_client = certificate.is_some_and(|der| api.principals.is_signed_by_member(der));
     let refuse_call = service_fn(move |request: Request<RequestBody>| {
         if is_health_call(&request) {
             return Either::Left(routes.clone().call(request).boxed());
@@ -203,6 +204,9 @@ async fn authenticate_client(
             );
         }
         metrics.count_call(find_method(&request), status.code());
+        if is_member_client {
+            metrics.count_refused_credential(status.code());
+        }
         Either::Right(std::future::ready(Ok(status.clone().into_http::<Body>())))
     });
     let buffers = api
@@ -281,7 +285,10 @@ async fn serve_calls(
         async move {
             let mut response: Response<Body> = match call {
                 Ok(call) => call.await?,
-                Err(status) => status.into_http(),
+                Err(status) => {
+                    metrics.count_refused_credential(status.code());
+                    status.into_http()
+                }
             };
             if epoch > 0 {
                 response.headers_mut().insert(EPOCH_KEY, epoch.into());

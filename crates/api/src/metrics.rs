@@ -26,6 +26,9 @@ pub struct ApiReport {
     pub refusal_counts: BTreeMap<String, u64>,
     /// Calls by method, and then by gRPC status.
     pub call_counts: BTreeMap<String, BTreeMap<String, u64>>,
+    /// Of the `Unauthenticated` calls, those whose credential a member has signed.
+    #[serde(default)]
+    pub refused_credential_count: u64,
     /// Why the node now refuses every transaction, if it does.
     pub submission_refusal: Option<String>,
     /// Why the node now refuses reads, if it does.
@@ -74,6 +77,10 @@ impl ApiMetrics {
     pub(crate) fn count_closed_connection(&self, cause: &str) {
         let counts = &mut self.report.lock().closed_connection_counts;
         *counts.entry(cause.to_owned()).or_default() += 1;
+    }
+
+    pub(crate) fn count_refused_credential(&self, code: Code) {
+        self.report.lock().refused_credential_count += u64::from(code == Code::Unauthenticated);
     }
 
     pub(crate) fn count_call(&self, method: &str, code: Code) {

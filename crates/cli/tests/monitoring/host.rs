@@ -5,8 +5,9 @@ use std::io::{Read, Write};
 use std::net::{Ipv6Addr, TcpListener, TcpStream};
 use std::process::Command;
 
-use vatrena_client::{Credential, transport::HTTP2_PROTOCOL};
+use vatrena_client::{Credential, Grant, proto::GetStatusRequest, transport::HTTP2_PROTOCOL};
 use vatrena_network::tls;
+use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{FindingCode as Code, Verdict};
 
 use crate::faults::HungThread;
@@ -223,6 +224,38 @@ fn full_api_and_refused_clients_are_reported() {
     cluster
         .run_command("balance --config stranger.toml bob")
         .assert_exit(1);
+    let report = cluster.wait_for_report(NODE, "the stranger's call", |report| {
+        (report.api.call_counts.values()).any(|counts| counts.contains_key("Unauthenticated"))
+    });
+    assert_eq!(report.get_finding(Code::ClientsRefused), None);
+
+    // More handshakes than the node keeps.
+    let address = cluster.read_config(NODE).api_listen;
+    let mut streams = Vec::new();
+    let report = cluster.wait_for_report(NODE, "an evicted handshake", |report| {
+        streams.extend((0..64).filter_map(|_| std::net::TcpStream::connect(address).ok()));
+        report
+            .api
+            .closed_connection_counts
+            .contains_key("handshake_limit")
+    });
+    assert_eq!(report.get_finding(Code::ApiFull), None);
+    drop(streams);
+
+    let grant = Grant {
+        expires_at_ms: 1,
+        ..Grant::create_unrestricted(report.chain_id, "member-0".parse().unwrap())
+    };
+    let admin_key = read_secret_key(&cluster.get_path("keys/member-0.key")).unwrap();
+    let mut endpoint = cluster.create_endpoint(NODE);
+    endpoint.set_credential(Credential::issue_in_memory(grant, &[admin_key]));
+    runtime.block_on(async {
+        let mut client = endpoint.connect().await.unwrap();
+        client
+            .get_status(GetStatusRequest::default())
+            .await
+            .unwrap_err();
+    });
     cluster.wait_for_finding(NODE, Code::ClientsRefused, &[]);
 }
 

@@ -153,14 +153,14 @@ impl Trends {
         let (api, recent) = (&report.api, &mut report.recent_counts);
         recent.view_changes =
             (self.view_changes).count_within(VIEW_CHANGE_WINDOW, self.view_change_count, now);
-        let capacity_causes = ["limit", "evicted", "handshake_limit", "buffer_limit"];
+        // Anyone who reaches the port can exceed `handshake_limit`, which closes no authenticated connection.
+        let capacity_causes = ["limit", "evicted", "buffer_limit"];
         let dropped_counts =
             (capacity_causes.iter()).filter_map(|&cause| api.closed_connection_counts.get(cause));
         recent.dropped_connections =
             count_recent(&mut self.dropped_connections, dropped_counts.sum());
-        let denied_counts =
-            (api.call_counts.values()).filter_map(|counts| counts.get("Unauthenticated"));
-        recent.unauthenticated_calls = count_recent(&mut self.denied_calls, denied_counts.sum());
+        recent.unauthenticated_calls =
+            count_recent(&mut self.denied_calls, api.refused_credential_count);
         let overload_count = api.refusal_counts.get("overloaded").copied().unwrap_or(0);
         recent.overload_refusals = count_recent(&mut self.overload_refusals, overload_count);
         let item_counts = report.queues.iter().map(|queue| queue.dropped_count);
