@@ -11,7 +11,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          action: "Read `journalctl -u vatrena`. Exit status 5 means a fork; follow docs/monitoring.md"
+          action: "Read `journalctl -u vatrena`. After exit status 5, do not restart it: the log says whether the chain has forked or this node computed wrong results; follow docs/monitoring.md"
 
       - alert: VatrenaPaymentsStopped
         expr: vatrena_finding == 4
