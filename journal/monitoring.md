@@ -101,9 +101,8 @@ keeps a selection of unchanged text. Only the table of blocks still waits, and s
 
 **The disk warning and the refusal** had separate formulas, which were equal up to 20 GiB. The warning is now derived from the refusal.
 
-The first review had left four faults. Reads of the data directory now have a thread and a timeout, and the rate uses the median clock. Two
-remain: a stranger who reaches the API port can raise `clients_refused` or `api_full`, and `/status` of a follower without a block has the
-leader of view 0, which the page and the command do not show.
+The first review had left four faults. Reads of the data directory now have a thread and a timeout, and the rate uses the median clock. The other
+two are in [bug-stranger-raises-findings.md](bug-stranger-raises-findings.md) and [bug-follower-names-leader-of-view-zero.md](bug-follower-names-leader-of-view-zero.md).
 
 Three tests repeated a step until they saw their result. Making the one for `leader_churn` exact showed that a follower never reported it.
 The one for `lane_fork` submits to one validator, and sends the rival batch first. The one for a healthy network now allows no finding in any sample.

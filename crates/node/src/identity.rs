@@ -111,6 +111,15 @@ impl Identity {
             signer,
         })
     }
+
+    /// Returns false if a change has replaced the voting key or the transport key of this node.
+    pub fn has_current_keys(&self) -> bool {
+        self.member.is_none_or(|member| {
+            let validator = &self.genesis.validators[member];
+            validator.get_transport_key() == self.transport_key.get_public_key()
+                && (self.signer.is_some() || !self.genesis.is_active_member(member))
+        })
+    }
 }
 
 /// Returns whether the node lacks the results, and so the bodies, of a block before the last boundary,

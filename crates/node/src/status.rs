@@ -2,11 +2,15 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
 pub use vatrena_runtime::Gauge;
+use vatrena_runtime::get_unix_time_ms;
 
 use crate::control::ControlReport;
 
@@ -32,14 +36,20 @@ pub struct BulkLinkStatus {
 
 /// Transactions by the second of their block's timestamp, so that catch-up is not taken for load.
 #[derive(Debug, Default)]
-pub struct Throughput(Mutex<BTreeMap<u64, u64>>);
+pub struct Throughput {
+    counts: Mutex<BTreeMap<u64, u64>>,
+    /// The validators' median clock minus this node's. The operator thread writes it.
+    pub clock_offset_ms: AtomicI64,
+}
 
 impl Throughput {
     const HISTORY_SECONDS: u64 = 60;
 
+    /// A block that is dated ahead of the validators' clocks counts for the present second.
     pub fn record_block(&self, timestamp_ms: u64, transaction_count: u64) {
-        let mut counts = self.0.lock();
-        *counts.entry(timestamp_ms / 1_000).or_default() += transaction_count;
+        let now_ms = get_unix_time_ms().saturating_add_signed(self.clock_offset_ms.load(Relaxed));
+        let mut counts = self.counts.lock();
+        *counts.entry(timestamp_ms.min(now_ms) / 1_000).or_default() += transaction_count;
         if counts.len() as u64 > 2 * Self::HISTORY_SECONDS {
             counts.pop_first();
         }
@@ -47,7 +57,7 @@ impl Throughput {
 
     /// Returns the counts of the whole seconds before `unix_time_ms`, oldest first.
     pub fn list_rates(&self, unix_time_ms: u64) -> Vec<u64> {
-        let (counts, end) = (self.0.lock(), unix_time_ms / 1_000);
+        let (counts, end) = (self.counts.lock(), unix_time_ms / 1_000);
         (end.saturating_sub(Self::HISTORY_SECONDS)..end)
             .map(|second| counts.get(&second).copied().unwrap_or(0))
             .collect()
@@ -84,6 +94,9 @@ pub struct Status {
     pub api: Arc<vatrena_api::ApiMetrics>,
     pub stages: Arc<crate::stages::StageLatencies>,
 
+    // Operator thread.
+    /// Whether the node started without data, and still lacks a snapshot or blocks.
+    pub is_log_incomplete: AtomicBool,
     // Scan threads.
     pub scan: Mutex<crate::scan::ScanReport>,
 

@@ -40,6 +40,8 @@ pub enum ControlInput {
     RequestHeader { height: Height, hash: Digest },
     /// Signatures on execution results for all other validators, at most 3,000 bytes, sent lazily.
     BroadcastExecution(Bytes),
+    /// The faults that this validator has found in itself, for the monitoring of its peers.
+    BroadcastFaults(Bytes),
     /// The digest of the change that a quorum of members has approved in this epoch.
     ChangeApproved(Digest),
 }

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
+use crate::open_syncs::track_sync;
 
 /// Creates `directory` and its missing ancestors, and syncs each new directory entry.
 pub fn create_directory(directory: &Path) -> Result<()> {
@@ -23,7 +24,7 @@ pub fn create_directory(directory: &Path) -> Result<()> {
 /// Makes the creations, renames and removals in `directory` durable.
 pub fn sync_directory(directory: &Path) -> Result<()> {
     File::open(directory)
-        .and_then(|file| file.sync_all())
+        .and_then(|file| track_sync(directory, || file.sync_all()))
         .with_path("sync directory", directory)
 }
 

@@ -37,6 +37,7 @@ mod height_store;
 mod index;
 mod log_gap;
 mod node_directory;
+mod open_syncs;
 mod record_log;
 mod restart_set;
 mod result_store;
@@ -64,6 +65,7 @@ pub use finalized_log::{FinalizedLog, LanePosition, LogError};
 pub use height_store::HeightStore;
 pub use log_gap::{LogCursor, LogGap};
 pub use node_directory::NodeDirectory;
+pub use open_syncs::find_oldest_sync;
 pub use record_log::{
     DEFAULT_SEGMENT_BYTES, Damage, Location, PendingSync, Position, RecordLog, RecordReader,
 };

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
+use crate::open_syncs::track_sync;
 use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
@@ -261,8 +262,9 @@ impl PendingSync {
     /// Blocks until the records are durable.
     pub fn complete_sync(self) -> Result<()> {
         let _guard = self.sync_mutex.lock();
-        self.latch
-            .guard_write(|| self.file.sync_data().with_path("sync", &self.path))
+        self.latch.guard_write(|| {
+            track_sync(&self.path, || self.file.sync_data()).with_path("sync", &self.path)
+        })
     }
 }
 

@@ -23,6 +23,7 @@ use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::files::{check_version, evict_file, replace_file};
+use crate::open_syncs::track_sync;
 
 /// The largest payload of one record.
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
@@ -96,7 +97,7 @@ impl SegmentWriter {
             file.set_len(scan.end_offset).with_path("truncate", path)?;
             file.seek(SeekFrom::End(0)).with_path("seek in", path)?;
         }
-        file.sync_data().with_path("sync", path)?;
+        track_sync(path, || file.sync_data()).with_path("sync", path)?;
         let (file, path) = (Arc::new(file), path.to_owned());
         Ok(marker.map(|marker| Self {
             file,
@@ -139,7 +140,7 @@ impl SegmentWriter {
     }
 
     pub(crate) fn sync_file(&self) -> Result<()> {
-        self.file.sync_data().with_path("sync", &self.path)
+        track_sync(&self.path, || self.file.sync_data()).with_path("sync", &self.path)
     }
 }
 

@@ -123,7 +123,9 @@ impl Monitor {
     /// Handles a report from before the start of the first phase.
     pub fn handle_early_status(&mut self, status: &StatusReport) {
         self.observations.initial_view = Some(status.view);
-        self.observations.leaders = [(status.view, status.leader.into())].into();
+        self.observations.leaders = (status.leader.iter())
+            .map(|&leader| (status.view, leader.into()))
+            .collect();
         self.previous_bytes_sent = list_bytes_sent(status);
         self.previous_stages = StageHistograms::read_status(status);
     }
@@ -154,7 +156,7 @@ impl Monitor {
             .stages
             .add_difference(&self.previous_stages, &previous_stages);
         let view = status.epoch * VIEWS_PER_EPOCH + status.view;
-        observations.leaders.insert(view, status.leader.into());
+        (observations.leaders).extend(status.leader.map(|leader| (view, leader.into())));
         if Some(view) > observations.initial_view {
             observations
                 .view_times_s

@@ -2,16 +2,18 @@
 
 use std::cmp::Reverse;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use vatrena_node::config::{NodeConfig, NodeDirectory};
+use vatrena_node::config::{NodeConfig, NodeDirectory, read_genesis};
 use vatrena_node::control::Phase;
+use vatrena_node::key_file::read_secret_key;
 use vatrena_node::operator::{
-    MemberReport, RECENT_SECONDS, STATUS_VERSION, StatusReport, format_milliseconds,
+    Finding, MemberReport, RECENT_SECONDS, STATUS_VERSION, Standing, StatusReport,
+    format_milliseconds,
 };
-use vatrena_types::ValidatorIndex;
+use vatrena_types::{PublicKey, ValidatorIndex};
 
 use crate::output::{Exit, print_line};
 use crate::table::{format_microseconds, print_table};
@@ -39,8 +41,8 @@ struct NodeSelection {
 }
 
 impl NodeSelection {
-    fn find_address(self) -> Result<SocketAddr> {
-        let Some(directory) = self.dir else {
+    fn find_address(&self) -> Result<SocketAddr> {
+        let Some(directory) = self.dir.clone() else {
             return self.address.context("expected --dir or --address");
         };
         let address =
@@ -56,14 +58,24 @@ impl NodeSelection {
 /// Exits with an error if the node is not ready.
 pub fn run_command(arguments: Arguments) -> Result<Exit> {
     let address = arguments.node.find_address()?;
-    let report = fetch_report(address)
+    let document = fetch_document(address)
         .with_context(|| format!("cannot get the status from {address}; is the node running?"))?;
+    let (report, findings) = parse_report(document.clone())
+        .with_context(|| format!("cannot read the status from {address}"))?;
+    if let Some(directory) = &arguments.node.dir {
+        check_identity(&report, directory).with_context(|| {
+            format!(
+                "cannot confirm that the node of {} runs at {address}",
+                directory.display()
+            )
+        })?;
+    }
     if arguments.json {
-        print_line(serde_json::to_string(&report)?)?;
+        print_line(document)?;
     } else {
         print_summary(&report)?;
         print_peers(&report)?;
-        print_findings(&report)?;
+        print_findings(&report, &findings)?;
     }
     Ok(match report.verdict.is_ready() {
         true => Exit::Success,
@@ -71,7 +83,39 @@ pub fn run_command(arguments: Arguments) -> Result<Exit> {
     })
 }
 
-fn fetch_report(address: SocketAddr) -> Result<StatusReport> {
+/// Fails unless `report` is that of the node in `directory`. Another node may have taken its port.
+fn check_identity(report: &StatusReport, directory: &Path) -> Result<()> {
+    let genesis = read_genesis(&NodeDirectory(directory.to_owned()).get_genesis_path())?;
+    let (actual, expected) = (report.chain_id, genesis.compute_chain_id());
+    ensure!(
+        actual == expected,
+        "another node answers there: it has the chain id {actual}, expected {expected}"
+    );
+    // During an upgrade, the node may be of a version that reports no key.
+    let Some(key) = report.transport_key else {
+        return Ok(());
+    };
+    ensure!(
+        has_key_file(directory, key)?,
+        "another node answers there: {} has the key {key}, which is in no readable key file of this directory",
+        get_own_name(report)
+    );
+    Ok(())
+}
+
+fn has_key_file(directory: &Path, key: PublicKey) -> Result<bool> {
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "key")
+            && read_secret_key(&path).is_ok_and(|secret_key| secret_key.get_public_key() == key)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn fetch_document(address: SocketAddr) -> Result<serde_json::Value> {
     let config = ureq::Agent::config_builder()
         .proxy(None)
         .max_redirects(0)
@@ -81,30 +125,56 @@ fn fetch_report(address: SocketAddr) -> Result<StatusReport> {
         .new_agent()
         .get(format!("http://{address}/status"))
         .call()?;
-    let document: serde_json::Value = serde_json::from_str(&response.body_mut().read_to_string()?)?;
+    Ok(serde_json::from_str(
+        &response.body_mut().read_to_string()?,
+    )?)
+}
+
+/// Returns the findings separately, since a node of a later version may have further codes.
+fn parse_report(mut document: serde_json::Value) -> Result<(StatusReport, Vec<Finding<String>>)> {
     let version = &document["version"];
     ensure!(
         *version == STATUS_VERSION,
         "the report has version {version}, expected {STATUS_VERSION}"
     );
-    Ok(serde_json::from_value(document)?)
+    let findings = std::mem::replace(&mut document["findings"], serde_json::json!([]));
+    Ok((
+        serde_json::from_value(document)?,
+        serde_json::from_value(findings)?,
+    ))
 }
 
-fn print_summary(report: &StatusReport) -> Result<()> {
+fn get_own_name(report: &StatusReport) -> &str {
     let get_name = |index: ValidatorIndex| {
         report
             .members
             .get(usize::from(index))
             .map_or("?", |member| &member.name)
     };
+    match &report.membership {
+        Some(membership) => &membership.name,
+        None => report.own_index.map_or("a follower", get_name),
+    }
+}
+
+fn print_summary(report: &StatusReport) -> Result<()> {
     let phase = match report.get_phase() {
-        None => "following",
+        None => match report
+            .membership
+            .as_ref()
+            .map(|membership| membership.standing)
+        {
+            Some(Standing::Suspended) => "suspended",
+            Some(Standing::Removed) => "removed",
+            Some(Standing::Replaced) => "replaced",
+            Some(Standing::Active) | None => "following",
+        },
         Some(Phase::Starting) => "starting",
         Some(Phase::ChangingView) => "changing view",
         Some(Phase::Abstaining) => "abstaining",
         Some(Phase::Voting) => "voting",
     };
-    let own_name = report.own_index.map_or("a follower", get_name);
+    let own_name = get_own_name(report);
     print_line(format_args!(
         "{own_name} of {:?} is {phase}",
         report.network_name
@@ -139,6 +209,7 @@ fn print_peers(report: &StatusReport) -> Result<()> {
     match report.own_index {
         Some(_) if report.members.len() == 1 => Ok(()),
         Some(_) => print_line("").and_then(|()| print_members(report)),
+        None if report.upstreams.is_empty() => Ok(()),
         None => print_line("").and_then(|()| print_upstreams(report)),
     }
 }
@@ -189,10 +260,12 @@ fn print_upstreams(report: &StatusReport) -> Result<()> {
 }
 
 /// Comes last, where it stays visible below a long table.
-fn print_findings(report: &StatusReport) -> Result<()> {
+fn print_findings(report: &StatusReport, findings: &[Finding<String>]) -> Result<()> {
     print_line(format_args!(
         "\n{}",
         report.verdict.get_title().to_lowercase()
     ))?;
-    (report.findings.iter()).try_for_each(|finding| print_line(format_args!("\n{finding}")))
+    findings
+        .iter()
+        .try_for_each(|finding| print_line(format_args!("\n{finding}")))
 }

@@ -6,6 +6,7 @@ use std::process::Command;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
+use crate::harness::cluster::Cluster;
 use crate::harness::{Process, reserve_ports, wait_until};
 use crate::network::create_agent;
 
@@ -59,6 +60,14 @@ impl Browser {
 
     pub fn open_url(&self, url: &str) {
         post_command(&format!("{}/url", self.session_url), json!({ "url": url }));
+    }
+
+    /// Opens the status page of the node `name`.
+    pub fn open_page(&self, cluster: &Cluster, name: &str) {
+        self.open_url(&format!(
+            "http://{}/",
+            cluster.read_config(name).operator_listen
+        ));
     }
 
     pub fn evaluate_expression(&self, expression: &str) -> Value {

@@ -5,6 +5,8 @@
 
 mod alerts;
 mod browser;
+mod changes;
+mod command;
 mod disk_shares;
 mod faults;
 #[path = "../harness/mod.rs"]
@@ -13,8 +15,10 @@ mod host;
 mod network;
 mod outages;
 mod page;
+mod page_faults;
 mod payments;
 mod peers;
+mod storage;
 mod timing;
 
 use vatrena_node::operator::FindingCode;
@@ -22,6 +26,9 @@ use vatrena_node::operator::FindingCode;
 #[test]
 fn every_finding_is_awaited_by_a_test() {
     let sources = [
+        include_str!("changes.rs"),
+        include_str!("command.rs"),
+        include_str!("storage.rs"),
         include_str!("host.rs"),
         include_str!("outages.rs"),
         include_str!("payments.rs"),

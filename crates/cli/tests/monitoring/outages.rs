@@ -17,7 +17,7 @@ fn outage_names_the_stopped_validators_and_no_other() {
     let output = cluster.run_command("status --dir validator-0");
     output.assert_contains("faulty, 3 tolerated: ");
 
-    let leader = usize::from(cluster.read_status("validator-0").unwrap().leader);
+    let leader = usize::from(cluster.read_status("validator-0").unwrap().leader.unwrap());
     let indexes = all_indexes
         .iter()
         .map(|offset| (leader + offset) % 7)
@@ -29,7 +29,7 @@ fn outage_names_the_stopped_validators_and_no_other() {
     cluster.wait_for_report("follower", "the new leader", |report| {
         let expected = cluster.read_status(observer).unwrap();
         (report.view, report.leader) == (expected.view, expected.leader)
-            && usize::from(report.leader) != leader
+            && report.leader.map(usize::from) != Some(leader)
             && report.verdict == Verdict::Degraded
     });
     cluster.send_payments(50);

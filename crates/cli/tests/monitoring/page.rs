@@ -31,15 +31,9 @@ fn page_shows_each_incident_on_a_desktop_and_on_a_phone() {
     cluster.create_follower("follower", &[1]);
     cluster.start_validators();
     let browser = Browser::start_session(&cluster.get_path("."));
-    let open_page = |cluster: &Cluster, name| {
-        browser.open_url(&format!(
-            "http://{}/",
-            cluster.read_config(name).operator_listen
-        ))
-    };
     cluster.wait_until_healthy();
     browser.set_viewport(1_140, 1_000);
-    open_page(&cluster, "validator-0");
+    browser.open_page(&cluster, "validator-0");
     wait_until("the title has the verdict and the node", || {
         browser.evaluate_expression("document.title") == "Healthy · member-0 · Vatrena"
     });
@@ -125,7 +119,7 @@ fn page_shows_each_incident_on_a_desktop_and_on_a_phone() {
     }
 
     browser.set_viewport(1_140, 1_000);
-    open_page(&cluster, "validator-0");
+    browser.open_page(&cluster, "validator-0");
     browser.wait_for_text("#updated", "Updated");
     cluster.stop_node("validator-0", Signal::TERM);
     browser.wait_for_text("#failure", "The node does not answer");
@@ -138,7 +132,7 @@ fn page_shows_each_incident_on_a_desktop_and_on_a_phone() {
 
     cluster.start_node("follower");
     cluster.wait_for_report("follower", "anything", |_| true);
-    open_page(&cluster, "follower");
+    browser.open_page(&cluster, "follower");
     browser.wait_for_text("#verdict", Verdict::NotServing.get_title());
     browser.wait_for_text("#upstreams", "refused by the peer");
     assert_eq!(browser.read_text("#leader"), "Unknown");

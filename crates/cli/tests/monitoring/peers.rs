@@ -119,14 +119,14 @@ fn byzantine_peers_are_named() {
     cluster.wait_for_finding(OBSERVER, Code::DuplicateKey, &[3]);
     cluster.stop_node("twin", Signal::KILL);
 
-    if cluster.read_status(OBSERVER).unwrap().leader == 0 {
+    if cluster.read_status(OBSERVER).unwrap().leader.unwrap() == 0 {
         cluster.stop_node(OBSERVER, Signal::TERM);
         cluster.start_node(OBSERVER);
     }
     let report = cluster.wait_for_report(OBSERVER, "another leader", |report| {
-        report.leader != 0 && report.verdict.is_ready()
+        report.leader.unwrap() != 0 && report.verdict.is_ready()
     });
-    let leader = usize::from(report.leader);
+    let leader = usize::from(report.leader.unwrap());
     peers[leader - 1].messages.equivocates.store(true, Relaxed);
     let report = cluster.wait_for_finding(OBSERVER, Code::Equivocation, &[leader]);
     assert_eq!(report.tolerance.as_ref().unwrap().byzantine_count, 1);

@@ -83,7 +83,7 @@ fn leader_churn_and_a_hung_control_thread_are_reported() {
     // The follower is never paused, so it sees every change.
     for _ in 0..3 {
         let previous = cluster.read_status("follower").unwrap();
-        let leader_name = get_node_name(previous.leader.into());
+        let leader_name = get_node_name(previous.leader.unwrap().into());
         cluster.processes[&leader_name].send_signal(Signal::STOP);
         let report = cluster.wait_for_report("follower", "one more leader change", |report| {
             report.recent_counts.view_changes > previous.recent_counts.view_changes
@@ -115,7 +115,7 @@ fn set_clock_offset(cluster: &Cluster, index: usize, offset_s: i64) {
 }
 
 /// Starts a validator whose clock follows [`set_clock_offset`].
-fn start_with_clock_offset(cluster: &mut Cluster, index: usize, offset_s: i64) {
+pub fn start_with_clock_offset(cluster: &mut Cluster, index: usize, offset_s: i64) {
     set_clock_offset(cluster, index, offset_s);
     let mut wrapper = Command::new("env");
     wrapper
@@ -187,7 +187,12 @@ fn a_leader_that_backdates_its_blocks_stops_no_node_from_serving() {
     cluster.wait_until_healthy();
     let mut backdating_index = 0;
     wait_until("another node serves a balance that is 6 s old", || {
-        let leader_index = cluster.read_status("validator-0").unwrap().leader.into();
+        let leader_index = cluster
+            .read_status("validator-0")
+            .unwrap()
+            .leader
+            .unwrap()
+            .into();
         if std::mem::replace(&mut backdating_index, leader_index) != leader_index {
             (0..3).for_each(|index| set_clock_offset(&cluster, index, 0));
         }

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     fmt::Display,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -16,13 +16,13 @@ use vatrena_network::{BulkShares, Event as MeshEvent, Mesh, RateController, Rece
 use vatrena_replica::{
     control_plane::{ControlEvent, ControlFrame, ControlIo, ControlPlane, ReceiveBudget},
     fork_evidence::FinalityProof,
-    routing::{BulkInput, ChainInput, ExecutionInput},
+    routing::{BulkInput, ChainInput, ControlInput, ExecutionInput},
 };
 use vatrena_runtime::{STOP_CHECK_INTERVAL, get_unix_time_ms};
 use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
 
 use super::{
-    BlameReport, ControlContext, ControlReport, Phase, StartupWait,
+    BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
     links::Links,
     wal_thread::{WalCommand, WalHandle},
 };
@@ -55,6 +55,8 @@ struct Host {
     failure: Option<anyhow::Error>,
     last_blame: Option<BlameReport>,
     startup_wait: Option<StartupWait>,
+    /// The encoded [`StorageFaults`] that the next iteration sends to the peers.
+    pending_fault_flags: Option<u8>,
     finality: LatencyStatistics,
     wal_sync: LatencyStatistics,
 }
@@ -99,6 +101,7 @@ impl Driver {
             failure: None,
             last_blame: None,
             startup_wait: None,
+            pending_fault_flags: None,
             finality: LatencyStatistics::default(),
             wal_sync: LatencyStatistics::default(),
         };
@@ -165,7 +168,14 @@ impl Driver {
     }
 
     fn publish_report(&mut self) {
-        let (host, status) = (&self.host, self.plane.get_status());
+        let (host, status) = (&mut self.host, self.plane.get_status());
+        let (_, now) = host.last_reading;
+        let wal_wait = (host.links.own_stalls).subtract_stalls(host.wal.get_sync_wait(now), now);
+        let storage_faults = StorageFaults {
+            is_wal_blocked: wal_wait > host.delta,
+            is_log_incomplete: (host.context.status.is_log_incomplete).load(Ordering::Relaxed),
+        };
+        host.pending_fault_flags = storage_faults.encode_flags();
         host.publish_view(status.view);
         let (links, bytes_sent, bytes_received) =
             host.links.build_reports(&status, host.last_reading.1);
@@ -179,6 +189,8 @@ impl Driver {
             startup_wait: host.startup_wait,
             finality: host.finality.clone(),
             wal_sync: host.wal_sync.clone(),
+            wal_wait_ms: wal_wait.as_millis() as u64,
+            storage_faults,
             bulk_egress_percent: self.bulk_shares.egress_percent,
             bulk_ingress_percent: self.bulk_shares.ingress_percent,
             links,
@@ -295,6 +307,10 @@ impl ControlIo for Host {
         while let Some(completion) = self.wal.pop_completion() {
             (self.wal_sync).record_sample(completion.duration, self.delta, get_unix_time_ms());
             events.push_back(ControlEvent::Synced(completion.token));
+        }
+        if let Some(flags) = self.pending_fault_flags.take() {
+            let input = ControlInput::BroadcastFaults(vec![flags].into());
+            events.push_back(ControlEvent::Input(input));
         }
         let first_input = events.len();
         let inputs = std::iter::from_fn(|| self.context.queues.control.try_pop());
@@ -430,6 +446,10 @@ impl ControlIo for Host {
     fn record_message(&mut self, peer: ValidatorIndex, timestamp_us: u64) {
         let ((_, now), unix_time_ms) = (self.last_reading, get_unix_time_ms());
         (self.links).record_message(peer.into(), timestamp_us, now, unix_time_ms);
+    }
+
+    fn record_faults(&mut self, peer: ValidatorIndex, payload: &[u8]) {
+        (self.links).record_faults(peer.into(), payload, self.last_reading.1);
     }
 
     fn record_invalid_message(&mut self, peer: ValidatorIndex, error: &dyn Display) {

@@ -8,7 +8,10 @@ use vatrena_network::{Frame, Mesh, Priority, SendError};
 use vatrena_replica::control_plane::ControlFrame;
 use vatrena_types::{ValidatorIndex, ValidatorSet};
 
-use super::{ControlLinkReport, own_stalls::OwnStalls};
+use super::{ControlLinkReport, StorageFaults, own_stalls::OwnStalls};
+
+/// How long, beyond Δ, a peer's report of its faults applies. The peer repeats it four times a second.
+const FAULT_REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Links {
     pub mesh: Mesh,
@@ -18,6 +21,8 @@ pub(super) struct Links {
     created_at: Instant,
     /// When the last consensus message of each peer was handled, on any connection.
     last_message_times: Vec<Option<Instant>>,
+    /// The last faults that each peer has reported, and when.
+    fault_reports: Vec<Option<(StorageFaults, Instant)>>,
 }
 
 impl Links {
@@ -30,6 +35,7 @@ impl Links {
             own_stalls: OwnStalls::default(),
             created_at: Instant::now(),
             last_message_times: vec![None; peer_count],
+            fault_reports: vec![None; peer_count],
         }
     }
 
@@ -92,6 +98,10 @@ impl Links {
         }
     }
 
+    pub fn record_faults(&mut self, peer: usize, payload: &[u8], now: Instant) {
+        self.fault_reports[peer] = Some((StorageFaults::decode_flags(payload), now));
+    }
+
     /// Counts an invalid message. The log gets the 1st, 2nd, 4th, 8th... of each peer.
     pub fn record_invalid_message(&mut self, peer: usize, error: &dyn std::fmt::Display) {
         let count = &mut self.reports[peer].invalid_message_count;
@@ -131,6 +141,11 @@ impl Links {
             report.duplicate_connection_count = statistics.duplicate_count;
             report.last_error = statistics.last_error;
             report.has_timed_out = statistics.has_timed_out;
+            if let Some((faults, received_at)) = self.fault_reports[peer]
+                && now < received_at + self.delta + FAULT_REPORT_LIFETIME
+            {
+                report.storage_faults = faults;
+            }
             sent_bytes += statistics.sent_bytes;
             received_bytes += statistics.received_bytes;
         }

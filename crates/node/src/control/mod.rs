@@ -21,7 +21,9 @@ use vatrena_types::ValidatorIndex;
 
 pub(crate) use self::context::{ControlContext, ControlQueues};
 use self::driver::Driver;
-pub use self::report::{BlameReport, ControlLinkReport, ControlReport, Phase, StartupWait};
+pub use self::report::{
+    BlameReport, ControlLinkReport, ControlReport, Phase, StartupWait, StorageFaults,
+};
 pub(crate) use self::wal_thread::open_wal;
 
 /// The nice value of the control and write-ahead log threads.

@@ -45,6 +45,32 @@ impl StartupWait {
     }
 }
 
+/// The faults of a validator's storage. Its messages stay timely, so only it can tell its peers of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageFaults {
+    /// A sync has been open for longer than Δ, so the validator casts no commit vote.
+    pub is_wal_blocked: bool,
+    /// The validator started without data, and lacks blocks.
+    pub is_log_incomplete: bool,
+}
+
+impl StorageFaults {
+    /// Returns one byte of flags, or `None` without a fault.
+    pub(super) fn encode_flags(self) -> Option<u8> {
+        let flags = u8::from(self.is_wal_blocked) | u8::from(self.is_log_incomplete) << 1;
+        (flags != 0).then_some(flags)
+    }
+
+    /// Ignores the flags and bytes of later versions.
+    pub(super) fn decode_flags(payload: &[u8]) -> Self {
+        let flags = payload.first().copied().unwrap_or(0);
+        Self {
+            is_wal_blocked: flags & 1 != 0,
+            is_log_incomplete: flags & 2 != 0,
+        }
+    }
+}
+
 /// The control connection to one validator.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlLinkReport {
@@ -73,6 +99,9 @@ pub struct ControlLinkReport {
     /// Whether `last_error` is a timeout, as opposed to a closed or refused connection.
     #[serde(default)]
     pub has_timed_out: bool,
+    /// What the validator has recently reported about itself.
+    #[serde(default)]
+    pub storage_faults: StorageFaults,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +126,11 @@ pub struct ControlReport {
     /// From a block's timestamp to its finalization here. It includes the skew of the two clocks.
     pub finality: LatencyStatistics,
     pub wal_sync: LatencyStatistics,
+    /// The age of the oldest open sync of the write-ahead log, without this node's stalls; 0 if none is open.
+    #[serde(default)]
+    pub wal_wait_ms: u64,
+    #[serde(default)]
+    pub storage_faults: StorageFaults,
     /// The shares of `bulk_mbit_s` that the bulk plane may currently use.
     pub bulk_egress_percent: u64,
     pub bulk_ingress_percent: u64,

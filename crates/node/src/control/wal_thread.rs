@@ -1,6 +1,7 @@
 //! The thread that performs the disk writes of consensus, with group commit.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -34,10 +35,15 @@ pub(super) struct WalHandle {
     completions: QueueReceiver<SyncCompletion>,
     pending_commands: Vec<WalCommand>,
     max_record_bytes: usize,
+    /// The syncs that have not completed, with the times of their requests.
+    open_syncs: VecDeque<(SyncToken, Instant)>,
 }
 
 impl WalHandle {
     pub fn push_command(&mut self, command: WalCommand) {
+        if let WalCommand::Sync(token) = command {
+            self.open_syncs.push_back((token, Instant::now()));
+        }
         self.pending_commands.push(command);
     }
 
@@ -57,8 +63,15 @@ impl WalHandle {
         })
     }
 
-    pub fn pop_completion(&self) -> Option<SyncCompletion> {
-        self.completions.try_pop()
+    pub fn pop_completion(&mut self) -> Option<SyncCompletion> {
+        let completion = self.completions.try_pop()?;
+        (self.open_syncs).retain(|&(token, _)| token > completion.token);
+        Some(completion)
+    }
+
+    /// Returns the age of the oldest open sync, which includes the writes before it.
+    pub fn get_sync_wait(&self, now: Instant) -> Duration {
+        (self.open_syncs.front()).map_or(Duration::ZERO, |&(_, requested_at)| now - requested_at)
     }
 }
 
@@ -90,6 +103,7 @@ pub(super) fn start_thread(
         commands: command_sender,
         completions,
         pending_commands: Vec::new(),
+        open_syncs: VecDeque::new(),
         max_record_bytes: vatrena_consensus::get_message_limit(context.committee.get_size()),
     };
     let context = context.clone();

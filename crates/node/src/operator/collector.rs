@@ -10,14 +10,18 @@ use parking_lot::Mutex;
 use vatrena_api::OwnLane;
 use vatrena_replica::{Peer, Role};
 use vatrena_runtime::{Supervisor, get_unix_time_ms};
-use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, Genesis, Height, ValidatorIndex};
+use vatrena_storage::{FinalizedLog, find_oldest_sync};
+use vatrena_types::{Committee, Genesis, Height, MemberStatus, PublicKey, ValidatorIndex};
 
 use super::{
     archive_check::ArchiveCheck,
     diagnosis::diagnose_status,
     disk_reader::DiskReader,
-    report::{LogPosition, MemberReport, STATUS_VERSION, StatusReport, UpstreamReport},
+    port_probe::PortProbe,
+    report::{
+        LogPosition, MemberReport, Membership, OpenSync, STATUS_VERSION, Standing, StatusReport,
+        UpstreamReport,
+    },
     trends::Trends,
 };
 use crate::{
@@ -36,6 +40,9 @@ pub(crate) struct OperatorContext {
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
     pub role: Role,
+    pub member: Option<ValidatorIndex>,
+    pub has_current_keys: bool,
+    pub transport_key: PublicKey,
     pub peers: Arc<[Peer]>,
     pub log: Arc<FinalizedLog>,
     pub own_lane: Arc<OwnLane>,
@@ -49,6 +56,24 @@ impl OperatorContext {
         let stored_height = self.log.get_block_store().get_contiguous_height();
         Height(self.status.finalized_height.get()).max(stored_height)
     }
+
+    /// Returns the first height that a leader of this epoch proposes. The block after a boundary needs no vote.
+    fn get_first_proposed_height(&self) -> Height {
+        (self.committee.get_last_change()).map_or(Height(1), |change| change.boundary.height + 2)
+    }
+
+    fn describe_membership(&self) -> Option<Membership> {
+        let member = self.member?;
+        Some(Membership {
+            name: self.genesis.validators[member].name.to_string(),
+            standing: match self.genesis.get_member_status(member) {
+                MemberStatus::Removed => Standing::Removed,
+                _ if !self.has_current_keys => Standing::Replaced,
+                MemberStatus::Suspended => Standing::Suspended,
+                MemberStatus::Active => Standing::Active,
+            },
+        })
+    }
 }
 
 /// Produces the status of one node.
@@ -58,6 +83,7 @@ pub(super) struct StatusCollector {
     trends: Mutex<Trends>,
     archive_check: ArchiveCheck,
     disk_reader: DiskReader,
+    port_probe: PortProbe,
 }
 
 impl StatusCollector {
@@ -68,7 +94,13 @@ impl StatusCollector {
             context,
             started_at: Instant::now(),
             trends: Mutex::default(),
+            port_probe: PortProbe::default(),
         })
+    }
+
+    /// Never returns.
+    pub async fn probe_silent_peers(&self) {
+        self.port_probe.run_probes(&self.context).await;
     }
 
     /// Collects and diagnoses the whole status.
@@ -77,7 +109,15 @@ impl StatusCollector {
         let mut report = self.sample_status();
         disk_status.fill_report(&mut report);
         let committee = &self.context.committee;
-        report.leader = self.get_position(committee.get_leader(report.view));
+        // Views start again in each epoch, so a block of an earlier one names no present leader.
+        let block_view = (report.recent_blocks.first())
+            .filter(|block| block.height >= self.context.get_first_proposed_height())
+            .map(|block| block.view);
+        report.view = report.view.max(block_view.unwrap_or(0));
+        let is_leader_known =
+            report.control.is_some() || (block_view.is_some() && !report.is_detached());
+        report.leader =
+            is_leader_known.then(|| self.get_position(committee.get_leader(report.view)));
         report
             .evidence
             .retain(|evidence| committee.get_key(evidence.validator).is_some());
@@ -107,14 +147,31 @@ impl StatusCollector {
             timestamp_ms: timestamp_ms.get(),
         };
         let control = status.control.lock().clone();
+        let mut control = control.as_deref().cloned();
+        if let Some(control) = &mut control {
+            self.port_probe.update_links(&mut control.links);
+        }
         // A follower knows only the view of its newest block.
-        let view = status.view.get().max(status.finalized_view.get());
+        let is_in_epoch =
+            Height(status.finalized_height.get()) >= context.get_first_proposed_height();
+        let view = (status.view.get()).max(if is_in_epoch {
+            status.finalized_view.get()
+        } else {
+            0
+        });
+        let open_sync = find_oldest_sync(&context.directory.get_data_directory());
         let mut report = StatusReport {
             version: STATUS_VERSION,
             network_name: context.genesis.name.clone(),
             chain_id: context.committee.get_chain_id(),
             epoch: context.committee.get_epoch(),
             own_index: context.role.get_validator_index(),
+            membership: context.describe_membership(),
+            transport_key: Some(context.transport_key),
+            open_sync: open_sync.map(|(path, wait)| OpenSync {
+                path: path.display().to_string(),
+                wait_ms: wait.as_millis() as u64,
+            }),
             unix_time_ms: get_unix_time_ms(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
             delta_ms: parameters.delta_ms,
@@ -142,12 +199,16 @@ impl StatusCollector {
             api: status.api.get_report(),
             queues: context.supervisor.list_queue_statistics(),
             stages: status.stages.copy_statistics(),
-            control: control.as_deref().cloned(),
+            control,
             ..StatusReport::default()
         };
         // The gauge stays 0 until a block is finalized in this run.
         report.has_finalized = report.finalized.height > 0;
         report.finalized.height = context.get_finalized_height();
+        report.is_entering_epoch = report.finalized.height < context.get_first_proposed_height()
+            && report.uptime_ms <= parameters.startup_timeout_ms + report.get_progress_timeout_ms();
+        let is_log_incomplete = report.transfer.is_some() || report.missing_heights.is_some();
+        (status.is_log_incomplete).store(is_log_incomplete, Ordering::Relaxed);
 
         let mut bulk_links = status.bulk_links.lock().clone();
         bulk_links.resize_with(context.peers.len(), BulkLinkStatus::default);
@@ -155,8 +216,13 @@ impl StatusCollector {
             .map(|index| self.describe_member(&report, index, &bulk_links[index]))
             .collect();
         self.retain_voters(&mut report);
-        report.throughput_history = (status.throughput)
-            .list_rates(estimate_network_time_ms(&report).saturating_sub(THROUGHPUT_DELAY_MS));
+        let network_time_ms = estimate_network_time_ms(&report);
+        let clock_offset_ms = network_time_ms
+            .wrapping_sub(report.unix_time_ms)
+            .cast_signed();
+        (status.throughput.clock_offset_ms).store(clock_offset_ms, Ordering::Relaxed);
+        report.throughput_history =
+            (status.throughput).list_rates(network_time_ms.saturating_sub(THROUGHPUT_DELAY_MS));
         if !context.role.is_validator() {
             report.upstreams = self.list_upstreams(&bulk_links);
         }

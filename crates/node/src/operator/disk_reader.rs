@@ -39,7 +39,6 @@ impl DiskStatus {
         report.disk_refusal_bytes = self.space.refusal_bytes;
         report.low_space_volumes = self.low_space_volumes;
         if let Some(block) = self.recent_blocks.first() {
-            report.view = report.view.max(block.view);
             report.finalized.timestamp_ms = report.finalized.timestamp_ms.max(block.timestamp_ms);
         }
         report.recent_blocks = self.recent_blocks;

@@ -64,6 +64,7 @@ impl Verdict {
 declare_enumeration! {
     /// The stable identifier of a finding. Findings of equal impact are listed in this order.
     FindingCode {
+        NodeRetired,
         NoFinality,
         PaymentsNotOrdered,
         PaymentsNotSettled,
@@ -83,9 +84,11 @@ declare_enumeration! {
         OwnDeltaBreach,
         OwnStall,
         OwnClockOffset,
+        MemberSuspended,
         UpstreamsAbsent,
         ValidatorsAbsent,
         ValidatorStall,
+        ValidatorStorage,
         DeltaBreach,
         DeltaMargin,
         ClockOffset,
@@ -118,12 +121,16 @@ declare_enumeration! {
     /// How a validator behaved in the recent past, as this node saw it. Mildest first.
     #[derive(Default)]
     MemberState {
+        Timely,
+        /// In the start-up with which every validator begins an epoch.
+        Starting,
         /// This node cannot tell: it is a follower, or is about to reconnect. If nearly all peers are
         /// late, it applies to them and to this node.
         #[default]
         Unknown,
-        Timely,
         Abstaining,
+        /// By its own report, its write-ahead log is blocked or its log is incomplete.
+        StorageFault,
         ClockOffset,
         Late,
         Stalling,
@@ -138,7 +145,7 @@ declare_enumeration! {
 impl MemberState {
     /// Whether the validator counts toward f.
     pub fn is_faulty(self) -> bool {
-        self > Self::Timely
+        self > Self::Unknown
     }
 }
 
@@ -150,9 +157,10 @@ pub struct Party {
     pub detail: String,
 }
 
+/// With `String` as its `Code`, it can hold a finding of any version.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Finding {
-    pub code: FindingCode,
+pub struct Finding<Code = FindingCode> {
+    pub code: Code,
     pub impact: Verdict,
     pub message: String,
     /// Worst first.
@@ -161,7 +169,7 @@ pub struct Finding {
     pub action: String,
 }
 
-impl fmt::Display for Finding {
+impl<Code: fmt::Display> fmt::Display for Finding<Code> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{}: {}", self.code, self.message)?;
         for Party { name, detail } in self.parties.iter().take(MAX_PRINTED_PARTIES) {

@@ -10,6 +10,7 @@ mod disk_reader;
 mod finding;
 pub mod logging;
 mod metrics;
+mod port_probe;
 mod report;
 mod server;
 mod trends;
@@ -32,8 +33,9 @@ pub use self::{
     diagnosis::format_milliseconds,
     finding::{Finding, FindingCode, MemberState, Party, Verdict},
     report::{
-        BlockReport, EvidenceReport, LogPosition, MemberReport, RECENT_SECONDS, RecentCounts,
-        STATUS_VERSION, StatusReport, Tolerance, UpstreamReport, Waits,
+        BlockReport, EvidenceReport, LogPosition, MemberReport, Membership, OpenSync,
+        RECENT_SECONDS, RecentCounts, STATUS_VERSION, Standing, StatusReport, Tolerance,
+        UpstreamReport, Waits,
     },
 };
 
@@ -55,15 +57,19 @@ pub(crate) fn start_thread(context: &Arc<OperatorContext>) -> Result<()> {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()?;
-            runtime.block_on(async {
+            let result = runtime.block_on(async {
                 let listener = tokio::net::TcpListener::from_std(listener)?;
                 tokio::select! {
                     () = server::serve_connections(listener, build_router(collector.clone()), &link_budget) => {}
                     () = sample_periodically(&collector) => {}
+                    () = collector.probe_silent_peers() => {}
                     () = supervisor.wait_for_stop() => {}
                 }
                 Ok(())
-            })
+            });
+            // A pending DNS lookup must not delay the stop.
+            runtime.shutdown_background();
+            result
         })
 }
 

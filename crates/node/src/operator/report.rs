@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use vatrena_api::ApiReport;
 use vatrena_runtime::QueueStatistics;
-use vatrena_types::{Digest, Height, ValidatorIndex};
+use vatrena_types::{Digest, Height, PublicKey, ValidatorIndex};
 
 use super::finding::{Finding, FindingCode, MemberState, Party, Verdict};
 use crate::{
@@ -35,6 +35,15 @@ pub struct StatusReport {
     pub epoch: u64,
     /// `None` on a follower.
     pub own_index: Option<ValidatorIndex>,
+    /// The member that runs this node, also if the node does not vote.
+    #[serde(default)]
+    pub membership: Option<Membership>,
+    /// The key with which the node authenticates its connections.
+    #[serde(default)]
+    pub transport_key: Option<PublicKey>,
+    /// Whether the validators have yet to finalize a block in this epoch, and their start-up is not overdue.
+    #[serde(default)]
+    pub is_entering_epoch: bool,
     pub unix_time_ms: u64,
     pub uptime_ms: u64,
     pub delta_ms: u64,
@@ -43,7 +52,8 @@ pub struct StatusReport {
     pub quorum: usize,
     /// On a follower, that of the newest block.
     pub view: u64,
-    pub leader: ValidatorIndex,
+    /// `None` on a follower that has no block of this epoch's leaders, or gets no further blocks.
+    pub leader: Option<ValidatorIndex>,
     /// The newest block with a commit certificate.
     pub finalized: LogPosition,
     /// The newest block up to which every body is stored, except those of `missing_heights`.
@@ -95,6 +105,9 @@ pub struct StatusReport {
     /// Why the free space, the evidence files or the recent blocks are missing from this report.
     #[serde(default)]
     pub disk_errors: Vec<String>,
+    /// The oldest sync in the data directory that has not returned.
+    #[serde(default)]
+    pub open_sync: Option<OpenSync>,
     pub unavailable_archives: Vec<Party>,
     #[serde(default)]
     pub scan: crate::scan::ScanReport,
@@ -126,14 +139,24 @@ impl StatusReport {
         links.filter(|(index, _)| !self.is_own_index(*index))
     }
 
-    /// Returns `None` on a follower without a block, which knows of no view.
     pub fn get_leader_name(&self) -> Option<&str> {
-        let is_known = self.control.is_some() || !self.recent_blocks.is_empty();
-        let leader = self
-            .members
-            .get(usize::from(self.leader))
-            .filter(|_| is_known)?;
-        Some(&leader.name)
+        Some(&self.members.get(usize::from(self.leader?))?.name)
+    }
+
+    /// Returns whether a peer may still be connecting. At a change, every node closes its connections
+    /// and starts its threads again.
+    pub fn is_reconnecting(&self) -> bool {
+        self.is_entering_epoch && self.uptime_ms <= (8 * self.delta_ms).max(2_000)
+    }
+
+    /// Returns whether a change has left this node without a source of blocks.
+    pub fn is_detached(&self) -> bool {
+        self.control.is_none()
+            && self.upstreams.is_empty()
+            && self
+                .membership
+                .as_ref()
+                .is_some_and(|membership| membership.standing != Standing::Active)
     }
 
     /// Returns `None` on a follower.
@@ -171,6 +194,29 @@ impl StatusReport {
     }
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub name: String,
+    pub standing: Standing,
+}
+
+/// What the changes so far have made of a member's node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    Suspended,
+    Removed,
+    /// The member has other keys than this node.
+    Replaced,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenSync {
+    pub path: String,
+    pub wait_ms: u64,
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {
     pub height: Height,
@@ -189,7 +235,7 @@ pub struct Tolerance {
     /// f.
     pub tolerated_count: usize,
     pub down_count: usize,
-    /// Late, stalling, not voting, or with a wrong clock.
+    /// Late, stalling, not voting, or with a wrong clock or a storage fault.
     pub untimely_count: usize,
     pub byzantine_count: usize,
     /// Those that this node can call neither faulty nor timely.
@@ -224,8 +270,9 @@ pub struct Waits {
 pub struct RecentCounts {
     /// Over the last minute. A run of views that finalize nothing counts once.
     pub view_changes: u64,
-    /// Client connections that were closed for lack of capacity.
+    /// Authenticated connections that were closed for lack of capacity.
     pub dropped_connections: u64,
+    /// Only those with a credential that a member has signed.
     pub unauthenticated_calls: u64,
     pub overload_refusals: u64,
     pub dropped_queue_items: u64,
@@ -244,6 +291,7 @@ pub struct UpstreamReport {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberReport {
     pub name: String,
+    #[serde(deserialize_with = "deserialize_state")]
     pub state: MemberState,
     /// The worst recent control delay, without what this node's own stalls explain.
     pub recent_delay_us: Option<u64>,
@@ -267,6 +315,13 @@ pub struct MemberReport {
     /// Batches of the lane that are finalized and that this node does not hold yet.
     pub lane_lag: u64,
     pub lane_fork_count: u64,
+}
+
+/// Reads a state of a later version as [`MemberState::Unknown`].
+fn deserialize_state<'de, D: Deserializer<'de>>(deserializer: D) -> Result<MemberState, D::Error> {
+    let name = String::deserialize(deserializer)?;
+    let state = (MemberState::ALL.iter()).find(|state| state.to_string() == name);
+    Ok(state.copied().unwrap_or(MemberState::Unknown))
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

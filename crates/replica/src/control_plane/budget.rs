@@ -20,7 +20,7 @@ const SMALL_MESSAGE_BYTES: u64 = 256;
 const SMALL_MESSAGES_PER_INTERVAL: u64 = 22;
 /// Per interval: two locks; a leader's poll, certificate and proposal, and the complaints that it orders.
 const LARGE_MESSAGES_PER_INTERVAL: u64 = 12;
-/// Heartbeats, early tips and signatures on results.
+/// Heartbeats, early tips, fault reports and signatures on results.
 const BASE_MESSAGES_PER_SECOND: u64 = 256;
 /// Covers a state exchange.
 const BURST_MESSAGE_COUNT: u64 = 128;

@@ -13,6 +13,8 @@ pub enum ControlChannel {
     Consensus = 0,
     /// Signatures on execution results.
     Execution = 1,
+    /// The faults that the sender has found in itself. For monitoring only.
+    Monitoring = 2,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -41,6 +43,7 @@ impl ControlFrame {
         let channel = match message.try_get_u8().ok()? {
             0 => ControlChannel::Consensus,
             1 => ControlChannel::Execution,
+            2 => ControlChannel::Monitoring,
             _ => return None,
         };
         let timestamp_us = message.try_get_u64_le().ok()?;

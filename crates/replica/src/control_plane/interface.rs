@@ -71,6 +71,9 @@ pub trait ControlIo {
     /// Notes that a consensus message is being handled. For monitoring only.
     fn record_message(&mut self, _peer: ValidatorIndex, _timestamp_us: u64) {}
 
+    /// Passes on a peer's [`ControlInput::BroadcastFaults`]. For monitoring only.
+    fn record_faults(&mut self, _peer: ValidatorIndex, _payload: &[u8]) {}
+
     /// For monitoring only.
     fn record_invalid_message(&mut self, _peer: ValidatorIndex, _error: &dyn Display) {}
 }

@@ -180,6 +180,10 @@ impl ControlPlane {
             io.forward_result_signatures(peer, frame.payload);
             return None;
         }
+        if frame.channel == ControlChannel::Monitoring {
+            io.record_faults(peer, &frame.payload);
+            return None;
+        }
         let message = Message::decode_bounded(&frame.payload, self.validator_count)
             .inspect_err(|error| io.record_invalid_message(peer, error))
             .ok()?;
@@ -203,6 +207,15 @@ impl ControlPlane {
                     frame,
                     Some(now.monotonic + EXECUTION_DELAY),
                 );
+                None
+            }
+            ControlInput::BroadcastFaults(payload) => {
+                let frame = ControlFrame {
+                    channel: ControlChannel::Monitoring,
+                    timestamp_us: 0,
+                    payload,
+                };
+                self.outbox.push_frame(self.list_peers(), frame, None);
                 None
             }
             ControlInput::LogStored {

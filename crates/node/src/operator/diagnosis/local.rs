@@ -207,7 +207,28 @@ impl Diagnosis<'_> {
             .filter(|sync| {
                 sync.breach_count > 0 && sync.max_us / 1_000 > 2 * self.report.own_stall_ms
             });
-        if let Some(sync) = sync {
+        let blocked_wal_ms = (self.report.control.as_ref())
+            .filter(|control| control.storage_faults.is_wal_blocked)
+            .map(|control| control.wal_wait_ms);
+        // Other files may be synced slowly under load, since no vote waits for them.
+        let open_sync = (self.report.open_sync.as_ref()).filter(|sync| {
+            sync.wait_ms > self.report.get_progress_timeout_ms() + self.report.own_stall_ms
+        });
+        if let Some(wait_ms) = blocked_wal_ms {
+            let duration = format_milliseconds(wait_ms);
+            self.add_finding(Finding::new_degraded(
+                Code::SlowDisk,
+                format!("A sync of this node's write-ahead log has not returned for {duration}, so it cannot vote."),
+                "Check the volume of data/wal, and the kernel's log.",
+            ));
+        } else if let Some(sync) = open_sync {
+            let duration = format_milliseconds(sync.wait_ms);
+            self.add_finding(Finding::new_degraded(
+                Code::SlowDisk,
+                format!("A sync of {} has not returned for {duration}.", sync.path),
+                "Check that volume, and the kernel's log.",
+            ));
+        } else if let Some(sync) = sync {
             let duration = format_milliseconds(sync.max_us / 1_000);
             self.add_finding(Finding::new_degraded(
                 Code::SlowDisk,
@@ -271,12 +292,12 @@ impl Diagnosis<'_> {
                     "Spread clients over more validators, lower their rate, or check member_quota_mib_s."
                 }
                 false => {
-                    "Check the clients for a missing, expired or revoked credential. With RUST_LOG=vatrena_api=debug, the log has their addresses."
+                    "Check the clients for an expired or revoked credential. With RUST_LOG=vatrena_api=debug, the log has their addresses."
                 }
             };
             let message = format!(
                 "In the last {RECENT_SECONDS} s the API refused {overload_count} payments for overload or quota, \
-                 and {denial_count} calls without a valid credential."
+                 and {denial_count} calls whose credential, which a member issued, is no longer valid."
             );
             self.add_finding(Finding::new_degraded(Code::ClientsRefused, message, action));
         }

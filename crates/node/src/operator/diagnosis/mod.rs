@@ -5,6 +5,7 @@
 //! causes, and name a party only for what this node's own faults cannot explain.
 
 mod local;
+mod membership;
 mod network;
 mod payments;
 mod tolerance;
@@ -20,6 +21,7 @@ const COMMON_CAUSE_PERCENT: usize = 75;
 
 pub(super) fn diagnose_status(report: &mut StatusReport) {
     let mut diagnosis = Diagnosis { report };
+    diagnosis.check_membership();
     diagnosis.check_validators();
     diagnosis.check_tolerance();
     diagnosis.check_network();

@@ -37,14 +37,20 @@ impl Diagnosis<'_> {
         let (impact, message) = match absent.len() == upstreams.len() {
             true => (
                 Verdict::NotServing,
-                "This follower is connected to none of its upstreams.",
+                "This node is connected to none of its upstreams.",
             ),
             false => (
                 Verdict::Degraded,
-                "This follower is not connected to these upstreams.",
+                "This node is not connected to these upstreams.",
             ),
         };
-        let action = "Check that they run, that their bulk ports are reachable, and that `followers` in their node.toml has this node's key.";
+        // Validators admit a member's node without configuration.
+        let action = match self.report.membership {
+            Some(_) => "Ask these members to start their validators, or to check their bulk ports.",
+            None => {
+                "Check that they run, that their bulk ports are reachable, and that `followers` in their node.toml has this node's key."
+            }
+        };
         self.add_about(
             absent,
             Finding::new(Code::UpstreamsAbsent, impact, message, action),

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The findings that can explain a lack of finality, most decisive first.
-const FINALITY_CAUSES: [Code; 11] = [
+const FINALITY_CAUSES: [Code; 12] = [
     Code::ControlHung,
     Code::NoQuorum,
     Code::DataLost,
@@ -20,6 +20,7 @@ const FINALITY_CAUSES: [Code; 11] = [
     Code::OwnClockOffset,
     Code::ClockOffset,
     Code::OwnDeltaBreach,
+    Code::ValidatorStorage,
     Code::ToleranceExceeded,
     Code::SlowDisk,
 ];
@@ -34,6 +35,10 @@ const ORDERING_CAUSES: [Code; 5] = [
 
 impl Diagnosis<'_> {
     pub(super) fn check_payments(&mut self) {
+        // A node that gets no blocks knows nothing about payments.
+        if self.report.is_detached() {
+            return;
+        }
         if self.report.finality_age_ms > self.report.get_progress_timeout_ms() {
             self.report_no_finality();
         } else if self.report.get_phase() == Some(Phase::Starting) || !self.report.has_finalized {
@@ -86,11 +91,14 @@ impl Diagnosis<'_> {
             Code::UpstreamsAbsent => !cause.impact.is_ready(),
             Code::OwnClockOffset => 2 * skewed_count > offsets_ms.count(),
             Code::ClockOffset => {
-                let leader_offset_ms = report.members[usize::from(report.leader)].clock_offset_ms;
+                let leader_offset_ms = (report.leader)
+                    .and_then(|leader| report.members[usize::from(leader)].clock_offset_ms);
                 skewed_count + down_count > spare_count
                     || leader_offset_ms.as_ref().is_some_and(is_skewed)
             }
-            Code::BulkAbsent | Code::SlowBulk => cause.parties.len() + down_count > spare_count,
+            Code::BulkAbsent | Code::SlowBulk | Code::ValidatorStorage => {
+                cause.parties.len() + down_count > spare_count
+            }
             _ => true,
         }
     }

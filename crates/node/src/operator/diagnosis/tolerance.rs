@@ -12,7 +12,11 @@ impl Diagnosis<'_> {
             return;
         }
         let tolerance = measure_tolerance(self.report);
-        let (min_count, max_count) = tolerance.count_faulty().into_inner();
+        let (min_count, mut max_count) = tolerance.count_faulty().into_inner();
+        if self.report.is_reconnecting() {
+            // The unknown validators are those that have yet to connect.
+            max_count = min_count;
+        }
         let message = format!("{}. Faults: {}.", tolerance.summary, tolerance.breakdown);
         if min_count > tolerance.tolerated_count {
             self.add_finding(Finding::new(
@@ -26,7 +30,10 @@ impl Diagnosis<'_> {
                 Code::ToleranceLow,
                 Verdict::AtRisk,
                 message,
-                "Postpone all maintenance, and restore the validators that the other findings name.",
+                match min_count {
+                    0 => "Postpone all maintenance, and act on the other findings.",
+                    _ => "Postpone all maintenance, and restore the validators that the other findings name.",
+                },
             ));
         }
         self.report.tolerance = Some(tolerance);

@@ -23,6 +23,7 @@ impl Diagnosis<'_> {
     pub(super) fn check_validators(&mut self) {
         if self.report.control.is_some() {
             self.check_presence();
+            self.check_storage();
             self.check_delays();
         }
         self.check_own_stall();
@@ -53,17 +54,27 @@ impl Diagnosis<'_> {
     fn check_presence(&mut self) {
         let (max_silence_ms, has_stalled) =
             (2 * self.report.delta_ms, self.report.own_stall_ms > 0);
+        let is_entering_epoch = self.report.is_entering_epoch;
+        let is_reconnecting = self.report.is_reconnecting();
+        let has_startup_wait =
+            (self.report.control.as_ref()).is_some_and(|control| control.startup_wait.is_some());
         for index in 0..self.report.members.len() {
             let link = self.get_link(index);
+            let starting_state =
+                match is_entering_epoch && self.report.members[index].recent_invalid_count == 0 {
+                    true => MemberState::Starting,
+                    false => MemberState::NotVoting,
+                };
             let is_silent = link.silence_ms > max_silence_ms;
             self.report.members[index].state = match link.is_connected {
                 _ if self.report.is_own_index(index) => match self.report.get_phase() {
-                    Some(Phase::Starting) => MemberState::NotVoting,
+                    Some(Phase::Starting) if has_startup_wait => MemberState::NotVoting,
+                    Some(Phase::Starting) => starting_state,
                     Some(Phase::Abstaining) => MemberState::Abstaining,
                     _ => MemberState::Timely,
                 },
-                false if is_silent => MemberState::Down,
-                true if !link.is_live && !is_silent && !has_stalled => MemberState::NotVoting,
+                false if is_silent && !is_reconnecting => MemberState::Down,
+                true if !link.is_live && !is_silent && !has_stalled => starting_state,
                 true if link.is_live && link.is_abstaining => MemberState::Abstaining,
                 true if link.is_live => MemberState::Timely,
                 _ => MemberState::Unknown,
@@ -85,6 +96,37 @@ impl Diagnosis<'_> {
             "Restart no other validator until this has ended. If it lasts, ask these members for their status.",
         );
         self.add_about(abstainers, finding);
+    }
+
+    /// The findings `slow_disk`, `state_transfer` and `incomplete_log` describe this node's own faults.
+    fn check_storage(&mut self) {
+        let own_faults = self
+            .report
+            .control
+            .as_ref()
+            .map(|control| control.storage_faults);
+        if own_faults.is_some_and(|faults| faults.is_wal_blocked || faults.is_log_incomplete) {
+            self.raise_own_state(MemberState::StorageFault);
+        }
+        let parties = self.select_peers(|index, _| {
+            let faults = self.get_link(index).storage_faults;
+            let (severity, detail) = match (faults.is_wal_blocked, faults.is_log_incomplete) {
+                (true, _) => (
+                    1,
+                    "a sync of its write-ahead log has not returned, so it cannot vote",
+                ),
+                (false, true) => (0, "it started without data, and still lacks blocks"),
+                (false, false) => return None,
+            };
+            Some((severity, detail.to_owned()))
+        });
+        self.raise_states(&parties, MemberState::StorageFault);
+        let finding = Finding::new_degraded(
+            Code::ValidatorStorage,
+            "These validators report a fault of their storage.",
+            "Stop no other validator until this has ended. Ask these members for their status.",
+        );
+        self.add_about(parties, finding);
     }
 
     /// Describes the validators that are down, and for which `has_timed_out` has the given value.
@@ -182,7 +224,13 @@ impl Diagnosis<'_> {
                     member.state = MemberState::Unknown;
                 }
             }
-            self.add_finding(Finding::new(
+            // Without a timely peer, nothing distinguishes the late ones.
+            let parties = self.select_peers(|index, member| {
+                let delay_ms = get_worst_ms(member);
+                (has_timely_peer && self.get_link(index).is_connected && is_ambiguous(member))
+                    .then(|| (delay_ms, format_milliseconds(delay_ms)))
+            });
+            let finding = Finding::new(
                 Code::OwnDeltaBreach,
                 Verdict::AtRisk,
                 format!(
@@ -192,7 +240,8 @@ impl Diagnosis<'_> {
                     format_milliseconds(median_ms),
                 ),
                 "Check this host's link and CPU. If other members see the same, more validators are late than the protocol tolerates; lower the load.",
-            ));
+            );
+            self.add_finding(Finding { parties, ..finding });
         }
         let is_accountable = |member: &MemberReport| {
             member.state != MemberState::Down

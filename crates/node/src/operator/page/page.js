@@ -15,9 +15,11 @@ const VERDICTS = {
 };
 // Mildest first.
 const STATE_STYLES = {
-  unknown: "",
   timely: "good",
+  starting: "",
+  unknown: "",
   abstaining: "warning",
+  storage_fault: "critical",
   clock_offset: "warning",
   late: "critical",
   stalling: "critical",
@@ -106,7 +108,7 @@ function defineNumberColumn(heading, getKey, formatValue) {
 }
 
 function getOwnName(report) {
-  return report.members[report.own_index]?.name ?? `Follower at ${location.host}`;
+  return report.membership?.name ?? `Follower at ${location.host}`;
 }
 
 function createTrack(delayUs, report) {
@@ -177,7 +179,8 @@ function renderSafety(report) {
 }
 
 function renderFigures(report) {
-  const phase = report.control?.phase.replace("_", " ") ?? "following";
+  const standing = report.membership?.standing ?? "active";
+  const phase = report.control?.phase.replace("_", " ") ?? (standing === "active" ? "following" : standing);
   setContent("identity", getOwnName(report));
   setContent("network", `${report.network_name} · ${phase} · chain ${report.chain_id.slice(0, 16)}`);
   setContent("height", formatCount(report.finalized.height));
@@ -186,7 +189,7 @@ function renderFigures(report) {
   const finalityUs = report.control?.finality.history.at(-1)?.max_us;
   setContent("finality-detail", finalityUs === undefined ? "" : `Finalized in ${formatMicroseconds(finalityUs)}`);
   // A follower knows only the view of its newest block.
-  const isLeaderKnown = report.control || report.recent_blocks.length > 0;
+  const isLeaderKnown = report.leader !== null;
   const view = `View ${report.view}${report.control ? "" : ", of the last block"} · quorum ${report.quorum} of ${report.members.length}`;
   setContent("leader", isLeaderKnown ? report.members[report.leader].name : "Unknown");
   setContent("leader-detail", isLeaderKnown ? view : "");
