@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Genesis, Outcome, Role,
+    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Digest, Genesis, Outcome, Role,
     Transaction, ValidatorIndex, decode,
 };
 
@@ -17,6 +17,8 @@ pub(crate) struct Network {
     genesis: Option<Arc<Genesis>>,
     /// With the network that it leads to.
     approved: Option<Arc<(Change, Genesis)>>,
+    /// The hashes of the boundaries of the executed changes that reclaim names, from the latest to the first.
+    pub reclaim_boundaries: Vec<Digest>,
 }
 
 impl Network {
@@ -35,6 +37,16 @@ impl Network {
 impl Ledger {
     /// Sets what the accounts do not contain. `genesis` must be in the epoch of the last executed block.
     pub fn set_network(&mut self, genesis: &Genesis) {
+        self.set_genesis(genesis);
+        self.network.reclaim_boundaries = (genesis.iter_epochs())
+            .filter_map(Genesis::get_last_change)
+            .filter(|certified| certified.change.reclaims_names())
+            .map(|certified| certified.boundary.get_hash())
+            .collect();
+    }
+
+    /// Unlike [`Self::set_network`], it needs no history in `genesis`.
+    fn set_genesis(&mut self, genesis: &Genesis) {
         self.set_id_retention(genesis.parameters.id_retention_days);
         self.network.genesis = Some(Arc::new(genesis.clone()));
     }
@@ -52,10 +64,13 @@ impl Ledger {
     pub fn begin_epoch(&mut self, boundary: &BlockHeader) -> Vec<Displacement> {
         let approved = self.network.approved.take();
         let (change, genesis) = &*approved.expect("the caller has compared the boundary's digest");
-        self.set_network(genesis);
-        let displacements = match change.reclaims_names() {
-            true => reclaim_names(self, genesis, boundary),
-            false => Vec::new(),
+        self.set_genesis(genesis);
+        let displacements = if change.reclaims_names() {
+            let boundary_hash = boundary.get_hash();
+            self.network.reclaim_boundaries.insert(0, boundary_hash);
+            reclaim_names(self, genesis, boundary_hash)
+        } else {
+            Vec::new()
         };
         for action in &change.actions {
             let account = match *action {

@@ -60,7 +60,8 @@ pub(crate) fn apply_operation(
                 Outcome::AccountExists,
             )?;
             ledger.members.check_opening(member, account)?;
-            let opened = AccountState::new(account, Role::Customer { member, currency }, key);
+            let mut opened = AccountState::new(account, Role::Customer { member, currency }, key);
+            crate::displacement::exclude_earlier_transactions(ledger, &mut opened)?;
             let index = (ledger.insert_account(opened)).map_err(|_| Outcome::AccountExists)?;
             if ledger.get_directory().is_some() {
                 salts::salt_new_account(ledger, index, transaction);

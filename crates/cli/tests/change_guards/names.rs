@@ -4,6 +4,8 @@ use std::fs;
 
 use super::*;
 
+const RENAMED: &str = "is used by an account that a change has renamed";
+
 fn read_balance(cluster: &Cluster, account: &str) -> String {
     let output = cluster.run_command(&format!("balance --json --timeout 100 {account}"));
     let json = output.assert_exit(0).parse_json();
@@ -40,7 +42,7 @@ fn joining_member_gets_its_names_and_the_earlier_holder_keeps_its_funds() {
     (cluster.run_command("pay --from alice --to bank-x.EUR --amount 5")).assert_exit(3);
     run_checked("account open bank-x.EUR --currency EUR --member bank-x");
     run_checked("pay --from alice --to bank-x.EUR --amount 5");
-    run_checked("pay --from bank-x.EUR --to bob --amount 2 --sequence 1");
+    run_checked("pay --from bank-x.EUR --to bob --amount 2 --sequence 2");
 
     let key = generate_key(&cluster, "keys/issuer-usd.key");
     apply_change(&cluster, &format!("--add-currency USD:2={key}"), 3);
@@ -81,8 +83,91 @@ fn joining_member_gets_its_names_and_the_earlier_holder_keeps_its_funds() {
     let statement = run_checked("statement bank-x.EUR --timeout 100");
     assert!(!statement.assert_contains("5.00").stdout.contains("7.77"));
     run_checked("feed --member member-2 --timeout 100").assert_contains("7.77");
-    run_checked("lookup --from bank-x.EUR --sequence 1 --timeout 100").assert_contains("2.00");
+    run_checked("lookup --from bank-x.EUR --sequence 2 --timeout 100").assert_contains("2.00");
+    (cluster.run_command("lookup --from bank-x.EUR --sequence 1 --timeout 5"))
+        .assert_contains(RENAMED);
     cluster.assert_passes_audit("validator-0");
+}
+
+/// Lets `bank-x.EUR` pay bob with `claim`, and admits bank-x. Returns the account's new name.
+fn displace_payer(claim: &str) -> (Cluster, String) {
+    let cluster = start_cluster(3);
+    initialize_member(&cluster);
+    for command in [
+        "account open bank-x.EUR --member member-0",
+        "pay --from alice --to bank-x.EUR --amount 500",
+        &format!("pay --from bank-x.EUR --to bob --amount 100 {claim}"),
+    ] {
+        (cluster.run_command(&format!("{command} --timeout 100"))).assert_exit(0);
+    }
+    apply_change(&cluster, "--add-member bank-x/descriptor.toml", 2);
+    let mut new_name = None;
+    harness::wait_until("the node logs the new name", || {
+        let log = cluster.processes["validator-0"].read_output();
+        new_name = (log.split_once("new_name="))
+            .and_then(|(_, suffix)| Some(suffix.get(..34)?.to_owned()));
+        new_name.is_some()
+    });
+    let new_name = new_name.unwrap();
+    for (source, name) in [
+        ("bank-x/keys/bank-x.key", "bank-x"),
+        ("keys/bank-x.EUR.key", &new_name),
+    ] {
+        fs::copy(
+            cluster.get_path(source),
+            cluster.get_path(format!("keys/{name}.key")),
+        )
+        .unwrap();
+    }
+    (cluster, new_name)
+}
+
+#[test]
+fn next_holder_of_a_name_does_not_repeat_a_payment_of_the_renamed_account() {
+    let (mut cluster, new_name) = displace_payer("--sequence 5");
+    let expected = read_balance(&cluster, "bob");
+    let open = "account open bank-x.EUR --member bank-x --timeout 100";
+    cluster.run_command(open).assert_exit(3);
+    // The ledger does not know the replaced key, so only the sequences prevent the repetition.
+    (cluster.run_command(&format!("account rotate-key {new_name} --timeout 100"))).assert_exit(0);
+    // A node that resumes from a snapshot must reach the same state as one that has run throughout.
+    cluster.stop_node("validator-0", Signal::TERM);
+    cluster.start_node("validator-0");
+    cluster.run_command(open).assert_exit(0);
+    (cluster.run_command("pay --from alice --to bank-x.EUR --amount 500 --timeout 100"))
+        .assert_exit(0);
+    (cluster.run_command("pay --from bank-x.EUR --to bob --amount 100 --sequence 5 --timeout 5"))
+        .assert_exit(4);
+    assert_eq!(read_balance(&cluster, "bob"), expected);
+    cluster.assert_passes_audit("validator-0");
+}
+
+#[test]
+fn sequence_of_a_renamed_account_is_not_reported_as_unused() {
+    let (cluster, new_name) = displace_payer("--sequence 5");
+    for name in ["bank-x.EUR", &new_name] {
+        (cluster.run_command(&format!("lookup --payer {name} --sequence 5 --timeout 5")))
+            .assert_contains(RENAMED)
+            .assert_contains(&format!("feed --account {new_name}"));
+        (cluster.run_command(&format!("lookup --payer {name} --sequence 6 --timeout 100")))
+            .assert_contains("has used sequence 6 so far");
+    }
+}
+
+/// Open bug: see `journal/bug-renamed-account-lookup-absent.md`.
+#[test]
+#[should_panic(expected = "the repetition does not return the first receipt")]
+fn repeated_payment_of_a_renamed_account_returns_its_receipt() {
+    let (cluster, new_name) = displace_payer("--reference abc");
+    let expected = read_balance(&cluster, "bob");
+    let pay = format!("pay --from {new_name} --to bob --amount 100 --reference abc --timeout 100");
+    let output = cluster.run_command(&pay);
+    assert_eq!(read_balance(&cluster, "bob"), expected);
+    assert_eq!(
+        output.exit_code,
+        Some(0),
+        "the repetition does not return the first receipt"
+    );
 }
 
 #[test]
