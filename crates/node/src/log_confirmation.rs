@@ -3,14 +3,16 @@
 //! A node that has met another chain may hold that chain's later blocks, locks and changes. A node with a
 //! new disk cannot know that its log is complete. The operator's confirmation resolves both.
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use vatrena_consensus::WalRecord;
+use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_storage::{BatchStore, BlockStore, HeightStore, LogGap, sync_directory};
 use vatrena_types::{BlockHeader, Digest, FinalizedBlock, Genesis, Height};
 
 use crate::{
+    chain::StoredHeaders,
     config::{NodeDirectory, read_genesis},
     control::open_wal,
     epochs::{read_known_genesis, store_changes},
@@ -23,6 +25,8 @@ pub struct LogEnd {
     store: BlockStore,
     /// In the last epoch that the chain has reached.
     genesis: Genesis,
+    /// The height of the boundary of the next known change, unless a stored block contradicts that change.
+    unreached_boundary: Option<Height>,
     /// The node has the transactions of every block up to this height.
     pub assembled_height: Height,
     /// The blocks with which the log can end, in ascending height. There is at least one.
@@ -54,15 +58,21 @@ impl LogEnd {
             blocks.push(block);
             height += 1;
         }
-        let mut genesis = &known;
+        let (mut genesis, mut next_genesis) = (&known, None);
         while let Some(previous) = genesis.get_previous_epoch() {
             let first = BlockHeader::create_genesis(&genesis.build_committee());
             let stored = store.get_block(first.height)?;
             if first.height < height && stored.is_some_and(|block| block.header == first) {
                 break;
             }
-            genesis = previous;
+            (genesis, next_genesis) = (previous, Some(genesis));
         }
+        // Only the node's own chain can contradict a change, and it ends below `height`.
+        let headers = StoredHeaders(store.clone());
+        let get_own_block = |other| headers.get_block(other).filter(|_| other < height);
+        let unreached_boundary = next_genesis
+            .filter(|next| find_change_conflict(&next.build_committee(), get_own_block).is_none())
+            .and_then(|next| Some(next.get_last_change()?.boundary.height));
         let first_height = genesis.build_committee().get_first_height();
         blocks.retain(|block| {
             let height = block.header.height;
@@ -77,6 +87,7 @@ impl LogEnd {
             directory: directory.clone(),
             genesis: genesis.clone(),
             store,
+            unreached_boundary,
             assembled_height,
             blocks,
         })
@@ -84,7 +95,8 @@ impl LogEnd {
 
     /// Makes the block with `hash` the end of the log, and lets the validator vote on its children
     /// without waiting for peers that have their write-ahead logs. Returns its height. It can be repeated.
-    pub fn confirm_block(self, hash: Digest) -> Result<Height> {
+    /// It deletes a change that the log does not contradict only if `discards_changes`.
+    pub fn confirm_block(self, hash: Digest, discards_changes: bool) -> Result<Height> {
         let Self {
             directory, genesis, ..
         } = &self;
@@ -99,6 +111,13 @@ impl LogEnd {
                 )
             })?;
         let (height, epoch) = (block.header.height, genesis.get_epoch());
+        if let Some(boundary) = self.unreached_boundary.filter(|_| !discards_changes) {
+            bail!(
+                "this node knows a change after block {boundary}, but its log ends with block {height}, so \
+                 it is behind; nothing was changed. Let it fetch the agreed block (\"A fork\" in \
+                 docs/monitoring.md). Only if the members abandon that change, pass --discard-changes"
+            );
+        }
         let genesis_path = directory.get_genesis_path();
         ensure!(
             read_genesis(&genesis_path)?.get_epoch() <= epoch,

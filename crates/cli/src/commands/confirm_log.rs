@@ -6,7 +6,7 @@ use anyhow::Result;
 use vatrena_node::{config::NodeDirectory, log_confirmation::LogEnd};
 use vatrena_types::Digest;
 
-use crate::output::print_line;
+use crate::{node_user::switch_to_node_user, output::print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,12 +16,20 @@ pub struct Arguments {
     /// The block that the members have agreed on. Without it, the command only prints where the log ends
     #[arg(long, value_name = "HASH")]
     block_hash: Option<Digest>,
+    /// Delete the known changes that the agreed block precedes, since the members abandon their chain
+    #[arg(long, requires = "block_hash")]
+    discard_changes: bool,
 }
 
 pub fn confirm_log(arguments: Arguments) -> Result<()> {
-    let log_end = LogEnd::read_directory(&NodeDirectory(arguments.dir))?;
+    let directory = NodeDirectory(arguments.dir);
+    // Without batches, the next call fails before it opens a store.
+    if directory.get_batches_directory().try_exists()? {
+        switch_to_node_user(&directory, &directory.get_data_directory())?;
+    }
+    let log_end = LogEnd::read_directory(&directory)?;
     if let Some(hash) = arguments.block_hash {
-        let height = log_end.confirm_block(hash)?;
+        let height = log_end.confirm_block(hash, arguments.discard_changes)?;
         return print_line(format_args!(
             "the log continues after block {height}, hash {hash}"
         ));

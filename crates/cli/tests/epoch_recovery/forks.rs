@@ -1,6 +1,7 @@
 //! The evidence of a fork, and the recovery of "A fork" in `docs/monitoring.md`.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use vatrena_node::evidence_file::{Evidence, EvidenceFile};
 use vatrena_node::setup::PortBlock;
@@ -153,6 +154,89 @@ fn fork_across_a_change_has_valid_evidence_and_the_minority_chain_continues() {
         "the other chain's change is stored"
     );
     recover_network(&mut cluster, 1, &balance);
+}
+
+#[test]
+fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() {
+    let mut cluster = start_cluster(3);
+    stop_nodes(&mut cluster);
+    let list_paths = |cluster: &Cluster, name: &str| {
+        [format!("{name}/data"), format!("backup-{name}")].map(|path| cluster.get_path(path))
+    };
+    for name in RESTORED {
+        let [data, backup] = list_paths(&cluster, name);
+        copy_directory(&data, &backup);
+    }
+    cluster.start_validators();
+    apply_change(&cluster, "--quota member-0=32");
+    for name in cluster.list_validators() {
+        wait_for_voter(&cluster, &name, 1);
+    }
+    cluster.run_command(PAY).assert_exit(0);
+    let balance = read_balance(&cluster);
+    let height = (cluster.wait_for_report(RESTORED[0], "its height", |_| true))
+        .finalized
+        .height;
+    cluster.wait_for_report(SURVIVOR, "every block", |report| {
+        report.certified_height > height
+    });
+    stop_nodes(&mut cluster);
+    for name in RESTORED {
+        let [data, backup] = list_paths(&cluster, name);
+        copy_directory(&backup, &data);
+        let path = cluster.get_path(name).join("known-changes");
+        let changes = fs::read(&path).unwrap();
+        (confirm_log(&cluster, name, &read_last_hash(&cluster, name)).assert_exit(1))
+            .assert_contains("it is behind; nothing was changed");
+        assert_eq!(fs::read(&path).unwrap(), changes);
+        fs::remove_dir_all(data.join("wal")).unwrap();
+    }
+
+    // The option deletes the change, here of a copy.
+    copy_directory(&cluster.get_path(RESTORED[0]), &cluster.get_path("copy"));
+    let arguments = format!("{} --discard-changes", read_last_hash(&cluster, "copy"));
+    confirm_log(&cluster, "copy", &arguments).assert_exit(0);
+    confirm_log(&cluster, "copy", &read_last_hash(&cluster, "copy")).assert_exit(0);
+
+    let hash = read_last_hash(&cluster, SURVIVOR);
+    let output = confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
+    let mut words = output.stdout.split([' ', ',']);
+    let height: u64 = words.find_map(|word| word.parse().ok()).unwrap();
+    cluster.start_validators();
+    for name in RESTORED {
+        cluster.wait_for_report(name, "the whole log", |report| {
+            report.assembled.height >= height
+        });
+        cluster.stop_node(name, Signal::TERM);
+        confirm_log(&cluster, name, &hash).assert_exit(0);
+    }
+    RESTORED.iter().for_each(|name| cluster.start_node(name));
+    wait_for_voter(&cluster, RESTORED[0], 1);
+    assert_eq!(read_balance(&cluster), balance);
+    cluster.run_command(PAY).assert_exit(0);
+}
+
+/// Only root can give the node to another user; for any other caller the owner is the caller.
+#[test]
+fn confirmed_log_belongs_to_the_user_of_the_node() {
+    let mut cluster = start_cluster(1);
+    stop_nodes(&mut cluster);
+    let directory = cluster.get_path("validator-0");
+    if rustix::process::geteuid().is_root() {
+        let mut command = Command::new("chown");
+        command
+            .args(["-R", "65534:65534"])
+            .arg(cluster.get_path(""));
+        assert!(command.status().unwrap().success());
+    }
+    confirm_log(
+        &cluster,
+        "validator-0",
+        &read_last_hash(&cluster, "validator-0"),
+    )
+    .assert_exit(0);
+    let read_owner = |path| directory.join(path).metadata().unwrap().uid();
+    assert_eq!(read_owner("data/wal/wal.segment"), read_owner("node.key"));
 }
 
 #[test]
