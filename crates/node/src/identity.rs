@@ -31,6 +31,8 @@ pub(crate) struct Identity {
     /// The member that runs this node. It is a follower unless that member is active.
     pub member: Option<ValidatorIndex>,
     pub role: Role,
+    /// A change has replaced a key of `member`, and the node does not have the new one.
+    pub lacks_key: bool,
     /// The parameters of `genesis` with the lower bounds of `config`. They set timers, and never a result.
     pub timing: Parameters,
     /// The validator is a follower until [`has_finished_handover`] holds.
@@ -70,9 +72,9 @@ impl Identity {
         let validator = member.map(|member| &genesis.validators[member]);
         let has_retired_transport_key = validator
             .is_some_and(|entry| entry.get_transport_key() != transport_key.get_public_key());
-        if let Some(validator) = validator
-            && (has_retired_transport_key || validator.key != secret_key.get_public_key())
-        {
+        let lacks_key = has_retired_transport_key
+            || validator.is_some_and(|entry| entry.key != secret_key.get_public_key());
+        if let Some(validator) = validator.filter(|_| lacks_key) {
             tracing::warn!(
                 voting_key = %validator.key,
                 transport_key = %validator.get_transport_key(),
@@ -107,6 +109,7 @@ impl Identity {
             transport_key,
             member,
             role,
+            lacks_key,
             awaits_handover,
             signer,
         })

@@ -14,6 +14,7 @@ use crate::{control::StartupWait, status::Status};
 pub(crate) fn create_readiness_reader(
     status: Arc<Status>,
     is_unmarked: Arc<AtomicBool>,
+    lacks_key: bool,
 ) -> Box<dyn Fn() -> Readiness + Send + Sync> {
     Box::new(move || {
         let control = status.control.lock().clone().unwrap_or_default();
@@ -24,6 +25,7 @@ pub(crate) fn create_readiness_reader(
             has_complete_log: false,
             has_lost_data: is_unmarked.load(Relaxed)
                 || control.startup_wait == Some(StartupWait::DataLost),
+            lacks_key,
             max_delay_ms: delays_us.max().unwrap_or(0).div_ceil(1_000),
             max_clock_offset_ms: offsets_ms.map(i64::unsigned_abs).max().unwrap_or(0),
         }

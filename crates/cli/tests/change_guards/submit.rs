@@ -49,6 +49,20 @@ fn change_that_ends_the_credential_of_the_submitter_is_refused() {
 }
 
 #[test]
+fn node_without_its_voting_key_does_not_count_toward_the_next_quorum() {
+    let cluster = start_cluster(3);
+    let key = generate_key(&cluster, "node-2.key");
+    apply_change(&cluster, &format!("--validator-key member-2={key}"), 2);
+    cluster.wait_for_report("validator-2", "that it follows epoch 1", |report| {
+        report.epoch == 1 && report.has_finalized
+    });
+    cluster.run_command(PAY).assert_exit(0);
+    let submit = prepare_approved_change(&cluster, "--suspend member-1", 2);
+    (cluster.run_command(&submit).assert_exit(1))
+        .assert_contains("member-2 does not have its voting key");
+}
+
+#[test]
 fn submit_waits_until_a_node_of_the_ended_epoch_refuses_the_credentials() {
     let cluster = start_cluster(3);
     apply_change(

@@ -97,6 +97,7 @@ fn find_defect(status: Option<&GetStatusResponse>) -> Option<&'static str> {
         return Some("does not answer");
     };
     match status.readiness {
+        Some(readiness) if readiness.lacks_key => Some("does not have its voting key"),
         _ if !status.is_current => Some("is not current"),
         Some(readiness) if !readiness.has_complete_log => Some("is still fetching the log"),
         Some(readiness) if readiness.has_lost_data => Some("has no write-ahead log yet"),
