@@ -82,7 +82,13 @@ impl DiskShares {
             true => usable_bytes,
             false => space.free_bytes as f64,
         };
-        self.equal_part_bytes = (used_bytes + shared_bytes) / self.active_count as f64;
+        // The parts of f faulty validators may stay unused. At least one correct lane has no more than
+        // the q-th largest usage, and it must always have room.
+        let mut totals: Vec<_> = self.lanes.iter().map(|lane| lane.total_bytes).collect();
+        totals.sort_unstable_by(|first, second| second.total_cmp(first));
+        let active_count = self.active_count as f64;
+        let used_part_bytes = (used_bytes / active_count).max(totals[self.active_count / 2]);
+        self.equal_part_bytes = used_part_bytes + shared_bytes / active_count;
         let is_reserved = self.unattributed_bytes + used_bytes > DISK_RESERVE_RATIO * usable_bytes;
         self.max_recent_bytes = match is_reserved {
             true => 0.0,
@@ -147,6 +153,19 @@ mod tests {
             assert!((0..400).all(|_| disk.try_store_byte(HOT_LANE, Duration::ZERO)));
             disk.log_bytes = 100;
         }
+    }
+
+    #[test]
+    fn lanes_use_the_whole_disk_although_one_validator_stores_nothing() {
+        let mut disk = Disk::new();
+        for lane in (0..1_000).map(|index| ValidatorIndex(index % 3)) {
+            let log_bytes = disk.log_bytes;
+            assert!(
+                disk.try_store_byte(lane, Duration::ZERO),
+                "{log_bytes} bytes"
+            );
+        }
+        assert!(disk.try_store_byte(HOT_LANE, Duration::ZERO));
     }
 
     #[test]
