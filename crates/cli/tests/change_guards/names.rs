@@ -4,7 +4,15 @@ use std::fs;
 
 use super::*;
 
-const RENAMED: &str = "is used by an account that a change has renamed";
+/// Repeats the lookup, since it prints only the last validator's error, and bank-x runs no node.
+#[track_caller]
+fn assert_renamed(cluster: &Cluster, payer: &str, sequence: u64, new_name: &str) {
+    let lookup = format!("lookup --payer {payer} --sequence {sequence} --timeout 2");
+    let expected = format!("has renamed; the outcome is in `vatrena feed --account {new_name}`");
+    harness::wait_until("the lookup names the renamed account", || {
+        (cluster.run_command(&lookup).assert_exit(1).stderr).contains(&expected)
+    });
+}
 
 fn read_balance(cluster: &Cluster, account: &str) -> String {
     let output = cluster.run_command(&format!("balance --json --timeout 100 {account}"));
@@ -84,8 +92,7 @@ fn joining_member_gets_its_names_and_the_earlier_holder_keeps_its_funds() {
     assert!(!statement.assert_contains("5.00").stdout.contains("7.77"));
     run_checked("feed --member member-2 --timeout 100").assert_contains("7.77");
     run_checked("lookup --from bank-x.EUR --sequence 2 --timeout 100").assert_contains("2.00");
-    (cluster.run_command("lookup --from bank-x.EUR --sequence 1 --timeout 5"))
-        .assert_contains(RENAMED);
+    assert_renamed(&cluster, "bank-x.EUR", 1, new_name);
     cluster.assert_passes_audit("validator-0");
 }
 
@@ -136,8 +143,12 @@ fn next_holder_of_a_name_does_not_repeat_a_payment_of_the_renamed_account() {
     cluster.run_command(open).assert_exit(0);
     (cluster.run_command("pay --from alice --to bank-x.EUR --amount 500 --timeout 100"))
         .assert_exit(0);
-    (cluster.run_command("pay --from bank-x.EUR --to bob --amount 100 --sequence 5 --timeout 5"))
-        .assert_exit(4);
+    harness::wait_until("the repetition is sent", || {
+        let pay = "pay --from bank-x.EUR --to bob --amount 100 --sequence 5 --timeout 5";
+        let exit_code = cluster.run_command(pay).exit_code;
+        assert_ne!(exit_code, Some(0), "the payment has settled again");
+        exit_code == Some(4)
+    });
     assert_eq!(read_balance(&cluster, "bob"), expected);
     cluster.assert_passes_audit("validator-0");
 }
@@ -146,9 +157,7 @@ fn next_holder_of_a_name_does_not_repeat_a_payment_of_the_renamed_account() {
 fn sequence_of_a_renamed_account_is_not_reported_as_unused() {
     let (cluster, new_name) = displace_payer("--sequence 5");
     for name in ["bank-x.EUR", &new_name] {
-        (cluster.run_command(&format!("lookup --payer {name} --sequence 5 --timeout 5")))
-            .assert_contains(RENAMED)
-            .assert_contains(&format!("feed --account {new_name}"));
+        assert_renamed(&cluster, name, 5, &new_name);
         (cluster.run_command(&format!("lookup --payer {name} --sequence 6 --timeout 100")))
             .assert_contains("has used sequence 6 so far");
     }
