@@ -11,8 +11,12 @@ use parking_lot::Mutex;
 use vatrena_execution::Settlements;
 use vatrena_replica::header_sync::{HeaderStore as _, find_change_conflict};
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{BlockStore, StorageError, read_checksummed, write_checksummed};
-use vatrena_types::{BlockHeader, CertifiedChange, Committee, FinalizedBlock, Genesis, Height};
+use vatrena_storage::{
+    BlockStore, StorageError, read_checksummed, sync_directory, write_checksummed,
+};
+use vatrena_types::{
+    BlockHeader, CertifiedChange, Committee, Digest, FinalizedBlock, Genesis, Height,
+};
 
 use crate::{
     chain::StoredHeaders,
@@ -48,6 +52,23 @@ pub fn apply_stored_changes(directory: &NodeDirectory, genesis: &mut Genesis) ->
             .with_context(|| format!("cannot use {}", path.display()))?;
     }
     Ok(())
+}
+
+/// Renames `known-changes` if it is of another network than `chain_id`, and returns its new path.
+pub fn move_foreign_changes(
+    directory: &NodeDirectory,
+    chain_id: Digest,
+) -> Result<Option<PathBuf>> {
+    let path = directory.get_known_changes_path();
+    let other_id = (read_changes(&path)?.first()).map(|certified| certified.change.chain_id);
+    let Some(other_id) = other_id.filter(|&other_id| other_id != chain_id) else {
+        return Ok(None);
+    };
+    let new_path = path.with_extension(other_id.to_string());
+    std::fs::rename(&path, &new_path)
+        .with_context(|| format!("cannot rename {}", path.display()))?;
+    sync_directory(&directory.0)?;
+    Ok(Some(new_path))
 }
 
 fn list_changes_paths(directory: &NodeDirectory) -> [PathBuf; 2] {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use vatrena_keys::{SigningKey, Token};
 use vatrena_node::config::{NodeDirectory, read_genesis};
+use vatrena_node::epochs::move_foreign_changes;
 use vatrena_node::first_start::{consume_unused_key_record, record_unused_key};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
@@ -290,6 +291,12 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
     }
     let node_directory = NodeDirectory(dir.clone());
     check_same_network(&node_directory, *chain_id)?;
+    if let Some(path) = move_foreign_changes(&node_directory, *chain_id)? {
+        print_diagnostic(format_args!(
+            "note: moved the changes of another network to {}",
+            path.display()
+        ));
+    }
     write_file(
         &node_directory.get_genesis_path(),
         genesis.format_toml().as_bytes(),

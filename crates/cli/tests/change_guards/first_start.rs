@@ -141,6 +141,41 @@ fn first_start_option_works_only_until_the_network_has_run() {
 }
 
 #[test]
+fn members_launch_another_network_after_one_that_made_a_change() {
+    let mut launch = Launch::initialize_members();
+    let start_nodes = |launch: &Launch, options: &str| {
+        let nodes = MEMBERS.map(|name| {
+            launch.join_network(name, options).assert_exit(0);
+            launch.start_node(name)
+        });
+        launch.open_account();
+        nodes
+    };
+    let nodes = start_nodes(&launch, "--genesis genesis.toml");
+    let directory = launch.directory.path();
+    let members = MEMBERS.map(|name| (name, format!("{name}/client.toml")));
+    submit_change(
+        directory,
+        &prepare_change(directory, "--quota bank-a=32", &members),
+    );
+    for (name, mut node) in MEMBERS.into_iter().zip(nodes) {
+        wait_until("the node records the change", || {
+            directory.join(name).join("known-changes").exists()
+        });
+        node.stop_with(Signal::TERM);
+    }
+    launch.run_shell("rm -r bank-*/data bank-*/client.toml.*");
+
+    let assemble = "genesis assemble --name second --delta-ms 50 --out second.toml \
+        bank-a/descriptor.toml bank-b/descriptor.toml bank-c/descriptor.toml";
+    let output = launch.run_command(assemble).assert_exit(0);
+    let chain_id = output.stdout.split_whitespace().last().unwrap().to_owned();
+    let first_id = std::mem::replace(&mut launch.chain_id, chain_id);
+    start_nodes(&launch, "--genesis second.toml --first-start");
+    launch.run_shell(&format!("test -s bank-a/known-changes.{first_id}"));
+}
+
+#[test]
 fn service_that_is_installed_by_the_manual_finalizes_blocks() {
     let manual = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/monitoring.md");
     let manual = fs::read_to_string(manual).unwrap();
