@@ -1,5 +1,7 @@
 //! Tells peers of an earlier epoch about the certified changes, and learns later ones from peers.
 //!
+//! Peers also compare the change of the last epoch that both know, since a fork can give them two.
+//!
 //! A node in epoch 0 sends nothing unless a peer announces a later epoch.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -7,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vatrena_flow::{RateLimit, RateLimiter};
-use vatrena_types::{CertifiedChange, Genesis, PeerIndex, decode, encode};
+use vatrena_types::{CertifiedChange, ChangeError, Committee, Genesis, PeerIndex, decode, encode};
 
 /// The first byte of this protocol's frames on the bulk plane, and its version.
 const FRAME_PREFIX: [u8; 2] = [CHANNEL_TAG, 1];
@@ -21,9 +23,9 @@ const MESSAGE_LIMIT: RateLimit = RateLimit::per_second(2, 4);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
-    /// The sender's epoch.
+    /// The sender's epoch, or an earlier one to request the changes from there.
     Epoch(u64),
-    /// The changes after the receiver's epoch, oldest first.
+    /// The changes from the one that began the receiver's epoch, oldest first.
     Changes(Vec<Arc<CertifiedChange>>),
 }
 
@@ -33,6 +35,9 @@ pub enum Action {
     Send(PeerIndex, Bytes),
     /// Store the network's changes, and start all machines again in its epoch.
     EnterEpoch(Box<Genesis>),
+    /// A verified change other than the node's own began this committee's epoch. Compare its boundary
+    /// with the stored chain.
+    CheckConflict(Arc<Committee>),
 }
 
 #[derive(Debug, Clone)]
@@ -81,21 +86,22 @@ impl ChangeSync {
         }
         let own_epoch = self.genesis.get_epoch();
         match frame.strip_prefix(&FRAME_PREFIX).map(decode) {
-            Some(Ok(Message::Epoch(epoch))) if epoch < own_epoch => {
-                let mut changes = self.genesis.list_changes(epoch);
-                changes.truncate(MAX_CHANGES_PER_MESSAGE);
-                self.send_message(peer, &Message::Changes(changes));
-            }
+            Some(Ok(Message::Epoch(epoch))) if epoch < own_epoch => self.send_changes(peer, epoch),
             Some(Ok(Message::Epoch(epoch))) => {
                 self.links[peer].announce_at = None;
                 if epoch > own_epoch {
                     self.send_message(peer, &Message::Epoch(own_epoch));
+                } else if epoch > 0 {
+                    self.send_changes(peer, epoch);
                 }
             }
             Some(Ok(Message::Changes(changes))) => {
                 let mut genesis = Genesis::clone(&self.genesis);
                 if let Err(error) = genesis.apply_changes(&changes) {
                     tracing::warn!(peer = peer.0, %error, "a peer sent an invalid change");
+                    if let ChangeError::Conflict(epoch) = error {
+                        self.handle_conflict(peer, epoch, &changes);
+                    }
                 }
                 if genesis.get_epoch() > own_epoch {
                     (self.actions).push_back(Action::EnterEpoch(Box::new(genesis)));
@@ -115,6 +121,42 @@ impl ChangeSync {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
+    }
+
+    /// Both chains are in the previous epoch up to the lower boundary, so the node with the higher one
+    /// has the evidence.
+    fn handle_conflict(&mut self, peer: PeerIndex, epoch: u64, changes: &[Arc<CertifiedChange>]) {
+        let own = (self.genesis.iter_epochs()).find(|genesis| genesis.get_epoch() == epoch);
+        let other = changes
+            .iter()
+            .find(|certified| certified.change.epoch == epoch);
+        let (Some(own_change), Some(previous), Some(other)) = (
+            own.and_then(Genesis::get_last_change),
+            own.and_then(Genesis::get_previous_epoch),
+            other,
+        ) else {
+            return;
+        };
+        let mut genesis = previous.clone();
+        if genesis.apply_changes(std::slice::from_ref(other)).is_err() {
+            // The chains may differ in an earlier change. This requests those up to `epoch`.
+            if epoch > 1 {
+                let first_epoch = epoch.saturating_sub(MAX_CHANGES_PER_MESSAGE as u64 - 1);
+                self.send_message(peer, &Message::Epoch(first_epoch));
+            }
+            return;
+        }
+        if other.boundary.height > own_change.boundary.height {
+            self.send_changes(peer, epoch);
+        } else {
+            (self.actions).push_back(Action::CheckConflict(Arc::new(genesis.build_committee())));
+        }
+    }
+
+    fn send_changes(&mut self, peer: PeerIndex, peer_epoch: u64) {
+        let mut changes = self.genesis.list_changes(peer_epoch.saturating_sub(1));
+        changes.truncate(MAX_CHANGES_PER_MESSAGE);
+        self.send_message(peer, &Message::Changes(changes));
     }
 
     fn announce_epoch(&mut self, now: Duration, peer: PeerIndex) {

@@ -156,6 +156,63 @@ fn fork_across_a_change_has_valid_evidence_and_the_minority_chain_continues() {
     recover_network(&mut cluster, 1, &balance);
 }
 
+/// Lets two chains make `change_count` changes each. The survivor's chain is the longer one, and the other
+/// has no quorum, so the changes are all that the two nodes can compare.
+fn detect_fork_of_changes(change_count: u64) {
+    let mut cluster = start_cluster(3);
+    stop_nodes(&mut cluster);
+    for name in RESTORED {
+        copy_directory(
+            &cluster.get_path(name),
+            &cluster.get_path(format!("backup-{name}")),
+        );
+        cluster.start_node(name);
+    }
+    let apply_changes = |cluster: &Cluster, member: &str| {
+        for epoch in 1..=change_count {
+            cluster.run_command(PAY).assert_exit(0);
+            apply_change(cluster, &format!("--quota {member}={}", 30 + epoch));
+            (cluster.processes.keys()).for_each(|name| wait_for_voter(cluster, name, epoch));
+        }
+    };
+    apply_changes(&cluster, "member-0");
+    stop_nodes(&mut cluster);
+    let [own, other] = [RESTORED[0], "other-chain"].map(|name| cluster.get_path(name));
+    copy_directory(&own, &other);
+    let store = BlockStore::open(&other.join("data/blocks")).unwrap();
+    let height = store.get_heights().get_highest_height();
+    drop(store);
+
+    for name in ["client.toml.state", "client.toml.changes"] {
+        _ = fs::remove_file(cluster.get_path(name));
+    }
+    for name in RESTORED {
+        copy_directory(
+            &cluster.get_path(format!("backup-{name}")),
+            &cluster.get_path(name),
+        );
+    }
+    cluster.start_validators();
+    apply_changes(&cluster, "member-1");
+    cluster.wait_for_report(SURVIVOR, "a longer chain", |report| {
+        report.certified_height > height + 5
+    });
+    stop_nodes(&mut cluster);
+    copy_directory(&other, &own);
+    cluster.start_node(RESTORED[0]);
+    detect_fork(&mut cluster);
+}
+
+#[test]
+fn fork_with_a_change_on_each_chain_has_valid_evidence() {
+    detect_fork_of_changes(1);
+}
+
+#[test]
+fn fork_with_two_changes_on_each_chain_has_valid_evidence() {
+    detect_fork_of_changes(2);
+}
+
 #[test]
 fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() {
     let mut cluster = start_cluster(3);

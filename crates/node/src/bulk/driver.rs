@@ -13,6 +13,7 @@ use vatrena_network::{
 use vatrena_replica::{
     bulk_plane::{Action, BulkPlane, Input, is_answer_frame},
     change_sync::{self, ChangeSync},
+    header_sync::{HeaderStore as _, find_change_conflict},
     routing::{ChainInput, ControlInput, ExecutionInput, HeapSize, PeerEvent},
 };
 use vatrena_runtime::{
@@ -29,7 +30,7 @@ use super::{
     verifier::has_valid_transactions,
     writer::{IndexedBlock, WriteJob},
 };
-use crate::{chain::StoredHeaders, status::BulkLinkStatus};
+use crate::{chain::StoredHeaders, fork::record_fork, status::BulkLinkStatus};
 
 /// How often round trips, watches and gauges are refreshed.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -172,7 +173,7 @@ impl Driver {
                 self.perform_action(now, action)?;
             }
             while let Some(action) = self.change_sync.poll_action() {
-                self.perform_change_action(action);
+                self.perform_change_action(action)?;
             }
             let timeout = self.plane.get_next_deadline(now).saturating_sub(now);
             self.mesh.poll_events(timeout, &mut events);
@@ -227,7 +228,7 @@ impl Driver {
         }
     }
 
-    fn perform_change_action(&mut self, action: change_sync::Action) {
+    fn perform_change_action(&mut self, action: change_sync::Action) -> Result<()> {
         match action {
             change_sync::Action::Send(peer, body) => {
                 let head = Default::default();
@@ -237,7 +238,20 @@ impl Driver {
             change_sync::Action::EnterEpoch(genesis) => {
                 self.context.restart.request_restart(*genesis)
             }
+            change_sync::Action::CheckConflict(committee) => {
+                let get_stored = |height| self.headers.get_block(height);
+                if let Some(evidence) = find_change_conflict(&committee, get_stored) {
+                    // The proof of the own block may need the own changes.
+                    let context = &self.context;
+                    return Err(record_fork(
+                        &context.directory,
+                        &context.committee,
+                        *evidence,
+                    ));
+                }
+            }
         }
+        Ok(())
     }
 
     fn apply_shares(&mut self, now: Duration, shares: BulkShares) {
