@@ -498,7 +498,7 @@ impl Submission {
             .counters
             .settlement_lookups
             .fetch_add(1, Ordering::Relaxed);
-        let (client, claim) = (self.client.clone(), self.get_transaction().get_claim());
+        let client = self.client.clone();
         let height = self
             .committed
             .as_ref()
@@ -513,15 +513,26 @@ impl Submission {
         let transaction = self.get_transaction().clone();
         let date = transaction.get_business_date();
         Box::pin(async move {
-            let mut freshness = client.get_freshness(height);
-            freshness.minimum_timestamp_ms = is_expired.then(|| expires_at_ms.saturating_add(1));
-            let purpose = Purpose::Submission {
-                transaction: &transaction,
-                late_validator,
-            };
-            client
-                .find_settlement(&claim, date, freshness, purpose)
-                .await
+            let mut earliest_ms = u64::MAX;
+            // An earlier attempt may have only one of the ids, so an expiry needs the absence of each.
+            for (index, claim) in Vec::from_iter(transaction.get_claims()).iter().enumerate() {
+                let mut freshness = client.get_freshness(height);
+                freshness.minimum_timestamp_ms =
+                    (is_expired || index > 0).then(|| expires_at_ms.saturating_add(1));
+                let purpose = Purpose::Submission {
+                    transaction: &transaction,
+                    late_validator,
+                };
+                match (client.find_settlement(claim, date, freshness, purpose)).await? {
+                    Answer::Absent { timestamp_ms } if timestamp_ms > expires_at_ms => {
+                        earliest_ms = earliest_ms.min(timestamp_ms);
+                    }
+                    answer => return Ok(answer),
+                }
+            }
+            Ok(Answer::Absent {
+                timestamp_ms: earliest_ms,
+            })
         })
     }
 

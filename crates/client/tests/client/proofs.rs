@@ -6,7 +6,7 @@ use vatrena_client::{
 };
 use vatrena_types::{
     Assertion, Certificate, Day, Height, IdRetention, Outcome, PaymentDetails, Predicate, Signer,
-    decode,
+    Transaction, TransactionBody, decode,
     testing::{TestNetwork, derive_key, parse_account},
 };
 
@@ -131,4 +131,27 @@ async fn lookup_returns_only_the_newest_remembered_use_of_an_id() {
             "{ages_in_days:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn expired_repetition_with_an_added_id_finds_the_first_payment() {
+    let mock = MockNetwork::start(1, &[Behavior::Report(Outcome::Expired)]).await;
+    let mut details = PaymentDetails {
+        reference: Some("INV-17".parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    let first = (mock.network).sign_detailed_payment(ACCOUNT_NAME, "bob", 1, &details);
+    mock.ledger.lock().append_transaction(0, first.clone());
+
+    details.uetr = Some("7f1c2a9e-3b4d-4e5f-8a6b-9c0d1e2f3a4b".parse().unwrap());
+    let body = TransactionBody {
+        expires_at_ms: 1,
+        ..first.get_body().clone()
+    };
+    let key = derive_key(ACCOUNT_NAME);
+    let repetition =
+        Transaction::sign_with_nonce(body, Some(&details), Default::default(), &[], &key);
+    let mut submission = mock.create_client().submit(repetition.unwrap());
+    let settled = submission.wait_for_final_outcome().await.unwrap();
+    assert_eq!(settled.get_transaction().get_id(), first.get_id());
 }
