@@ -69,6 +69,10 @@ impl NodeError {
 pub(crate) struct Denials(Witnesses);
 
 impl Denials {
+    pub fn get_nodes(&self, group: &ClientGroup) -> vatrena_types::ValidatorSet {
+        self.0.get_nodes(group)
+    }
+
     /// Returns [`NodeError::AccessDenied`] if `error` is a denial and completes a quorum of them.
     pub fn record_error(
         &mut self,

@@ -156,15 +156,27 @@ impl LogReader {
         let time_limit = self.client.get_timeout();
         let mut last_error = (self.client.get_preferred_validator(), NodeError::NoAnswer);
         let attempts = async {
-            let mut denials = Denials::default();
+            let (mut denials, excluded) = (Denials::default(), self.excluded_validators);
             loop {
                 let (stripe_index, validator_index, error) = match self.read_stripes().await {
+                    // An excluded validator was asked only for its denial.
+                    Ok(block) if excluded.contains(ValidatorIndex(block.validator_index)) => {
+                        self.stripes = vec![Stripe::default()];
+                        (denials, self.excluded_validators) = (Denials::default(), excluded);
+                        continue;
+                    }
                     Ok(block) => return Some(block),
                     Err(failure) => failure,
                 };
                 let group = self.client.get_group();
                 group.context.record_error(validator_index, &error);
                 let denial = denials.record_error(group, validator_index, &error);
+                // Once no quorum can serve, the excluded validators must complete the denials.
+                let deniers = denials.get_nodes(group);
+                let node_count = group.get_committee().get_voter_count();
+                if excluded.len() > 0 && deniers.len() + group.get_witness_count() > node_count {
+                    self.excluded_validators = deniers;
+                }
                 self.stripes[stripe_index].has_failed = true;
                 self.avoid_validator(validator_index);
                 self.pace.record_failure();
