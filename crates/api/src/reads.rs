@@ -248,9 +248,8 @@ fn find_visible_settlement(
         Ok(Some(receipt)) => can_read_receipt(receipt),
         _ if (api.settlements).read_ledger(|ledger| {
             can_read_absence(ledger, principal, claim, submitted.as_ref())
-                || (submitted.as_ref()).is_some_and(|submitted| {
-                    is_claim_at_inactive_member(ledger, &api.context.genesis, claim, submitted)
-                })
+                || (submitted.as_ref())
+                    .is_some_and(|submitted| is_payers_claim(ledger, claim, submitted))
         }) =>
         {
             true
@@ -307,22 +306,22 @@ fn can_read_absence(
     principal.has_scope(Scope::ReadAll) || (has_scope && principal.owns_claim(ledger, claim))
 }
 
-/// Returns whether `submitted` is signed with the key of an inactive member's customer, and `claim`, which
-/// it has, belongs to that member. Such a customer has only the credentials of other members.
-fn is_claim_at_inactive_member(
+/// Returns whether `submitted` is signed with its payer's key, and `claim`, which it has, belongs to that
+/// payer or its member. The holder of that key can submit, and learn the outcome, with any member's credential.
+fn is_payers_claim(
     ledger: &vatrena_ledger::Ledger,
-    genesis: &vatrena_types::Genesis,
     claim: &Claim,
     submitted: &Transaction,
 ) -> bool {
     let body = submitted.get_body();
     ledger.find_account(&body.payer).is_some_and(|(_, payer)| {
-        let vatrena_types::Role::Customer { member, .. } = payer.role else {
-            return false;
-        };
         payer.key == body.key
-            && !genesis.is_active_member(member)
-            && !matches!(*claim, Claim::Payment { member: owner, .. } if owner != member)
+            && match *claim {
+                Claim::Sequence { .. } => true,
+                Claim::Payment { member: owner, .. } => {
+                    matches!(payer.role, vatrena_types::Role::Customer { member, .. } if member == owner)
+                }
+            }
     })
 }
 

@@ -332,13 +332,8 @@ impl Client {
         };
         let (group, context) = (self.get_group(), &self.get_group().context);
         // Only the payer's signature lets such a credential learn an absence. With `read-own`, that
-        // concerns the customers of inactive members.
-        let cannot_read = || {
-            let committee = group.get_committee();
-            !group.has_scope(Scope::ReadAll)
-                && (!group.has_scope(Scope::ReadOwn)
-                    || committee.get_voter_count() < committee.get_size())
-        };
+        // concerns the customers of other members.
+        let cannot_read = || !group.has_scope(Scope::ReadAll);
         let hedge_delay = context.policy.lock().get_timeout(Stage::Settlement);
         let ask_validator = |validator_index, mut rpc_client: RpcClient| async move {
             let nonce: AbsenceNonce = rand::random();
