@@ -1,6 +1,6 @@
-//! What a client remembers between commands, in a file beside `client.toml`.
+//! What a client remembers between commands, in two files beside `client.toml`.
 //!
-//! Losing the file lets one read be older than an earlier one, and hides the attempts that outlast the
+//! Losing them lets one read be older than an earlier one, and hides the attempts that outlast the
 //! deadline of a repetition.
 
 use std::collections::BTreeMap;
@@ -8,9 +8,10 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatrena_types::{AccountId, Digest};
 
 use crate::client_config::write_file;
@@ -20,6 +21,10 @@ const STATE_VERSION: u32 = 1;
 const MAX_STATE_BYTES: u64 = 16 << 20;
 /// An attempt is remembered for this long after its expiry, which allows for a wrong clock.
 const ATTEMPT_RETENTION_MS: u64 = 86_400_000;
+/// The claim of an attempt that stands for rows of a payment file, which are too many to record.
+pub const ANY_CLAIM: &str = "*";
+/// A sequence is taken to belong to a run if it is at most this far below the run's next one.
+const MAX_SEQUENCES_IN_FLIGHT: u64 = 1 << 20;
 
 /// Where runs of generated sequences start. They stay clear of sequences that users count from 1,
 /// and within the 15 digits that a spreadsheet or a JSON number holds exactly.
@@ -37,14 +42,30 @@ struct State {
     chain_id: Digest,
     high_water_mark: u64,
     next_sequences: BTreeMap<AccountId, u64>,
-    /// By sequence or id, the expiries of the attempts that have no final outcome.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    attempts: BTreeMap<String, Vec<u64>>,
 }
 
-/// The state file. Concurrent commands serialize their updates on a lock file.
+/// The content of `client.toml.attempts`. Versions up to 0.4.0 refuse further fields in [`State`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Attempts {
+    version: u32,
+    chain_id: Digest,
+    /// Those of the state file after its last update, if it has a run. A copy of it has others.
+    state_timestamps: Option<FileTimestamps>,
+    /// By sequence or id, the expiries of the attempts that have no final outcome.
+    expiries_ms: BTreeMap<String, Vec<u64>>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct FileTimestamps {
+    created_at: Option<SystemTime>,
+    modified_at: Option<SystemTime>,
+}
+
+/// The state file and the attempts file. Concurrent commands serialize their updates on a lock file.
 pub struct StateFile {
     path: PathBuf,
+    attempts_path: PathBuf,
     chain_id: Digest,
 }
 
@@ -58,8 +79,11 @@ pub fn lock_client_files(path: &Path) -> Result<File> {
 
 impl StateFile {
     pub fn new(config_path: &Path, chain_id: Digest) -> Self {
-        let path = config_path.with_added_extension("state");
-        Self { path, chain_id }
+        Self {
+            path: config_path.with_added_extension("state"),
+            attempts_path: config_path.with_added_extension("attempts"),
+            chain_id,
+        }
     }
 
     /// Returns the greatest height that a command has seen.
@@ -68,44 +92,41 @@ impl StateFile {
     }
 
     pub fn raise_high_water_mark(&self, height: u64) -> Result<()> {
-        self.update_state(|state| state.high_water_mark = state.high_water_mark.max(height))
+        self.update_state(|state, _| state.high_water_mark = state.high_water_mark.max(height))
     }
 
-    /// Returns a sequence that no other command of this client gets, or `None` if `payer` has no run.
+    /// Returns a sequence that no other command of this client gets.
     ///
     /// Each client counts up from its own random start, so clients that share an account need no
     /// coordination, and each adds one range to the account's state.
-    pub fn reserve_sequence(&self, payer: AccountId) -> Result<Option<u64>> {
-        self.update_state(|state| {
-            let next_sequence = state.next_sequences.get_mut(&payer)?;
-            Some(std::mem::replace(next_sequence, *next_sequence + 1))
+    pub fn reserve_sequence(&self, payer: AccountId) -> Result<u64> {
+        self.update_state(|state, _| {
+            let next_sequence = (state.next_sequences.entry(payer))
+                .or_insert_with(|| derive_first_sequence(rand::random()));
+            std::mem::replace(next_sequence, *next_sequence + 1)
         })
     }
 
-    /// Replaces the run of `payer` by one with a random start, and reserves its first sequence.
-    pub fn start_sequences(&self, payer: AccountId) -> Result<u64> {
-        let sequence = derive_first_sequence(rand::random());
-        self.update_state(|state| state.next_sequences.insert(payer, sequence + 1))?;
-        Ok(sequence)
-    }
-
     /// Records an attempt with `claims` that expires at `expires_at_ms`. Returns the latest expiry of all
-    /// attempts with one of them.
+    /// attempts that may have one of them.
     pub fn record_attempt(&self, claims: &[String], expires_at_ms: u64) -> Result<u64> {
-        self.update_state(|state| {
-            claims.iter().fold(expires_at_ms, |latest_ms, claim| {
-                let expiries_ms = state.attempts.entry(claim.clone()).or_default();
-                expiries_ms.push(expires_at_ms);
-                expiries_ms.iter().copied().fold(latest_ms, u64::max)
-            })
+        self.update_state(|_, attempts| {
+            for claim in claims {
+                (attempts.expiries_ms.entry(claim.clone()).or_default()).push(expires_at_ms);
+            }
+            (claims.iter().map(String::as_str).chain([ANY_CLAIM]))
+                .filter_map(|claim| attempts.expiries_ms.get(claim))
+                .flatten()
+                .copied()
+                .fold(expires_at_ms, u64::max)
         })
     }
 
     /// Forgets one attempt of [`Self::record_attempt`], whose outcome is final, and all that are long expired.
     pub fn remove_attempt(&self, claims: &[String], expires_at_ms: u64) -> Result<()> {
         let cutoff_ms = vatrena_node::get_unix_time_ms().saturating_sub(ATTEMPT_RETENTION_MS);
-        self.update_state(|state| {
-            state.attempts.retain(|claim, expiries_ms| {
+        self.update_state(|_, attempts| {
+            attempts.expiries_ms.retain(|claim, expiries_ms| {
                 if claims.contains(claim)
                     && let Some(index) = expiries_ms
                         .iter()
@@ -119,31 +140,18 @@ impl StateFile {
         })
     }
 
-    /// Abandons the run of `payer`, which may be retired, or in use by a copy of this state file.
-    pub fn reset_sequences(&self, payer: AccountId) -> Result<()> {
-        self.update_state(|state| state.next_sequences.retain(|&account, _| account != payer))
+    /// Abandons the run that has yielded `sequence`, unless a concurrent command has replaced it. The run
+    /// may be retired, or in use by a snapshot of this state file.
+    pub fn reset_sequences(&self, payer: AccountId, sequence: u64) -> Result<()> {
+        let next_range = sequence..=sequence.saturating_add(MAX_SEQUENCES_IN_FLIGHT);
+        self.update_state(|state, _| {
+            (state.next_sequences)
+                .retain(|&account, next| account != payer || !next_range.contains(next))
+        })
     }
 
-    /// Reads the state. The state of another network counts as none.
     fn read_state(&self) -> Result<State> {
-        let parse_file = || -> Result<Option<State>> {
-            let state: State = match read_state_text(&self.path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                text => toml::from_str(&text?)?,
-            };
-            let version = state.version;
-            ensure!(
-                version == STATE_VERSION,
-                "version is {version}, expected {STATE_VERSION}"
-            );
-            Ok((state.chain_id == self.chain_id).then_some(state))
-        };
-        let state = parse_file().with_context(|| {
-            format!(
-                "cannot use {}; delete it to reset the client",
-                self.path.display()
-            )
-        })?;
+        let state = self.read_file(&self.path, |state: &State| (state.version, state.chain_id))?;
         Ok(state.unwrap_or_else(|| State {
             version: STATE_VERSION,
             chain_id: self.chain_id,
@@ -151,13 +159,70 @@ impl StateFile {
         }))
     }
 
-    fn update_state<T>(&self, apply_change: impl FnOnce(&mut State) -> T) -> Result<T> {
+    fn read_attempts(&self) -> Result<Attempts> {
+        let get_header = |attempts: &Attempts| (attempts.version, attempts.chain_id);
+        let attempts = self.read_file(&self.attempts_path, get_header)?;
+        Ok(attempts.unwrap_or_else(|| Attempts {
+            version: STATE_VERSION,
+            chain_id: self.chain_id,
+            ..Attempts::default()
+        }))
+    }
+
+    /// `get_header` returns the version and the chain id. The file of another network counts as none.
+    fn read_file<T: DeserializeOwned>(
+        &self,
+        path: &Path,
+        get_header: impl Fn(&T) -> (u32, Digest),
+    ) -> Result<Option<T>> {
+        let parse_file = || -> Result<Option<T>> {
+            let content: T = match read_state_text(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                text => toml::from_str(&text?)?,
+            };
+            let (version, chain_id) = get_header(&content);
+            ensure!(
+                version == STATE_VERSION,
+                "version is {version}, expected {STATE_VERSION}"
+            );
+            Ok((chain_id == self.chain_id).then_some(content))
+        };
+        parse_file().with_context(|| {
+            format!(
+                "cannot use {}; delete it to reset the client",
+                path.display()
+            )
+        })
+    }
+
+    fn read_timestamps(&self) -> Option<FileTimestamps> {
+        let metadata = std::fs::metadata(&self.path).ok()?;
+        Some(FileTimestamps {
+            created_at: metadata.created().ok(),
+            modified_at: metadata.modified().ok(),
+        })
+    }
+
+    fn update_state<T>(
+        &self,
+        apply_change: impl FnOnce(&mut State, &mut Attempts) -> T,
+    ) -> Result<T> {
         let _lock = lock_client_files(&self.path)?;
-        let previous_state = self.read_state()?;
-        let mut state = previous_state.clone();
-        let result = apply_change(&mut state);
+        let (previous_state, previous_attempts) = (self.read_state()?, self.read_attempts()?);
+        let (mut state, mut attempts) = (previous_state.clone(), previous_attempts.clone());
+        // The original of a restored or cloned file may have handed out its next sequences. The ledger
+        // cannot show that while they are unconsumed.
+        if attempts.state_timestamps != self.read_timestamps() {
+            state.next_sequences.clear();
+        }
+        let result = apply_change(&mut state, &mut attempts);
         if state != previous_state {
             write_file(&self.path, toml::to_string(&state)?.as_bytes())?;
+        }
+        attempts.state_timestamps =
+            (self.read_timestamps()).filter(|_| !state.next_sequences.is_empty());
+        if attempts != previous_attempts {
+            write_file(&self.attempts_path, toml::to_string(&attempts)?.as_bytes())?;
         }
         Ok(result)
     }
@@ -181,15 +246,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let config_path = directory.path().join("client.toml");
         let state_file = &StateFile::new(&config_path, Digest::ZERO);
-        state_file.start_sequences(parse_account("alice")).unwrap();
         let sequences: BTreeSet<u64> = std::thread::scope(|scope| {
             let update_state = |height| {
                 scope.spawn(move || {
                     state_file.raise_high_water_mark(height).unwrap();
-                    state_file
-                        .reserve_sequence(parse_account("alice"))
-                        .unwrap()
-                        .unwrap()
+                    state_file.reserve_sequence(parse_account("alice")).unwrap()
                 })
             };
             let threads: Vec<_> = (1..=16).rev().map(update_state).collect();

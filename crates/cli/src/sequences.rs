@@ -15,23 +15,25 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 impl Session {
     /// Returns a sequence that no transaction of the instruction's payer has used.
     ///
-    /// The state file may be restored or cloned, so its next sequence counts only if it is proven unused.
+    /// The state file may be that of a disk snapshot, so its next sequence counts only if it is proven unused.
     /// Otherwise a repetition with that sequence could report the outcome of an earlier, equal instruction.
     pub async fn generate_sequence(
         &self,
         instruction: Instruction<'_>,
         key: &SigningKey,
     ) -> Result<u64> {
-        let Some(sequence) = self.state_file.reserve_sequence(instruction.payer)? else {
-            return self.state_file.start_sequences(instruction.payer);
-        };
+        let sequence = self.state_file.reserve_sequence(instruction.payer)?;
         // It has expired, and only lets a credential with the scope `submit` learn the absence.
         let body = instruction.create_body(self.chain_id, key, sequence);
         let proof = Transaction::sign_with_nonce(body, None, rand::random(), &[], key)?;
         let lookup = (self.get_reader()).get_settlement_as_payer(proof.get_claim(), None, &proof);
         match tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
             Ok(Ok(None)) => Ok(sequence),
-            _ => self.state_file.start_sequences(instruction.payer),
+            _ => {
+                self.state_file
+                    .reset_sequences(instruction.payer, sequence)?;
+                self.state_file.reserve_sequence(instruction.payer)
+            }
         }
     }
 

@@ -81,6 +81,15 @@ impl Instruction<'_> {
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
 
+    /// Returns the keys under which the state file records an attempt.
+    pub fn format_claims(&self, sequence: u64) -> Vec<String> {
+        let mut claims = Vec::from_iter(self.iter_ids().map(|id| id.to_string()));
+        if claims.is_empty() {
+            claims.push(format!("sequence {sequence} of {}", self.payer));
+        }
+        claims
+    }
+
     pub fn create_body(
         &self,
         chain_id: Digest,
@@ -434,7 +443,11 @@ impl Session {
                     is_expired,
                 },
             ) => {
-                if reported_outcome == Some(Outcome::SequenceRetired)
+                let may_be_retired = reported_outcome == Some(Outcome::SequenceRetired);
+                if may_be_retired {
+                    warn_on_error(self.state_file.reset_sequences(instruction.payer, sequence));
+                }
+                if may_be_retired
                     && instruction
                         .details
                         .is_none_or(|details| details.iter_ids().next().is_none())

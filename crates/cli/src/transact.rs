@@ -163,19 +163,19 @@ pub async fn send_and_report(
             resolution = submit_attempt(session, instruction, sequence, key, arguments.deadline) => resolution?,
             () = signals.wait_for_signal() => Resolution::Unknown("interrupted".to_owned()),
         };
-        if fixed_sequence.is_some() || matches!(resolution, Resolution::Executed(_)) {
-            break (sequence, resolution);
-        }
-        warn_on_error(session.state_file.reset_sequences(instruction.payer));
         // A generated sequence stands for a new transaction, even if an equal one has used it.
-        if !matches!(
+        let is_taken = matches!(
             resolution,
             Resolution::Repeated(_)
                 | Resolution::SequenceUsed(_)
                 | Resolution::Expired(Outcome::SequenceRetired)
-        ) {
+        );
+        if fixed_sequence.is_some() || !is_taken {
             break (sequence, resolution);
         }
+        session
+            .state_file
+            .reset_sequences(instruction.payer, sequence)?;
     };
     if let Resolution::SequenceUsed(receipt) = &resolution
         && let Operation::RotateKey { account, .. } = receipt.transaction.get_body().operation
@@ -232,14 +232,7 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
-    let ids = instruction
-        .details
-        .iter()
-        .flat_map(|details| details.iter_ids());
-    let mut claims = Vec::from_iter(ids.map(|id| id.to_string()));
-    if claims.is_empty() {
-        claims.push(format!("sequence {sequence} of {}", instruction.payer));
-    }
+    let claims = instruction.format_claims(sequence);
     let expires_at_ms =
         deadline.map_or(session.compute_default_expiry_ms()?, Deadline::get_unix_ms);
     let mut latest_ms = expires_at_ms;

@@ -1,0 +1,13 @@
+# One unknown payment stopped the commands of 0.4.0
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A client of 0.4.0 that shared `client.toml` failed with "unknown field `attempts`".
+
+**Cause.** The record of attempts was added to the state file, whose readers refuse unknown fields.
+
+**Fix.** It is in `client.toml.attempts`, under the same lock.
+
+**Tests.** `state_file_has_only_the_fields_of_version_0_4_0`.
+
+**Cost.** One more file.
