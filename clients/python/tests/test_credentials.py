@@ -96,13 +96,17 @@ def test_a_submitter_is_not_told_that_a_settled_payment_is_rejected(
             )
 
         own_uetr, other_uetr, unused_uetr = (uuid.uuid4() for _ in range(3))
-        assert send_payment("alice", "1", PaymentDetails(0, reference="A")).is_settled
+        first = send_payment("alice", "1", PaymentDetails(0, reference="A"))
+        assert first.is_settled
         assert send_payment("alice", "2", PaymentDetails(0, own_uetr)).is_settled
         assert send_payment("member-0.EUR", "1", PaymentDetails(0, other_uetr)).is_settled
         past = datetime.now(UTC) - timedelta(minutes=1)
-        for uetr, deadline in [(own_uetr, None), (other_uetr, None), (unused_uetr, past)]:
+        for uetr in (own_uetr, other_uetr):
             with pytest.raises(OutcomeUnknownError, match="may be this one"):
-                send_payment("alice", "1", PaymentDetails(0, uetr, "A"), deadline)
+                send_payment("alice", "1", PaymentDetails(0, uetr, "A"))
+        repetition = send_payment("alice", "1", PaymentDetails(0, unused_uetr, "A"), past)
+        assert (repetition.is_settled, repetition.is_repeated) == (True, True)
+        assert repetition.receipt.transaction.id == first.receipt.transaction.id
         conflict = send_payment("alice", "3", PaymentDetails(0, own_uetr, "A"))
         assert conflict.outcome is Outcome.ID_USED
         with pytest.raises(IdUsedError):

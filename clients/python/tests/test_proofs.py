@@ -322,3 +322,26 @@ def test_new_client_refuses_a_superseded_balance(
         pay_bob(client, devnet, sequence=1)
     with Client(devnet / "genesis.toml", max_answer_age_s=3_600) as client:
         assert client.get_balance("bob") == opening_balance + 1
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="the nodes forget the receipt")
+def test_forgotten_sequence_has_a_final_outcome(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    genesis_path = tmp_path / "genesis.toml"
+    with (
+        run_devnet(binary, tmp_path, 1, ("--id-retention-days=2",)),
+        Client(genesis_path) as client,
+    ):
+        assert pay_bob(client, tmp_path, sequence=1).is_settled
+    offset_s, get_time = int(timedelta(days=4).total_seconds()), time.time
+    shift_child_clocks(monkeypatch, offset_s)
+    monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
+    command = [binary, "member", "confirm-clock", "--dir", "validator-0"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    with run_devnet(binary, tmp_path, 1), Client(genesis_path) as client:
+        # The state is from the new day once it includes that payment.
+        assert pay_bob(client, tmp_path, sequence=2).is_settled
+        client.get_balance("alice")
+        client.timeout_s = 3
+        assert pay_bob(client, tmp_path, sequence=1, deadline=datetime.now(UTC)).is_repeated

@@ -3,7 +3,7 @@
 import ssl
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -16,12 +16,15 @@ from cryptography.hazmat.primitives.serialization import (
 )
 from google.protobuf.message import Message
 
+from ._borsh import AccountName, Reader
 from .crypto import is_signed_by
 from .errors import FormatError, VerificationError
 
 _SERVER_NAME = "vatrena"
 _ENDORSEMENT_DOMAIN = "vatrena/1/api-certificate"
 _ENDORSEMENT_PREFIX = "vatrena:endorsement:"
+_GRANT_PREFIX = "vatrena:credential:"
+_CHAIN_ID_BYTES = 32
 _SERVICE_PATH = "/vatrena.v1.Ledger/"
 _MAX_CREDENTIAL_BYTES = 65_536
 _MAX_FEED_PAGE_BYTES = 9 << 20
@@ -43,6 +46,25 @@ def load_credential(path: Path) -> bytes:
     return content
 
 
+def parse_credential_member(credential: bytes) -> str:
+    """Return the name of the member that the grant of `credential` states, unverified."""
+    for uri in _list_uris(x509.load_pem_x509_certificate(credential)):
+        if uri.startswith(_GRANT_PREFIX):
+            with suppress(ValueError):
+                grant = bytes.fromhex(uri.removeprefix(_GRANT_PREFIX))
+                return str(Reader(grant[_CHAIN_ID_BYTES:]).read_value(AccountName))
+    raise FormatError(f"the credential has no valid {_GRANT_PREFIX} URI")
+
+
+def _list_uris(certificate: x509.Certificate) -> list[str]:
+    return [
+        uri
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier)
+    ]
+
+
 def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> bytes:
     """Return the server's self-signed certificate, if the validator's `key` has signed its key."""
     host, _, port = address.rpartition(":")
@@ -51,12 +73,10 @@ def _fetch_endorsed_certificate(address: str, key: bytes, timeout: float) -> byt
     key_info = certificate.public_key().public_bytes(
         Encoding.DER, PublicFormat.SubjectPublicKeyInfo
     )
-    for extension in certificate.extensions:
-        if isinstance(extension.value, x509.SubjectAlternativeName):
-            for uri in extension.value.get_values_for_type(x509.UniformResourceIdentifier):
-                signature = bytes.fromhex(uri.removeprefix(_ENDORSEMENT_PREFIX))
-                if is_signed_by(key, _ENDORSEMENT_DOMAIN, key_info, signature):
-                    return pem
+    for uri in _list_uris(certificate):
+        signature = bytes.fromhex(uri.removeprefix(_ENDORSEMENT_PREFIX))
+        if is_signed_by(key, _ENDORSEMENT_DOMAIN, key_info, signature):
+            return pem
     raise VerificationError(f"the certificate of {address} is not endorsed by key {key.hex()}")
 
 

@@ -35,7 +35,7 @@ from ._added_ids import (
     parse_original_claim,
 )
 from ._borsh import U64, AccountName, Reference, decode_value, encode_text, encode_value
-from ._connection import Connection, load_credential
+from ._connection import Connection, load_credential, parse_credential_member
 from ._input import (
     check_uetr,
     list_payment_ids,
@@ -366,7 +366,7 @@ class Client:
             return details
         owner, directory = names.index(name), self.get_directory()
         if directory and (routing_ids := directory.members[owner].routing_ids):
-            details = details or PaymentDetails(self._get_member(payer))
+            details = details or PaymentDetails(self._find_payer_member(payer))
             return replace(details, creditor_agent=routing_ids[0])
         with contextlib.suppress(UnknownAccountError):
             if (holder := self._get_member(payee)) != owner:
@@ -382,6 +382,18 @@ class Client:
             # Every credential may read a member's administrative account.
             self.get_account(self.genesis.validators[0].name)
         return self._account_timestamp_ms > expires_at_ms
+
+    def _find_payer_member(self, payer: str) -> int:
+        """Return the member of `payer` or, if that account is unreadable, of the credential.
+
+        The ledger rejects a payment that names a wrong member, and consumes no sequence for it.
+        """
+        try:
+            return self._get_member(payer)
+        except AccessDeniedError:
+            if self._credential is None:
+                raise
+            return self._find_member_index(parse_credential_member(self._credential))
 
     def _get_member(self, account: str) -> int:
         role = self.get_account(account).role
@@ -606,7 +618,12 @@ class Client:
             resume_at_s = min(started_at_s + self.timeout_s, body.expires_at_ms / 1000)
             time.sleep(max(resume_at_s - time.time(), 0))
         try:
-            receipt = self._find_claim(claim, body.expires_at_ms + 1, transaction)
+            # An earlier attempt may have only one of the ids, so each must be absent.
+            absence_timestamps_ms = []
+            for own_claim in transaction.list_claims():
+                if receipt := self._find_claim(own_claim, body.expires_at_ms + 1, transaction):
+                    break
+                absence_timestamps_ms.append(self._absence_timestamp_ms)
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
         except AccessDeniedError:
@@ -623,7 +640,7 @@ class Client:
             self._remove_attempt(transaction)
             attempts = (self._attempts.get(own, {}) for own in transaction.list_claims())
             latest_ms = max((value for entry in attempts for value in entry.values()), default=0)
-            if self._absence_timestamp_ms <= latest_ms:
+            if min(absence_timestamps_ms) <= latest_ms:
                 raise OutcomeUnknownError(
                     f"the transaction for {claim} has expired, but an earlier attempt is valid "
                     f"until Unix time {latest_ms} ms"
@@ -893,15 +910,24 @@ class Client:
             connection: Connection, timeout_s: float
         ) -> tuple[int, _T, Generator[_T, None, None]]:
             items = read_items(connection, timeout_s)
-            return self._queue[0], next(items), items
+            index, first_item = self._queue[0], next(items)
+            if is_occupied(index):
+                items.close()
+                raise ConnectionError("it serves another stream, and too many others deny access")
+            return index, first_item, items
 
         def is_occupied(index: int) -> bool:
             # After a change, the other streams may occupy every validator that remains.
             return index in occupied and self.genesis.epoch == epoch
 
+        def is_excluded(index: int) -> bool:
+            # Once no quorum can serve, the occupied validators are asked for their denials.
+            spare_count = len(self._queue) - self.genesis.get_quorum()
+            return is_occupied(index) and len(self._denials) <= spare_count
+
         while True:
             subject = f"block {next_height}"
-            index, first_item, items = self._read_value(start_stream, is_occupied, subject)
+            index, first_item, items = self._read_value(start_stream, is_excluded, subject)
             occupied.add(index)
             with self._absorb_failure(index), contextlib.closing(items):
                 for item in itertools.chain([first_item], items):

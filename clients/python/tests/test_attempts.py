@@ -1,0 +1,85 @@
+"""Repetitions, denials and narrow credentials."""
+
+import itertools
+import re
+import subprocess
+import time
+import uuid
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from conftest import REPOSITORY, run_devnet
+
+from vatrena import AccessDeniedError, Client, Outcome, Pay, PaymentDetails, SecretKey
+
+
+def run_command(binary: str, directory: Path, arguments: str) -> str:
+    return subprocess.check_output([binary, *arguments.split()], cwd=directory, text=True)
+
+
+def require_credentials(directory: Path) -> None:
+    for path in directory.glob("validator-*/node.toml"):
+        lines = [line for line in path.read_text().splitlines() if "anonymous_access" not in line]
+        path.write_text("\n".join(["anonymous_access = false", *lines]))
+
+
+def test_expired_repetition_with_an_added_id_finds_the_first_payment(devnet: Path) -> None:
+    key, operation = SecretKey.load_file(devnet / "keys/alice.key"), Pay("bob", "EUR", 100)
+    with Client(devnet / "genesis.toml") as client:
+        details = PaymentDetails(0, None, "INV-17")
+        first = client.sign_operation(key, "alice", 0, operation, details=details)
+        assert client.submit_until_final(first).is_settled
+        details = PaymentDetails(0, uuid.uuid4(), "INV-17")
+        repetition = client.sign_operation(
+            key, "alice", 0, operation, details=details, deadline=datetime.now(UTC)
+        )
+        settlement = client.submit_until_final(repetition)
+    assert (settlement.outcome, settlement.receipt.transaction.id) == (Outcome.ID_USED, first.id)
+
+
+def test_own_settlements_of_an_even_committee_end_with_a_denial(
+    binary: str, tmp_path: Path
+) -> None:
+    with run_devnet(binary, tmp_path, 4):
+        run_command(binary, tmp_path, "credential issue reader --scope read-own")
+    require_credentials(tmp_path)
+    with run_devnet(binary, tmp_path, 4):
+        credential = tmp_path / "reader.pem"
+        with Client(tmp_path / "genesis.toml", credential=credential, timeout_s=20) as client:
+            blocks = client.follow_own_settlements()
+            next(blocks)
+            run_command(binary, tmp_path, "credential revoke reader")
+            with pytest.raises(AccessDeniedError):
+                list(itertools.islice(blocks, 1_000))
+
+
+def test_submit_scope_pays_a_settlement_account_on_a_legacy_network(
+    binary: str, tmp_path: Path
+) -> None:
+    archive = REPOSITORY / "crates/cli/tests/fixtures/0.1.0/test-network.tar.gz"
+    subprocess.run(["tar", "-x", "--no-same-owner", "-f", archive], cwd=tmp_path, check=True)
+    for index in range(3):
+        run_command(binary, tmp_path, f"member confirm-clock --dir validator-{index}")
+    require_credentials(tmp_path)
+    run_command(binary, tmp_path, "credential issue gateway --scope submit --member member-0")
+    with (
+        run_devnet(binary, tmp_path),
+        Client(tmp_path / "genesis.toml", credential=tmp_path / "gateway.pem") as client,
+    ):
+        run_command(binary, tmp_path, "account open member-1.EUR --member member-1")
+        text = run_command(binary, tmp_path, "member directory")
+        routing_ids = iter(["BANKAAAA", "BANKBBBB", "BANKCCCC"])
+        text = re.sub(r"routing_ids = .*", lambda _: f"routing_ids = ['{next(routing_ids)}']", text)
+        (tmp_path / "directory.toml").write_text(re.sub("(?m)^the network has no.*", "", text))
+        for index in range(2):
+            run_command(binary, tmp_path, f"member approve directory.toml --member member-{index}")
+        deadline_s = time.monotonic() + 60
+        while client.get_directory() is None:
+            assert time.monotonic() < deadline_s, "the directory was not adopted within 60 s"
+            time.sleep(0.1)
+        key = SecretKey.load_file(tmp_path / "keys/alice.key")
+        settlement = client.send_payment(
+            key, payer="alice", payee="member-1.EUR", amount="1", currency="EUR", sequence=77
+        )
+    assert settlement.is_settled
