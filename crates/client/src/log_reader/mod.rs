@@ -174,7 +174,7 @@ impl LogReader {
                 // Once no quorum can serve, the excluded validators must complete the denials.
                 let deniers = denials.get_nodes(group);
                 let node_count = group.get_committee().get_voter_count();
-                if excluded.len() > 0 && deniers.len() + group.get_witness_count() > node_count {
+                if !excluded.is_empty() && deniers.len() + group.get_witness_count() > node_count {
                     self.excluded_validators = deniers;
                 }
                 self.stripes[stripe_index].has_failed = true;

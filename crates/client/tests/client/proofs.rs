@@ -146,7 +146,7 @@ async fn expired_repetition_with_an_added_id_finds_the_first_payment() {
     details.uetr = Some("7f1c2a9e-3b4d-4e5f-8a6b-9c0d1e2f3a4b".parse().unwrap());
     let body = TransactionBody {
         expires_at_ms: 1,
-        ..first.get_body().clone()
+        ..*first.get_body()
     };
     let key = derive_key(ACCOUNT_NAME);
     let repetition =
