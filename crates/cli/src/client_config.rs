@@ -159,7 +159,7 @@ impl KeyDirectory {
     pub fn check_key_exists(&self, account: AccountId) -> Result<()> {
         let path = self.get_key_path(account);
         ensure!(
-            is_key_file(&path) || is_key_file(&self.get_pending_path(account, 1)),
+            self.create_key_filter()(account),
             "no key for account {account}: {} does not exist",
             path.display()
         );
@@ -175,7 +175,8 @@ impl KeyDirectory {
             .iter()
             .chain(&others)
             .map(|(_, validator)| validator.name);
-        members.find(|&name| self.check_key_exists(name).is_ok())
+        let has_key = self.create_key_filter();
+        members.find(|&name| has_key(name))
     }
 
     /// Returns the keys of `account`, any of which may be the one in the ledger: at least one, and

@@ -4,6 +4,7 @@
 //! that file exists. The file replaces `ACCOUNT.key` once the ledger has the key, and is deleted once the
 //! attempt can have no effect. Otherwise it stays, and is used only while the ledger has that key.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,8 @@ use vatrena_types::{AccountId, PublicKey};
 use crate::client_config::KeyDirectory;
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each key of a member signs its credentials, and nodes accept certificates of at most 8 KiB.
+const MAX_MEMBER_PENDING_KEYS: usize = 32;
 
 /// Returns whether `path` may hold a key. Versions up to 0.4.0 left an empty file after a failed write.
 pub fn is_key_file(path: &Path) -> bool {
@@ -50,10 +53,43 @@ impl KeyDirectory {
             .collect()
     }
 
+    /// Returns a predicate for whether an account has a current or a pending key. It lists the
+    /// directory at most once.
+    pub fn create_key_filter(&self) -> impl Fn(AccountId) -> bool {
+        let pending_accounts = std::sync::LazyLock::new(|| {
+            let entries = self.0.read_dir().into_iter().flatten().flatten();
+            BTreeSet::from_iter(entries.filter_map(|entry| {
+                let file_name = entry.file_name();
+                Some(file_name.to_str()?.rsplit_once(".key.next")?.0.to_owned())
+            }))
+        });
+        move |account| {
+            is_key_file(&self.get_key_path(account))
+                || (pending_accounts.contains(&account.to_string())
+                    && !self.list_pending_paths(account).is_empty())
+        }
+    }
+
+    fn get_lock_path(&self, account: AccountId) -> PathBuf {
+        self.0.join(format!("{account}.key.lock"))
+    }
+
+    /// Returns the key in `ACCOUNT.key` without a write to the directory, unless the command that
+    /// has generated it may still delete it.
+    pub fn read_unlocked_key(&self, account: AccountId) -> Option<PublicKey> {
+        let read_key = || read_public_key(&self.get_key_path(account)).ok();
+        let key = read_key()?;
+        let is_unlocked = match File::open(self.get_lock_path(account)) {
+            Ok(file) => file.try_lock_shared().is_ok(),
+            Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+        };
+        (is_unlocked && read_key()? == key).then_some(key)
+    }
+
     /// Waits up to `timeout` for the right to create, rename and delete the key files of `account`.
     pub async fn lock_account(&self, account: AccountId, timeout: Duration) -> Result<AccountLock> {
         self.create_directory()?;
-        let (path, started_at) = (self.0.join(format!("{account}.key.lock")), Instant::now());
+        let (path, started_at) = (self.get_lock_path(account), Instant::now());
         let try_lock = || -> Result<Option<File>> {
             let file = File::create(&path)?;
             match file.try_lock() {
@@ -112,6 +148,31 @@ impl AccountLock {
         (!is_key_file(&path))
             .then(|| self.generate_key(path))
             .transpose()
+    }
+
+    /// Fails if one more pending key of a member would exceed [`MAX_MEMBER_PENDING_KEYS`].
+    pub fn check_pending_key_count(&self) -> Result<()> {
+        let account = self.account;
+        let key_count = self.keys.list_pending_paths(account).len();
+        ensure!(
+            key_count < MAX_MEMBER_PENDING_KEYS,
+            "{account} has {key_count} pending keys, expected fewer than {MAX_MEMBER_PENDING_KEYS}; once \
+             no earlier rotation can take effect, delete the files {}* whose key is not in the ledger",
+            self.keys.get_pending_path(account, 1).display()
+        );
+        Ok(())
+    }
+
+    /// Renames each pending key other than `registered` to `ACCOUNT.key.superseded-KEY`, which no command reads.
+    pub fn supersede_pending_keys(&self, registered: PublicKey) -> Result<()> {
+        for path in self.keys.list_pending_paths(self.account) {
+            if let Some(key) = read_public_key(&path).ok().filter(|&key| key != registered) {
+                let file_name = format!("{}.key.superseded-{key}", self.account);
+                fs::rename(&path, self.keys.0.join(file_name))
+                    .with_context(|| format!("cannot rename {}", path.display()))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn generate_pending_key(&self) -> Result<GeneratedKey> {

@@ -1,6 +1,7 @@
 //! A command's connection to the network: configuration, keys, client and persistent state.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -147,6 +148,7 @@ pub struct Session {
     stored_high_water_mark: u64,
     timeout: Duration,
     is_read_only: bool,
+    has_submitted: AtomicBool,
 }
 
 impl Session {
@@ -196,7 +198,13 @@ impl Session {
             directory: OnceCell::new(),
             timeout,
             is_read_only,
+            has_submitted: AtomicBool::new(false),
         })
+    }
+
+    /// Returns whether [`Self::submit_with_deadline`] may have sent a transaction.
+    pub fn has_submitted(&self) -> bool {
+        self.has_submitted.load(Ordering::Relaxed)
     }
 
     /// Returns the client, which from now on refuses any state older than an earlier command saw.
@@ -415,6 +423,7 @@ impl Session {
         );
         let transaction =
             Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
+        self.has_submitted.store(true, Ordering::Relaxed);
         let mut submission = self.client.submit(transaction);
         let result = match validity.final_after_ms {
             Some(_) => submission.wait_for_final_outcome().await,

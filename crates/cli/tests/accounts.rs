@@ -194,7 +194,8 @@ fn issuer_with_a_second_key_needs_an_approval_for_each_transaction() {
     assert_eq!(read_cents(), initial_cents + 700);
 
     let next_key = devnet
-        .run_command("key show keys/issuer-eur.key.next")
+        .run_command("key generate keys/issuer-eur.key.next")
+        .assert_exit(0)
         .stdout;
     send_approved(&format!(
         "account rotate-key issuer-eur --public-key {next_key}"

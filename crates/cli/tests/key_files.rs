@@ -187,3 +187,73 @@ fn key_file_in_place_of_a_toml_file_is_not_printed() {
         output.assert_contains("line 1");
     }
 }
+
+#[test]
+fn rotation_without_the_signing_key_leaves_no_key_file() {
+    let devnet = Devnet::start(2);
+    fs::remove_file(devnet.get_directory().join("keys/member-0.key")).unwrap();
+    (devnet.run_command("account rotate-key member-0")).assert_exit(1);
+    assert_eq!(list_key_files(&devnet, "member-0.key"), [""; 0]);
+    devnet.run_command("account open dora").assert_exit(0);
+}
+
+#[test]
+fn command_that_fails_before_submission_deletes_its_key() {
+    let devnet = Devnet::start(1);
+    for command in ["rotate-key member-0", "open dora"] {
+        (devnet.run_command(&format!("account {command} --receipt missing/receipt")))
+            .assert_exit(1);
+    }
+    assert_eq!(list_key_files(&devnet, "member-0.key"), ["member-0.key"]);
+    assert_eq!(list_key_files(&devnet, "dora"), [""; 0]);
+}
+
+#[test]
+fn settled_rotation_of_a_member_supersedes_its_pending_keys() {
+    let devnet = Devnet::start(1);
+    (devnet.run_command("key generate keys/member-0.key.next")).assert_exit(0);
+    let stale_key = show_key(&devnet, "member-0.key.next");
+    (devnet.run_command("account rotate-key member-0")).assert_exit(0);
+    harness::changes::prepare_change(
+        devnet.get_directory(),
+        "--quota member-0=7",
+        &[("member-0", "client.toml".to_owned())],
+    );
+    let name = format!("member-0.key.superseded-{stale_key}");
+    assert_eq!(show_key(&devnet, &name), stale_key);
+}
+
+#[test]
+fn pending_keys_of_a_member_stay_within_the_size_of_a_credential() {
+    let mut devnet = Devnet::start(1);
+    devnet.require_credentials();
+    for number in 2..=33 {
+        (devnet.run_command(&format!("key generate keys/member-0.key.next-{number}")))
+            .assert_exit(0);
+    }
+    (devnet.run_command("account rotate-key member-0"))
+        .assert_exit(1)
+        .assert_contains("32 pending keys");
+    devnet.run_command("account open dora").assert_exit(0);
+}
+
+#[test]
+fn numbered_pending_key_is_found_without_other_key_files() {
+    let mut devnet = Devnet::start(1);
+    devnet.require_credentials();
+    let keys = devnet.get_directory().join("keys");
+    for name in ["alice.key", "member-0.key"] {
+        fs::rename(keys.join(name), keys.join(format!("{name}.next-2"))).unwrap();
+    }
+    devnet.run_command(PAYMENT).assert_exit(0);
+}
+
+#[test]
+fn opening_with_an_existing_key_creates_no_lock_file() {
+    let devnet = Devnet::start(1);
+    (devnet.run_command("key generate keys/dora.key")).assert_exit(0);
+    // Unlike a file mode, this also prevents the superuser from creating the file.
+    let lock_path = devnet.get_directory().join("keys/dora.key.lock");
+    std::os::unix::fs::symlink("missing/lock", lock_path).unwrap();
+    devnet.run_command("account open dora").assert_exit(0);
+}

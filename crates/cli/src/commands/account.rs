@@ -9,6 +9,7 @@ use vatrena_types::{Account, AccountId, CurrencyCode, Operation, PublicKey, Role
 use super::approval::{ApprovalArguments, send_or_approve};
 use super::credential::print_revocation_delay;
 use crate::output::{Exit, UsageError, print_diagnostic, warn_on_error};
+use crate::pending_keys::GeneratedKey;
 use crate::session::{Session, check_amount_syntax, parse_amount_argument};
 use crate::transact::TransactionArguments;
 
@@ -164,22 +165,34 @@ async fn open_account(arguments: OpenArguments) -> Result<Exit> {
         None if session.genesis.find_member(&target.account).is_some() => {
             SecretKey::generate().get_public_key()
         }
-        None => {
-            let lock = (session.keys).lock_account(target.account, session.get_timeout());
-            generated_key = _lock.insert(lock.await?).generate_first_key()?;
-            read_public_key(&session.keys.get_key_path(target.account))?
-        }
+        None => match session.keys.read_unlocked_key(target.account) {
+            Some(key) => key,
+            None => {
+                let lock = (session.keys).lock_account(target.account, session.get_timeout());
+                generated_key = _lock.insert(lock.await?).generate_first_key()?;
+                read_public_key(&session.keys.get_key_path(target.account))?
+            }
+        },
     };
     let operation = Operation::OpenAccount {
         account: target.account,
         currency,
         key,
     };
-    let exit = send_operation(&session, target, member, operation).await?;
+    let exit = send_operation(&session, target, member, operation)
+        .await
+        .inspect_err(|_| delete_unsent_key(&session, generated_key.as_ref()))?;
     if let (Some(key), Exit::Rejected | Exit::Error) = (generated_key, exit) {
         warn_on_error(key.delete_file());
     }
     Ok(exit)
+}
+
+/// Deletes the key that a failed command has generated, unless a validator may have its transaction.
+fn delete_unsent_key(session: &Session, key: Option<&GeneratedKey>) {
+    if let Some(key) = key.filter(|_| !session.has_submitted()) {
+        warn_on_error(key.delete_file());
+    }
 }
 
 async fn set_frozen(target: TargetArguments, is_frozen: bool) -> Result<Exit> {
@@ -229,6 +242,7 @@ async fn rotate_key(mut arguments: RotateKeyArguments) -> Result<Exit> {
     } else {
         name
     };
+    let is_member = matches!(account.role, Role::Member { .. });
     let mut generated_key = None;
     if let Some(lock) = &lock {
         // An earlier rotation may have taken effect after its command ended.
@@ -237,6 +251,11 @@ async fn rotate_key(mut arguments: RotateKeyArguments) -> Result<Exit> {
     let key = match (arguments.public_key, &lock) {
         (Some(key), _) => key,
         (None, Some(lock)) if arguments.approval.approval.is_none() => {
+            // Otherwise the new file would pass for the key of an account that this client does not hold.
+            session.keys.check_key_exists(signer)?;
+            if is_member {
+                lock.check_pending_key_count()?;
+            }
             generated_key
                 .insert(lock.generate_pending_key()?)
                 .public_key
@@ -247,7 +266,7 @@ async fn rotate_key(mut arguments: RotateKeyArguments) -> Result<Exit> {
             None => read_public_key(&session.keys.get_key_path(name))?,
         },
     };
-    if matches!(account.role, Role::Member { .. }) && !is_approving {
+    if is_member && !is_approving {
         print_revocation_delay(&session, "the credentials of the previous key");
     }
     arguments.target.transaction.omits_new_key = arguments.public_key.is_none();
@@ -257,7 +276,8 @@ async fn rotate_key(mut arguments: RotateKeyArguments) -> Result<Exit> {
         signer,
         Operation::RotateKey { account: name, key },
     )
-    .await?;
+    .await
+    .inspect_err(|_| delete_unsent_key(&session, generated_key.as_ref()))?;
     let mut settled_key = None;
     if let Some(receipt) = report.receipt.filter(|_| report.exit == Exit::Success)
         && let Operation::RotateKey { key, .. } = receipt.transaction.get_body().operation
@@ -281,6 +301,12 @@ async fn rotate_key(mut arguments: RotateKeyArguments) -> Result<Exit> {
                 || settled_key.is_some_and(|settled| settled != key.public_key) =>
         {
             warn_on_error(key.delete_file());
+        }
+        // A member signs its own rotations, so every earlier attempt is signed with a replaced key.
+        Some(key) if is_member && settled_key == Some(key.public_key) => {
+            if let Some(lock) = &lock {
+                warn_on_error(lock.supersede_pending_keys(key.public_key));
+            }
         }
         _ => {}
     }

@@ -175,9 +175,10 @@ async fn list_claims(
 fn list_own_members(session: &Session) -> Vec<ValidatorIndex> {
     let granted = (session.get_reader().get_group().get_grant()).map(|grant| grant.member);
     let members = ValidatorIndex::iter_below(session.genesis.validators.len());
+    let has_key = session.keys.create_key_filter();
     let (own, others): (Vec<_>, Vec<_>) = members.partition(|&member| {
         let name = session.genesis.validators[member].name;
-        granted == Some(name) || session.keys.check_key_exists(name).is_ok()
+        granted == Some(name) || has_key(name)
     });
     if own.is_empty() { others } else { own }
 }

@@ -16,17 +16,15 @@ impl Session {
     /// Iterates over the members whose ids are readable, each with a settlement account whose key is here.
     pub fn iter_settlement_signers(&self) -> impl Iterator<Item = (ValidatorIndex, AccountId)> {
         let members = ValidatorIndex::iter_below(self.genesis.validators.len());
-        (members.filter(|&member| self.can_read_ids(member))).filter_map(|member| {
+        let has_key = self.keys.create_key_filter();
+        (members.filter(|&member| self.can_read_ids(member))).filter_map(move |member| {
             let (owner, currencies) = (
                 self.genesis.validators[member].name,
                 &self.genesis.currencies,
             );
             let mut names = (currencies.iter())
                 .filter_map(|currency| derive_settlement_account(owner, currency.code));
-            Some((
-                member,
-                names.find(|&name| self.keys.check_key_exists(name).is_ok())?,
-            ))
+            Some((member, names.find(|&name| has_key(name))?))
         })
     }
 }
