@@ -27,7 +27,7 @@ pub(super) struct HostClock {
     slew_phase_ms: u64,
     /// Nonzero while the wall clock is stepped.
     pub wall_step_ms: i64,
-    /// Since when it has been stepped without a correction.
+    /// Since when a running process has seen it stepped by more than a correction.
     pub stepped_at: Duration,
     /// The latest span in which the monotonic clock stands still, and the length of the earlier ones.
     suspension: Range<Duration>,

@@ -414,8 +414,9 @@ impl World {
         let timeout = self.scenario.get_startup_timeout() - 3 * self.delta;
         let parameters = self.scenario.parameters;
         for host in self.honest.iter().map(usize::from) {
-            let (state, checker) = (&self.hosts[host], &mut self.checker);
+            let (state, checker) = (&mut self.hosts[host], &mut self.checker);
             let Some(process) = &state.process else {
+                state.clock.stepped_at = self.now;
                 continue;
             };
             let max_correction_ms = match process.status.is_ledger_time_confirmed {
@@ -434,6 +435,9 @@ impl World {
                 }
                 false => 0,
             };
+            if step_ms <= max_correction_ms {
+                state.clock.stepped_at = self.now;
+            }
             if step_ms <= credible_ms + max_correction_ms.max(lasting_ms) {
                 checker.trusted_step_ms = checker.trusted_step_ms.max(step_ms);
             } else if process.finalized_at + timeout <= self.now {
