@@ -8,7 +8,7 @@ use vatrena_types::{CurrencyCode, Digest};
 
 use crate::ReadOptions;
 use crate::csv_columns::Column;
-use crate::csv_words::{is_currency_code, is_listed, parse_month};
+use crate::csv_words::{CURRENCY_UNIT_NAMES, is_currency_code, is_listed, parse_month};
 use crate::dates::{check_is_due, is_date};
 use crate::problems::quote_cell;
 use crate::row::{normalize_text, parse_currency};
@@ -24,12 +24,14 @@ const CURRENCY_NAMES: [(&str, &str); 8] = [
     ("zloty", "PLN"),
 ];
 /// Words, in the singular, that a name may precede: kinds of documents, and legal forms.
-const NAMED_WORDS: &str = "payroll payment payout salary salaries wage bonus bonuses pension expense \
-    invoice refund reimbursement dividend rent transfer supplier vendor creditor staff employee contractor \
+const NAMED_WORDS: &str = "payroll salary salaries wage bonus bonuses pension expense \
+    invoice refund reimbursement dividend rent supplier vendor creditor staff employee contractor \
     report export list file sheet statement batch run schedule summary overview department team branch office \
     bank company group holding ltd limited inc corp corporation co llc llp plc gmbh ag kg sa sarl spa srl bv nv \
-    gehalt gehälter lohn löhne gehaltsliste lohnliste zahlung zahlungen zahlungsliste überweisung \
-    überweisungen paie salaire paiement virement nómina pago pagamenti stipendi betalingen";
+    gehalt gehälter lohn löhne gehaltsliste lohnliste zahlungsliste paie salaire nómina stipendi";
+/// Words that a currency or a unit may precede, as in `Forint payments`, so the word before one is no name.
+const PAYMENT_WORDS: &str = "payment payout transfer zahlung zahlungen überweisung überweisungen paiement \
+    virement pago pagamenti betalingen";
 /// Words that a name may follow.
 const NAME_LABELS: &str = "by source company author client customer payer entity";
 /// Words that a number may follow, and words that it may precede.
@@ -131,6 +133,7 @@ fn is_plain_word(word: &str) -> bool {
     let lists = [
         PLAIN_WORDS,
         NAMED_WORDS,
+        PAYMENT_WORDS,
         NAME_LABELS,
         NUMBER_LABELS,
         COUNTED_WORDS,
@@ -272,7 +275,9 @@ impl<'a> Tokens<'a> {
             && count <= 2
             && parse_month(next).is_none()
             && (count == 1 || word.len() > 2 && parse_year(word).is_none());
-        let is_count = count == 1 && has_word(COUNTED_WORDS, next);
+        let may_be_day =
+            parse_month(previous).is_some() && word.parse().is_ok_and(|day: u8| day <= 31);
+        let is_count = count == 1 && has_word(COUNTED_WORDS, next) && !may_be_day;
         (start == index && (is_sum || is_labeled || is_count)).then_some(count)
     }
 
@@ -292,6 +297,7 @@ impl<'a> Tokens<'a> {
             word.starts_with(char::is_uppercase)
                 && word.chars().count() >= MIN_NAME_LETTERS
                 && !has_code
+                && !has_word(CURRENCY_UNIT_NAMES, word)
                 && !UNIT_STEMS
                     .split(' ')
                     .any(|stem| name.starts_with(stem) && name.len() <= stem.len() + 4)

@@ -10,6 +10,13 @@ const CURRENCY_CODES: &str = "AED AFN ANG AOA ARS AUD AWG AZN BBD BDT BGN BHD BI
 /// The other currencies of ISO 4217, which are words or names unless they are in upper case.
 const UPPER_CASE_CURRENCY_CODES: &str =
     "ALL AMD BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY";
+/// The English names of the currency units of ISO 4217, in the singular.
+pub const CURRENCY_UNIT_NAMES: &str = "afghani ariary baht balboa birr bolivar bolívar boliviano cedi colon colón \
+    cordoba córdoba dalasi denar dinar dirham dobra dollar dong dram escudo florin forint franc gourde guarani \
+    guilder hryvnia kina kip koruna krona krone kuna kwacha kwanza kyat lari lei lek lempira leone leu lev lilangeni \
+    lira loti manat mark metical naira nakfa ngultrum ouguiya paanga pataca peso pound pula quetzal rand reais real \
+    renminbi rial riel ringgit riyal rmb ruble rufiyaa rupee rupiah shekel sheqel shilling sol som somoni taka tala \
+    tenge tugrik vatu won złoty";
 /// Each month in English, German, French, Spanish, Italian, Portuguese, Dutch, the Nordic languages, Polish,
 /// Czech, Hungarian and Turkish.
 const MONTH_NAMES: [&str; 12] = [
