@@ -71,6 +71,9 @@ The first version of the fix failed in four ways:
 | A rejected transaction, then a withheld one with only the `InstrId`, then new ids: paid | The reservation of the withheld one binds all but the holder that it names |
 | The same with two payers: `RJCT` for a version of a withheld row | The `InstrId` gets a marker, as any id of another transfer does |
 
+A model that wrote none of the code found that the rewritten oracle had lost three checks: another amount under an added id, the rejection of a paid row without ids, and "settled" without
+a shared id or batch id. They are restored, and `the_oracle_detects_wrong_histories` keeps them.
+
 The oracle keeps two exceptions. A CSV row that is withheld for its batch id or sequence binds nothing, since it is corrected under the same ids. And the ledger's rejection of a
 transaction stays its outcome after a new attempt with the same `InstrId`.
 

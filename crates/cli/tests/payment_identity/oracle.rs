@@ -145,6 +145,22 @@ impl Step {
     }
 }
 
+/// Returns whether `own`, whatever its transfer, has an id that `version` has added to a payment of `history`.
+fn uses_added_id(own: &Submission, version: &Step, history: &[Step]) -> bool {
+    let other = &version.submission;
+    let repeats_payment = version.report == Report::Settled
+        || (history.iter())
+            .any(|first| first.has_moved && other.is_equal_version(&first.submission));
+    // On a network that forgets ids, an id that was already used lapses with that use.
+    let is_added = |get_id: fn(&Submission) -> u8| {
+        are_equal(get_id(own), get_id(other))
+            && (version.day.is_none()
+                || (history.iter()).all(|first| get_id(&first.submission) != get_id(other)))
+    };
+    repeats_payment && (is_added(|ids| ids.uetr) || is_added(|ids| ids.reference))
+        || version.report == Report::Settled && version.day.is_none() && own.is_version(other)
+}
+
 /// Returns the promise that two concurrent steps break after the steps of `history`.
 pub fn find_race_violation(history: &[Step], [first, second]: &[Step; 2]) -> Option<&'static str> {
     let (own, other) = (&first.submission, &second.submission);
@@ -204,7 +220,10 @@ pub fn find_violation(history: &[Step], step: &Step) -> Option<&'static str> {
     if step.has_moved {
         let is_paid =
             iter_retained().any(|earlier| earlier.has_moved && own.is_version(&earlier.submission));
-        return match is_paid || has_equal_version {
+        let has_added_id = (0..history.len()).any(|index| {
+            is_binding(index) && uses_added_id(own, &history[index], &history[..index])
+        });
+        return match is_paid || has_equal_version || has_added_id {
             true => Some("paid twice"),
             false => {
                 (step.report != Report::Settled).then_some("paid, but not reported as settled")
@@ -225,8 +244,17 @@ pub fn find_violation(history: &[Step], step: &Step) -> Option<&'static str> {
             && !are_different(own.uetr, other.uetr)
             && !are_different(own.end_to_end_id, other.end_to_end_id)
     };
-    let is_linked =
-        |earlier: &Step| earlier.report == Report::Settled && own.is_related(&earlier.submission);
+    let is_linked = |earlier: &Step| {
+        let other = &earlier.submission;
+        earlier.report == Report::Settled && (own.shares_id(other) || own.has_same_batch(other))
+    };
+    let repeats_paid_batch_row = iter_retained().any(|earlier| {
+        let other = &earlier.submission;
+        earlier.has_moved
+            && own.has_same_transfer(other)
+            && own.is_version(other)
+            && !own.shares_id(other)
+    });
     // A new attempt, under new ids and the same InstrId, leaves the ledger's rejection of the first one true.
     let repeats_rejection = |earlier: &Step| {
         earlier.is_frozen
@@ -242,7 +270,9 @@ pub fn find_violation(history: &[Step], step: &Step) -> Option<&'static str> {
             Some("settled on another payment's receipt")
         }
         Report::Rejected
-            if has_equal_claim || has_equal_version && !history.iter().any(repeats_rejection) =>
+            if repeats_paid_batch_row
+                || has_equal_claim
+                || has_equal_version && !history.iter().any(repeats_rejection) =>
         {
             Some("rejected, but paid")
         }
@@ -286,5 +316,49 @@ impl fmt::Display for Step {
         }
         let movement = if self.has_moved { " and moved" } else { "" };
         write!(formatter, ": {:?}{movement}", self.report)
+    }
+}
+
+#[test]
+fn the_oracle_detects_wrong_histories() {
+    let create_step = |[uetr, reference, batch_id, amount]: [u8; 4], report, has_moved| Step {
+        submission: Submission {
+            interface: Interface::Csv,
+            uetr,
+            reference,
+            end_to_end_id: 0,
+            instruction_id: 0,
+            batch_id,
+            sequence: 0,
+            payer: 1,
+            amount,
+            date: 1,
+        },
+        report,
+        has_moved,
+        is_frozen: false,
+        dry_run_report: None,
+        day: None,
+    };
+    let create_paid_step = |fields| create_step(fields, Report::Settled, true);
+    for report in [Report::Settled, Report::Withheld] {
+        let history = [
+            create_paid_step([0, 1, 0, 1]),
+            create_step([1, 1, 0, 1], report, false),
+        ];
+        let violation = find_violation(&history, &create_paid_step([1, 0, 0, 2]));
+        assert_eq!(violation, Some("paid twice"));
+    }
+    let history = [create_paid_step([0, 0, 1, 1])];
+    for (fields, report, expected) in [
+        ([0, 0, 1, 1], Report::Rejected, "rejected, but paid"),
+        (
+            [0, 1, 0, 1],
+            Report::Settled,
+            "settled on another payment's receipt",
+        ),
+    ] {
+        let violation = find_violation(&history, &create_step(fields, report, false));
+        assert_eq!(violation, Some(expected));
     }
 }
