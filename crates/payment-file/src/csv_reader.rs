@@ -15,7 +15,7 @@ use crate::amount::{Decimal, DecimalSeparator, split_currency};
 use crate::csv_columns::{Column, normalize_heading};
 use crate::csv_ids::check_id_notation;
 use crate::csv_title::Title;
-use crate::dates::{check_is_due, normalize_date};
+use crate::dates::{check_is_due, is_date, normalize_date};
 use crate::problems::{LineCounter, ReasonCode, Refusals, quote_cell};
 use crate::row::{
     Row, RowList, Transfer, normalize_text, parse_account, parse_currency, parse_reference,
@@ -63,8 +63,8 @@ pub fn read_file(text: &str, options: &ReadOptions) -> Result<PaymentFile> {
             return Ok(PaymentFile {
                 rows: list.rows,
                 messages: Vec::new(),
-                title_digest: title_digest.filter(|_| !options.ignores_title),
-                ignored_title_digest: title_digest.filter(|_| options.ignores_title),
+                title_digest,
+                ignores_title: options.ignores_title,
                 has_reference_column: layout.has_reference_column(),
             });
         }
@@ -204,7 +204,7 @@ impl<'a> Layout<'a> {
                     .map_err(|message| {
                         anyhow!(
                             "line {line}: {message}; if the title has no bearing on the payments, \
-                         pass --ignore-title"
+                         pass --ignore-title, which also skips the checks of its currencies and dates"
                         )
                     })?;
             }
@@ -213,19 +213,34 @@ impl<'a> Layout<'a> {
         Ok(title.compute_digest())
     }
 
-    /// Returns whether `record` has two accounts and a number where a row has them, valid or not.
+    /// Returns whether `record` has two accounts and a number where a row has them. The number and one of
+    /// the accounts may be invalid. A date, a month or a time is no number.
     fn may_be_payment(&self, record: &StringRecord) -> bool {
+        let has_valid_account = self.iter_cells(record).any(|(column, _, text)| {
+            matches!(column, Column::Payer | Column::Payee)
+                && parse_account("account", text).is_ok()
+        });
         let is_present = |(column, _, text): &(Column, &str, &str)| match column {
             Column::Payer | Column::Payee => !text.is_empty(),
             Column::Amount => {
                 let (number, _) = split_currency(text);
+                let has_date_separator =
+                    number
+                        .as_bytes()
+                        .array_windows()
+                        .any(|[before, separator, after]| {
+                            before.is_ascii_digit()
+                                && b"-/:".contains(separator)
+                                && after.is_ascii_digit()
+                        });
                 number.contains(|character: char| character.is_ascii_digit())
+                    && !(has_date_separator || number.contains('.') && is_date(number))
                     && !number
                         .contains(|other: char| other.is_alphabetic() && !"eE".contains(other))
             }
             _ => false,
         };
-        self.iter_cells(record).filter(is_present).count() == 3
+        has_valid_account && self.iter_cells(record).filter(is_present).count() == 3
     }
 
     fn is_payment(&self, record: &StringRecord) -> bool {

@@ -33,7 +33,7 @@ pub use pacs008::{
     INSTRUCTION_ID_ATTRIBUTE, Message, REUSED_REFERENCE_ATTRIBUTE, SETTLEMENT_DATE_ATTRIBUTE,
     TransferIds, get_sender_reference,
 };
-pub use problems::{Problems, ReasonCode, Refusal, quote_cell};
+pub use problems::{MAX_LISTED_PROBLEMS, Problems, ReasonCode, Refusal, quote_cell};
 pub use row::{Row, Transfer};
 
 use problems::LineCounter;
@@ -72,8 +72,8 @@ pub struct PaymentFile {
     pub messages: Vec<Message>,
     /// The digest of the text above a CSV header, which tells the files of two periods apart.
     pub title_digest: Option<Digest>,
-    /// The same for a title that is ignored.
-    pub ignored_title_digest: Option<Digest>,
+    /// Whether the title is ignored, so that an earlier run of the file may have recorded none.
+    pub ignores_title: bool,
     /// Whether the ids are in a column named `reference`.
     pub has_reference_column: bool,
 }
@@ -88,7 +88,7 @@ impl PaymentFile {
                 rows,
                 messages,
                 title_digest: None,
-                ignored_title_digest: None,
+                ignores_title: false,
                 has_reference_column: false,
             }
         } else {

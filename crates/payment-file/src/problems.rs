@@ -4,7 +4,8 @@ use std::fmt::{self, Display};
 
 /// The longest prefix of a cell that an error message quotes, in characters.
 const MAX_QUOTED_CHARS: usize = 60;
-const MAX_LISTED_PROBLEMS: usize = 10_000;
+/// The most errors of a file that its refusal lists.
+pub const MAX_LISTED_PROBLEMS: usize = 10_000;
 
 /// A code of the ISO 20022 external code set `ExternalStatusReason1Code`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -233,6 +233,12 @@ fn a_title_applies_or_refuses_the_file() {
         ("Value date 15-03-28", "or the date"),
         ("Payment run 15.03.", "or the date"),
         ("Payroll Mar-28", "or the date"),
+        ("March 29 payments", "or the date"),
+        ("Due Mar 29 payments", "or the date"),
+        ("March: 120 payments", "3 a b 100"),
+        ("Forint payments", "may state the unit"),
+        ("Renminbi payroll", "may state the unit"),
+        ("Kopeck transfers", "may state the unit"),
         ("Payroll 3/2028", "after today"),
         ("Payroll Q2 2027", "after today"),
         ("Gehalt Oktober 2027", "after today"),
@@ -349,6 +355,19 @@ fn an_invalid_row_above_the_header_is_not_skipped() {
     for row in ["alice;bob;", "alice;;12", "alice;bob;twelve"] {
         let rows = describe_rows(&format!("{row}\nfrom;to;amount\nc;b;1"));
         assert!(rows[0].starts_with("line 1: "), "{rows:?}");
+    }
+}
+
+#[test]
+fn a_title_in_three_cells_is_no_payment() {
+    for title in [
+        "Acme Ltd;Supplier payments;2024-01-07",
+        "Acme Ltd;Supplier payments;2024",
+        "payroll;export;07.01.2024",
+        "payroll;export;01/2024",
+    ] {
+        let rows = describe_rows(&format!("{title}\nfrom;to;amount\nc;b;1"));
+        assert_eq!(rows, ["3 c b 100 "], "{title}");
     }
 }
 

@@ -18,7 +18,7 @@ use vatrena_types::{
 };
 
 use super::lookups::find_use;
-use super::payment::{Duplication, Entry, Payment, SOURCE_ATTRIBUTE, Status};
+use super::payment::{Duplication, Entry, Payment, SOURCE_ATTRIBUTE, Status, TITLE_PREFIX};
 use super::plan::Plan;
 use crate::added_ids::AddedIds;
 use crate::output::format_timestamp;
@@ -41,8 +41,8 @@ pub struct Reservation<'a> {
     batch_id: &'a str,
     /// The digest of the rows, or the kind of column that identifies them.
     subject: String,
-    /// The subject of a run that read the title which this run ignores.
-    titled_subject: Option<String>,
+    /// The subject of a run that recorded no title, if this run ignores its title.
+    untitled_subject: Option<String>,
     /// Whether no row can have an outcome before the reservation.
     precedes_payments: bool,
 }
@@ -77,6 +77,9 @@ pub fn mark_repeated_ids(entries: &mut [Entry]) {
             });
             if let Some(line) = equal_line {
                 original.get_or_insert((description(line), claim));
+            } else if let Claim::Payment { id, .. } = claim {
+                // Another transfer has the id, so its reservation takes the marker.
+                unused_ids.push(id);
             }
         }
         if let Some((description, claim)) = original {
@@ -131,7 +134,7 @@ impl<'a> Scheme<'a> {
         batch_id: Option<&'a str>,
         file: &PaymentFile,
     ) -> Option<Reservation<'a>> {
-        let format_title = |digest| format!(" title-{}", abbreviate_digest(digest));
+        let format_title = |digest| format!("{TITLE_PREFIX}{}", abbreviate_digest(digest));
         let title = file.title_digest.map(format_title).unwrap_or_default();
         let column_name = match *self {
             Self::Messages(messages) => {
@@ -154,23 +157,26 @@ impl<'a> Scheme<'a> {
                 return Some(Reservation {
                     batch_id,
                     subject: format!("{rows}{title}"),
-                    titled_subject: (file.ignored_title_digest)
-                        .map(|digest| rows + &format_title(digest)),
+                    untitled_subject: file.ignores_title.then_some(rows),
                     precedes_payments: true,
                 });
             }
             Self::SequenceColumn => "sequence",
             Self::IdColumn => "id",
         };
-        let source = match batch_id {
+        let untitled_source = match batch_id {
             Some(batch_id) => derive_batch_reference(batch_id).to_string(),
             None => format!("file-{}", abbreviate_digest(hash_rows(entries))),
-        } + &title;
-        iter_payments(entries).for_each(|payment| add_source(&mut payment.details, source.clone()));
+        };
+        for payment in iter_payments(entries) {
+            add_source(&mut payment.details, format!("{untitled_source}{title}"));
+            // Without a batch id, only the title tells this file from an equal one of another month.
+            payment.accepts_untitled_source = file.ignores_title && batch_id.is_some();
+        }
         Some(Reservation {
             batch_id: batch_id?,
             subject: format!("rows with their own {column_name}"),
-            titled_subject: None,
+            untitled_subject: None,
             precedes_payments: false,
         })
     }
@@ -332,7 +338,7 @@ impl Reservation<'_> {
     }
 
     fn check_subject(&self, receipt: &SettlementReceipt) -> Result<()> {
-        let mut subjects = std::iter::once(&self.subject).chain(&self.titled_subject);
+        let mut subjects = std::iter::once(&self.subject).chain(&self.untitled_subject);
         if receipt.transaction.get_body().operation == Operation::ReserveId
             && subjects.any(|subject| subject.as_bytes() == receipt.transaction.get_remittance())
         {

@@ -12,7 +12,7 @@ use vatrena_types::{
 };
 
 use super::identity::{derive_reference, submit_reservation};
-use super::lookups::{create_withheld_status, find_use};
+use super::lookups::{IdUse, create_withheld_status, find_use};
 use super::payment::{Duplication, Payment, Status, get_attribute};
 use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids, parse_original_id};
 use crate::session::{Instruction, Session};
@@ -131,8 +131,8 @@ impl TransferReservation<'_> {
             .map(|used| create_withheld_status(&session.genesis, self.payment, &used, subject)))
     }
 
-    /// Withholds the payment if an equal one, settled or withheld, has the `InstrId` as its reference. Versions
-    /// before 0.5.0 did not reserve an `InstrId` that equals the `TxId`.
+    /// Withholds the payment if an equal one, settled or withheld, has the `InstrId` as its reference, or
+    /// has reserved the marker of that reference. Versions before 0.5.0 did not reserve an `InstrId` that equals the `TxId`.
     pub async fn find_unreserved_payment(&self, session: &Session) -> Result<Option<Status>> {
         let (payment, id) = (
             self.payment,
@@ -141,15 +141,30 @@ impl TransferReservation<'_> {
         if payment.details.iter_ids().any(|own| own == id) {
             return Ok(None);
         }
-        let used = find_use(session, &payment.details, id)
-            .await?
-            .filter(|used| {
-                let (first, instruction) = (&used.receipt.transaction, payment.get_instruction());
-                // A transaction that was withheld in favor of this one does not withhold it.
-                instruction.may_be_version(first, used.receipt.proof.outcome)
-                    && parse_original_id(first)
-                        .is_none_or(|id| instruction.iter_ids().all(|own| own != id))
+        let instruction = payment.get_instruction();
+        let marker = PaymentId::Reference(instruction.derive_marker(&id));
+        // A transaction that was withheld in favor of this one does not withhold it.
+        let has_other_original = |used: &IdUse| {
+            parse_original_id(&used.receipt.transaction)
+                .is_none_or(|id| instruction.iter_ids().all(|own| own != id))
+        };
+        let mut used = find_use(session, &payment.details, id).await?;
+        // A marker is reserved only while another transfer has the id, but it may outlast that use.
+        let may_have_marker =
+            used.is_some() || !session.genesis.parameters.id_retention_days.is_unlimited();
+        used = used.filter(|used| {
+            instruction.may_be_version(&used.receipt.transaction, used.receipt.proof.outcome)
+                && has_other_original(used)
+        });
+        if used.is_none() && may_have_marker {
+            used = (find_use(session, &payment.details, marker).await?).filter(|used| {
+                // A successor reservation has the same reference, and `follow_holders` decides by it.
+                let reservation = &used.receipt.transaction;
+                reservation.get_body().payer == payment.payer
+                    && ![SOLE_ID_KIND, OTHER_ID_KIND].contains(&reservation.get_remittance())
+                    && has_other_original(used)
             });
+        }
         let subject = "an equal payment has its InstrId, and may be this one";
         Ok(used.map(|used| create_withheld_status(&session.genesis, payment, &used, subject)))
     }

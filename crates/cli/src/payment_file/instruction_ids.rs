@@ -24,7 +24,7 @@ use vatrena_types::{
 use super::RunOptions;
 use super::identity::derive_reference;
 use super::instruction_holders::{Holder, TransferReservation, has_sole_id};
-use super::lookups::look_up_payment;
+use super::lookups::{look_up_payment, redate_withheld_rows};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
@@ -72,6 +72,10 @@ pub async fn reserve_instruction_ids(
     // that the second scope withholds must hold the first.
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
         reserve_in_scope(session, plan, messages, scope, options).await?;
+    }
+    // An id that is still used for a row's past date may have lapsed for today, and must then be renewed.
+    if !options.is_dry_run && redate_withheld_rows(session, &mut plan.entries).await? {
+        reserve_in_scope(session, plan, messages, ReservationScope::Transfer, options).await?;
     }
     Ok(())
 }
@@ -121,13 +125,31 @@ async fn reserve_in_scope(
             .filter(|_| is_reserving)
     };
     let (mut reservations, mut lookups) = (HashMap::new(), HashMap::new());
-    // A refused row holds no reservation against a valid one.
+    // A refused row holds no reservation against a valid one, nor a withheld row against its original.
+    let mut original_ids = HashMap::new();
     for takes_refused_rows in [false, true] {
         for (entry, ids) in plan.entries.iter().zip(iter_ids()) {
             if is_refused(entry) == takes_refused_rows
                 && let Some((payment, _, key)) = derive_key(session, entry, ids, scope)
-                && !reservations.contains_key(&key)
             {
+                let is_original = |id: &&PaymentId| {
+                    entry.is_unsent() && payment.details.iter_ids().any(|own| own == **id)
+                };
+                if original_ids.get(&key).is_some_and(is_original) {
+                    original_ids.remove(&key);
+                    reservations.remove(&key);
+                    lookups.remove(&key);
+                }
+                if reservations.contains_key(&key) {
+                    continue;
+                }
+                if let Status::Duplicate(Duplication::PossibleOriginal(added_ids), _) =
+                    &entry.status
+                {
+                    original_ids
+                        .entry(key.clone())
+                        .or_insert(&added_ids.original_id);
+                }
                 let secret_key = get_secret_key(entry, payment);
                 let requests = match secret_key {
                     Some(_) => &mut reservations,

@@ -220,6 +220,44 @@ pub fn create_withheld_status(
     Status::from_version(added_ids, format_args!("{subject}: {description}"))
 }
 
+/// On a network that forgets ids, gives today's date to each row with a past date that is withheld because of
+/// another, and adds the ids that have lapsed for today to those that it reserves. Returns whether there is one.
+pub async fn redate_withheld_rows(
+    session: &Session,
+    entries: &mut [Entry],
+) -> Result<bool, ReadError> {
+    let today = Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs());
+    let redate_entry = async |entry: &mut Entry| {
+        let (Some(payment), Status::Duplicate(Duplication::PossibleOriginal(added_ids), _)) =
+            (&mut entry.payment, &mut entry.status)
+        else {
+            return Ok(false);
+        };
+        let details = &mut payment.details;
+        if session
+            .get_business_date(details)
+            .is_none_or(|date| date >= today)
+            || !session.can_read_ids(details.member)
+        {
+            return Ok(false);
+        }
+        details.business_date = Some(today);
+        for id in details.iter_ids() {
+            if !added_ids.ids.contains(&id)
+                && (find_use(session, details, id.clone()).await?)
+                    .is_some_and(|used| used.is_lapsed)
+            {
+                added_ids.ids.push(id);
+            }
+        }
+        Ok(true)
+    };
+    (stream::iter(entries).map(redate_entry))
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_fold(false, async |has_any, is_redated| Ok(has_any || is_redated))
+        .await
+}
+
 /// Looks up the transaction of `entry`, whose accounts cannot be determined today, as after a change of the
 /// directory or at another member. If it may have been paid, the result has it with the accounts of then.
 async fn look_up_transfer(
@@ -339,6 +377,7 @@ fn classify_transfer(
         }),
         has_derived_payer: false,
         has_derived_payee: false,
+        accepts_untitled_source: false,
     };
     if !payment.has_same_transfer(first.transaction) {
         return None;

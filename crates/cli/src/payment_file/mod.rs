@@ -28,6 +28,7 @@ pub use payment::Entry;
 pub use plan::MAX_READS_IN_FLIGHT;
 pub use report::{Summary, write_report};
 
+use crate::output::warn_on_error;
 use crate::session::{Session, explain_date_error};
 use identity::Scheme;
 use payment::{Duplication, Status};
@@ -71,17 +72,32 @@ pub async fn pay_rows(
     };
     let (scheme, reservation) = match problems {
         None => identify_rows().await?,
-        Some(problems) if !is_identifiable => bail!(problems),
         Some(problems) => {
-            let identities = match identify_rows().await {
-                Err(error) if !error.is::<ReadError>() => bail!(problems),
-                result => result?,
+            let identities = match is_identifiable {
+                true => identify_rows().await,
+                false => Err(problems.into()),
             };
-            let reservation = identities.1.as_ref();
-            if !refused_rows::resolve_rows(session, &mut plan, reservation).await? {
-                bail!(problems);
+            // The errors are listed after the lookups, so that no paid row is told to change its id.
+            match &identities {
+                Err(error) if error.is::<ReadError>() => {}
+                Err(_) => {
+                    // The file is refused whether or not the lookups succeed.
+                    warn_on_error(
+                        refused_rows::resolve_rows(session, &mut plan, None)
+                            .await
+                            .map(drop),
+                    );
+                    plan.check_all_rows_valid()?;
+                }
+                Ok((_, reservation)) => {
+                    if !refused_rows::resolve_rows(session, &mut plan, reservation.as_ref()).await?
+                    {
+                        plan.check_all_rows_valid()?;
+                        bail!("a row is invalid; nothing was sent");
+                    }
+                }
             }
-            identities
+            identities?
         }
     };
     if !session.genesis.has_only_checked_ids() && !is_unpaid_before_upgrade {

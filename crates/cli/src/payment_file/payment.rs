@@ -19,6 +19,8 @@ use crate::session::Instruction;
 
 /// The attribute that names the file or the message of a payment.
 pub const SOURCE_ATTRIBUTE: &str = "source";
+/// What precedes the digest of a title in a source, and in the subject of a batch id.
+pub const TITLE_PREFIX: &str = " title-";
 const MAX_DESCRIPTION_CHARS: usize = 200;
 
 /// One row of a file.
@@ -145,6 +147,8 @@ pub struct Payment {
     /// Whether each account is the agent's settlement account by today's directory, since the row names none.
     pub has_derived_payer: bool,
     pub has_derived_payee: bool,
+    /// Whether a payment with this one's source, but without its title, is from the same file.
+    pub accepts_untitled_source: bool,
 }
 
 /// The transaction that consumed an identity, with its verified outcome.
@@ -282,8 +286,11 @@ impl Payment {
     /// each file, so it needs the same source, or an `EndToEndId` and the same settlement date.
     fn is_repetition(&self, other: &PaymentDetails) -> bool {
         let own = &*self.details;
-        let has_same_source =
-            get_attribute(own, SOURCE_ATTRIBUTE) == get_attribute(other, SOURCE_ATTRIBUTE);
+        let [own_source, other_source] =
+            [own, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
+        let has_same_source = own_source == other_source
+            || self.accepts_untitled_source
+                && own_source.and_then(|source| source.split(TITLE_PREFIX).next()) == other_source;
         let [own_date, other_date] =
             [own, other].map(|details| get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE));
         let is_identified = match (own.uetr.zip(other.uetr), own_date.zip(other_date)) {

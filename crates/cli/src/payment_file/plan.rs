@@ -366,6 +366,7 @@ impl Accounts {
             details,
             has_derived_payer,
             has_derived_payee,
+            accepts_untitled_source: false,
         })
     }
 }

@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use vatrena_client::ReadError;
-use vatrena_payment_file::{ReasonCode, Refusal};
+use vatrena_payment_file::{MAX_LISTED_PROBLEMS, ReasonCode, Refusal};
 
 use super::identity::Reservation;
 use super::lookups::find_by_id;
@@ -34,14 +34,18 @@ pub async fn resolve_rows(
     }
     let is_refused = |entry: &&mut Entry| matches!(entry.status, Status::Refused(_));
     let mut entries = Vec::from_iter(plan.entries.iter_mut().filter(is_refused));
-    // A file that was never accepted fails with the first chunk.
+    let mut unresolved_count = 0;
     for chunk in entries.chunks_mut(MAX_READS_IN_FLIGHT) {
         find_by_id(session, chunk.iter_mut().map(|entry| &mut **entry)).await?;
-        if !chunk.iter().all(|entry| entry.status.is_final()) {
-            return Ok(false);
+        unresolved_count += (chunk.iter())
+            .filter(|entry| !entry.status.is_final())
+            .count();
+        // The error does not list the remaining rows.
+        if unresolved_count >= MAX_LISTED_PROBLEMS {
+            break;
         }
     }
-    Ok(true)
+    Ok(unresolved_count == 0)
 }
 
 fn concerns_agent(refusal: &Refusal) -> bool {

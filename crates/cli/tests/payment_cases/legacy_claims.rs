@@ -172,6 +172,43 @@ fn what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again() {
 }
 
 #[test]
+fn the_instruction_id_of_what_version_0_4_0_paid_under_a_reused_id_is_not_paid_again() {
+    let mut network = Network::start();
+    network.assert_message(&[(&format_ids("1", 1), 1)], "", &["ACSC"]);
+    let marker = derive_reference("txid-transfer", &encode(&(Some("1"), create_payment(5))));
+    let qualified_id = derive_reference("txid", &encode(&("1", "E-2")));
+    for (operation, reference) in [
+        (Operation::ReserveId, marker),
+        (create_payment(5), qualified_id),
+    ] {
+        network.settle_transaction(operation, &create_details(reference, &[]), "");
+    }
+    let ids = "<InstrId>1</InstrId><TxId>2024-01-08-1</TxId>";
+    network.assert_message(&[(ids, 5)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 6)]);
+}
+
+#[test]
+fn a_settled_row_whose_id_is_refused_today_is_no_error_of_its_file() {
+    let mut network = Network::start();
+    let batch_reference = derive_reference("batch", b"invoices").unwrap();
+    let source = [("source", batch_reference.as_str())];
+    let details = create_details("2027/001".parse().ok(), &source);
+    network.settle_transaction(create_payment(1), &details, "");
+    // The settled row follows more invalid rows than one chunk of lookups has.
+    let new_rows = String::from_iter((100..300).map(|id| format!("2027/{id},acme,emma,2\n")));
+    for last_row in ["", "ID-1,acme,emma,many"] {
+        let rows =
+            format!("payment_id,payer,payee,amount\n{new_rows}2027/001,acme,emma,1\n{last_row}");
+        let output = network.pay_text(&rows, "--batch-id invoices");
+        let errors = &output.assert_exit(1).stderr;
+        assert!(errors.contains("line 201: payment id"), "{errors}");
+        assert!(!errors.contains("line 202: payment id"), "{errors}");
+    }
+    network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
 #[should_panic(expected = "the balance of emma")]
 fn an_id_that_a_program_adds_in_its_own_transaction_is_not_paid_again() {
     let mut network = Network::start();

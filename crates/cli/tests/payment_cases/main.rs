@@ -4,10 +4,12 @@ mod added_ids;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
+mod instruction_ids;
 mod legacy_claims;
 mod reports;
 mod resending;
 mod retention;
+mod titles;
 mod upgrade;
 
 use std::path::Path;

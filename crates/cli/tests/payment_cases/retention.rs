@@ -9,7 +9,7 @@ use crate::resending::{create_message, format_ids};
 pub const RETENTION_DAYS: u16 = 3;
 
 impl Network {
-    fn start_with_retention() -> Self {
+    pub fn start_with_retention() -> Self {
         Self::open_accounts(Devnet::start_with_retention(3, RETENTION_DAYS))
     }
 
@@ -135,4 +135,23 @@ fn a_withheld_version_renews_an_id_that_has_lapsed_while_its_other_id_has_not() 
         network.assert_current_message(&[(ids, 1)], &["PDNG"]);
     }
     network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+fn a_withheld_version_with_a_past_date_renews_its_ids() {
+    let mut network = Network::start_with_retention();
+    let create_ids = |number| format!("<InstrId>I-1</InstrId><TxId>I-T-{number}</TxId>");
+    let transaction_id = ("<TxId>T-1</TxId>", 1);
+    network.assert_current_message(&[transaction_id, (&create_ids(0), 2)], &["ACSC"; 2]);
+    let last_covered_date = network.devnet.get_today().add_days(RETENTION_DAYS + 1);
+    network.devnet.advance_days(2 * RETENTION_DAYS);
+    let message = create_message(&[transaction_id, (&create_ids(1), 2)])
+        .replace("2024-01-08", &last_covered_date.to_string());
+    for _ in 0..2 {
+        network.pay_text(&message, "").assert_exit(3);
+        assert_eq!(network.read_report_fields("TxSts"), ["PDNG"; 2]);
+    }
+    network.devnet.advance_days(RETENTION_DAYS + 1);
+    network.assert_current_message(&[transaction_id, (&create_ids(2), 2)], &["PDNG"; 2]);
+    network.assert_credits(&[("emma", 3)]);
 }

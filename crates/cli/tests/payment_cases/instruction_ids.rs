@@ -1,0 +1,60 @@
+//! An `InstrId` that several rows have, or that moves to another field.
+
+use crate::resending::{create_message, format_ids};
+use crate::retention::RETENTION_DAYS;
+use crate::{Network, create_uetr};
+
+#[test]
+fn a_withheld_row_binds_its_instruction_id_although_another_row_has_its_uetr() {
+    let mut network = Network::start();
+    let transactions = [
+        (&*format!("<UETR>{}</UETR>", create_uetr(1)), 1),
+        ("<TxId>T-1</TxId>", 500),
+        (
+            &format!("<InstrId>I-1</InstrId>{}", format_ids("T-1", 1)),
+            500,
+        ),
+    ];
+    for _ in 0..2 {
+        network.assert_message(&transactions, "", &["ACSC", "ACSC", "PDNG"]);
+    }
+    let resent = format!("<InstrId>I-1</InstrId>{}", format_ids("T-2", 2));
+    network.assert_message(&[(&resent, 500)], "", &["PDNG"]);
+    network.assert_credits(&[("emma", 501)]);
+}
+
+#[test]
+fn an_invalid_row_does_not_take_the_instruction_id_of_its_correction() {
+    let mut network = Network::start();
+    let [first, corrected] =
+        [1, 2].map(|number| format!("<InstrId>I-1</InstrId>{}", format_ids("T-1", number)));
+    let invalid = format!("{first}<Unsupported>1</Unsupported>");
+    for _ in 0..2 {
+        network.assert_message(&[(&invalid, 5), (&corrected, 5)], "", &["PDNG", "ACSC"]);
+    }
+    network.assert_credits(&[("emma", 5)]);
+}
+
+#[test]
+#[should_panic(expected = "the balance of emma")]
+fn an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again() {
+    let mut network = Network::start();
+    let ids = format!("<InstrId>X-1</InstrId><UETR>{}</UETR>", create_uetr(1));
+    network.assert_message(&[(&ids, 1)], "", &["ACSC"]);
+    network.pay_text(&create_message(&[("<TxId>X-1</TxId>", 1)]), "");
+    network.assert_credits(&[("emma", 1)]);
+}
+
+#[test]
+#[should_panic(expected = "the balance of emma")]
+fn a_lapsed_instruction_id_does_not_withhold_another_payer() {
+    let mut network = Network::start_with_retention();
+    let first = "<InstrId>1</InstrId><TxId>T-1</TxId>";
+    network.assert_current_message(&[(first, 1)], &["ACSC"]);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    let message = create_message(&[(&first.replace("T-1", "T-2"), 1)])
+        .replace("2024-01-08", &network.devnet.get_today().to_string())
+        .replace(">acme<", ">acme2<");
+    network.pay_text(&message, "");
+    network.assert_credits(&[("emma", 2)]);
+}

@@ -1,0 +1,42 @@
+//! The title of a CSV file as a part of its identity.
+
+use crate::Network;
+
+const ROWS_WITH_IDS: &str = "payment_id,payer,payee,amount\n1,acme,emma,1";
+
+#[test]
+fn an_ignored_title_tells_the_files_of_two_months_apart() {
+    let mut network = Network::start();
+    for (rows, options, exit_code) in [
+        (ROWS_WITH_IDS, "--ignore-title", 3),
+        (
+            "payer,payee,amount\nacme,emma,1",
+            "--ignore-title --batch-id allowances",
+            1,
+        ),
+    ] {
+        let november = format!("Monthly allowances November 2023\n{rows}");
+        for _ in 0..2 {
+            network.pay_text(&november, options).assert_exit(0);
+        }
+        let december = november.replace("November", "December");
+        network.pay_text(&december, options).assert_exit(exit_code);
+        network.assert_credits(&[("emma", 1)]);
+    }
+}
+
+#[test]
+fn a_row_with_an_id_stays_settled_when_its_title_is_ignored() {
+    let mut network = Network::start();
+    let titled = format!("Payroll January\n{ROWS_WITH_IDS}");
+    for options in ["", "--ignore-title"] {
+        network.pay_text(&titled, options).assert_exit(0);
+    }
+    // Only a batch id shows that a payment which was recorded without a title is this file's.
+    for (id, options, exit_code) in [("A,", "--batch-id january", 0), ("B,", "", 3)] {
+        (network.pay_text(&ROWS_WITH_IDS.replace("1,", id), options)).assert_exit(0);
+        let options = format!("{options} --ignore-title");
+        (network.pay_text(&titled.replace("1,", id), &options)).assert_exit(exit_code);
+    }
+    network.assert_credits(&[("emma", 3)]);
+}
