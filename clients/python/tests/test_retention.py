@@ -2,13 +2,16 @@
 
 import json
 import subprocess
+import time
+import uuid
 from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 
 import pytest
 from conftest import run_devnet
+from test_proofs import pay_bob, shift_child_clocks
 
-from vatrena import Client, FormatError, PaymentDetails, SecretKey, Settlement
+from vatrena import Client, FormatError, OutcomeUnknownError, PaymentDetails, SecretKey, Settlement
 
 
 def test_a_dated_payment_settles_once_and_an_old_one_is_refused(
@@ -48,3 +51,36 @@ def test_a_dated_payment_settles_once_and_an_old_one_is_refused(
         )
         output = subprocess.check_output([binary, *arguments.split()], cwd=tmp_path)
         assert json.loads(output)["repeated"]
+
+
+def test_an_added_id_is_withheld_after_its_use_by_another_transfer_has_lapsed(
+    binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first_date, uetr = datetime.now(UTC).date(), uuid.uuid4()
+
+    def send_payment(day_count: int, amount: str, details: PaymentDetails) -> Settlement:
+        business_date = first_date + timedelta(days=day_count)
+        with Client(tmp_path / "genesis.toml") as client:
+            return pay_bob(
+                client, tmp_path, amount=amount, details=details, business_date=business_date
+            )
+
+    reference_only = PaymentDetails(0, reference="REF-1")
+    with run_devnet(binary, tmp_path, 2, ("--id-retention-days=2",)):
+        first = send_payment(0, "1", reference_only)
+    block_time = datetime.fromtimestamp(first.receipt.proof.header.timestamp_ms / 1000, UTC)
+    first_date = block_time.date()
+    offset_s, get_time = int(timedelta(days=3).total_seconds()), time.time
+    shift_child_clocks(monkeypatch, offset_s)
+    monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
+    for index in range(2):
+        arguments = [binary, "member", "confirm-clock", f"--dir=validator-{index}"]
+        subprocess.run(arguments, cwd=tmp_path, check=True)
+    with run_devnet(binary, tmp_path, 2):
+        both_ids = PaymentDetails(0, uetr, "REF-1")
+        for details in (PaymentDetails(0, uetr), both_ids, both_ids):
+            assert send_payment(3, "500", details).is_settled
+        # The first use of the reference does not cover this date.
+        with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+            send_payment(4, "500", reference_only)
+        assert send_payment(4, "7", PaymentDetails(0, reference="REF-2")).is_settled

@@ -54,6 +54,34 @@ impl Session {
         Ok(None)
     }
 
+    /// Returns whether the ledger would execute `instruction`, although an equal transfer has the marker of
+    /// one of its ids. That happens only on a network that forgets ids, once the other use of the id lapses.
+    pub async fn has_only_marked_ids(
+        &self,
+        instruction: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<bool> {
+        let date = (instruction.details).map(|details| self.select_business_date(details));
+        if !matches!(date, Some(Ok(Some(_)))) {
+            return Ok(false);
+        }
+        let mut is_marked = false;
+        for marker in instruction.iter_markers() {
+            let receipt = self.find_payer_receipt(instruction, marker, key).await?;
+            is_marked |= receipt
+                .is_some_and(|receipt| receipt.transaction.get_body().payer == instruction.payer);
+        }
+        if !is_marked {
+            return Ok(false);
+        }
+        for id in instruction.iter_ids() {
+            if (self.find_payer_receipt(instruction, id, key).await?).is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns the receipt under `id`, or `None` if the payer of `instruction` has not used `id`.
     async fn find_payer_receipt(
         &self,

@@ -232,6 +232,12 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
+    match session.has_only_marked_ids(instruction, key).await {
+        Ok(false) => {}
+        // `reconcile_ids` then reports the version that has the marker.
+        Ok(true) => return Ok(Resolution::IdUsed),
+        Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
+    }
     let claims = instruction.format_claims(sequence);
     let expires_at_ms =
         deadline.map_or(session.compute_default_expiry_ms()?, Deadline::get_unix_ms);

@@ -334,6 +334,8 @@ class Client:
         )
         settle = self._settle_transaction if deadline is None else self.submit_until_final
         transaction = sign_payment()
+        if self._has_only_marked_ids(key, transaction):
+            self._check_no_version_settled(key, transaction, None)
         try:
             try:
                 settlement = settle(transaction)
@@ -458,6 +460,19 @@ class Client:
             details=replace(details, attributes=attributes),
             business_date=submitted.business_date,
         )
+
+    def _has_only_marked_ids(self, key: SigningKey, submitted: Transaction) -> bool:
+        """Return whether no id of `submitted` is used, but an equal transfer has the marker of one.
+
+        That happens only on a network that forgets ids, once the other use of the id lapses.
+        """
+        if self.genesis.id_retention_days is None:
+            return False
+        ids = list_ids(submitted)
+        find_receipt = functools.partial(self._find_payer_receipt, key, submitted)
+        receipts = (find_receipt(derive_marker(submitted, payment_id)) for payment_id in ids)
+        payers = (receipt.transaction.body.payer for receipt in receipts if receipt)
+        return submitted.body.payer in payers and not any(map(find_receipt, ids))
 
     def _check_no_version_settled(
         self, key: SigningKey, submitted: Transaction, known: Settlement | None

@@ -155,3 +155,26 @@ fn a_withheld_version_with_a_past_date_renews_its_ids() {
     network.assert_current_message(&[transaction_id, (&create_ids(2), 2)], &["PDNG"; 2]);
     network.assert_credits(&[("emma", 3)]);
 }
+
+#[test]
+fn pay_withholds_an_added_id_after_its_use_by_another_transfer_has_lapsed() {
+    let mut network = Network::start_with_retention();
+    let uetr = format!("--uetr {}", crate::create_uetr(1));
+    let both_ids = format!("{uetr} --reference REF-1");
+    for (day_count, amount, ids, exit_code) in [
+        (0, 1, "--reference REF-1", 0),
+        (RETENTION_DAYS + 1, 500, &uetr, 0),
+        (0, 500, &both_ids, 0),
+        (0, 500, &both_ids, 0),
+        (1, 500, "--reference REF-1", 4),
+    ] {
+        if day_count > 0 {
+            network.devnet.advance_days(day_count);
+        }
+        let today = network.devnet.get_today();
+        let arguments =
+            format!("pay --from acme --to emma --amount {amount} --business-date {today} {ids}");
+        (network.devnet.run_command(&arguments)).assert_exit(exit_code);
+    }
+    network.assert_credits(&[("emma", 501)]);
+}
