@@ -18,8 +18,8 @@ const CHANNEL_TAG: u8 = 0x80;
 pub const MAX_CHANGES_PER_MESSAGE: usize = 8;
 /// How often the epoch is announced to a peer that has not confirmed it.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// The messages of one peer that are answered or verified.
-const MESSAGE_LIMIT: RateLimit = RateLimit::per_second(2, 4);
+/// The messages of one peer that are answered or verified. The burst covers the comparison of two chains.
+const MESSAGE_LIMIT: RateLimit = RateLimit::per_second(2, 8);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {

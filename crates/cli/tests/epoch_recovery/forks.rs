@@ -156,9 +156,8 @@ fn fork_across_a_change_has_valid_evidence_and_the_minority_chain_continues() {
     recover_network(&mut cluster, 1, &balance);
 }
 
-/// Lets two chains make `change_count` changes each. The survivor's chain is the longer one, and the other
-/// has no quorum, so the changes are all that the two nodes can compare.
-fn detect_fork_of_changes(change_count: u64) {
+#[test]
+fn fork_with_two_changes_on_each_chain_has_valid_evidence() {
     let mut cluster = start_cluster(3);
     stop_nodes(&mut cluster);
     for name in RESTORED {
@@ -169,7 +168,7 @@ fn detect_fork_of_changes(change_count: u64) {
         cluster.start_node(name);
     }
     let apply_changes = |cluster: &Cluster, member: &str| {
-        for epoch in 1..=change_count {
+        for epoch in 1..=2 {
             cluster.run_command(PAY).assert_exit(0);
             apply_change(cluster, &format!("--quota {member}={}", 30 + epoch));
             (cluster.processes.keys()).for_each(|name| wait_for_voter(cluster, name, epoch));
@@ -201,16 +200,6 @@ fn detect_fork_of_changes(change_count: u64) {
     copy_directory(&other, &own);
     cluster.start_node(RESTORED[0]);
     detect_fork(&mut cluster);
-}
-
-#[test]
-fn fork_with_a_change_on_each_chain_has_valid_evidence() {
-    detect_fork_of_changes(1);
-}
-
-#[test]
-fn fork_with_two_changes_on_each_chain_has_valid_evidence() {
-    detect_fork_of_changes(2);
 }
 
 #[test]

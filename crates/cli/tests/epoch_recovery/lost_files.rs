@@ -128,6 +128,13 @@ fn node_that_cannot_write_outside_its_data_directory_follows_a_change() {
     assert!(log.contains("cannot record the changes"), "{log}");
 }
 
+#[test]
+fn second_process_exits_although_it_can_ask_its_peers_for_changes() {
+    let cluster = start_cluster(3);
+    cluster.wait_for_report("validator-2", "its start", |report| report.has_finalized);
+    (cluster.run_command("node --dir validator-2").assert_exit(1)).assert_contains("is locked");
+}
+
 /// A refusal would appear as `clients_refused` whenever finality stalls.
 #[test]
 fn transport_key_may_ask_for_changes_before_the_first_one() {
