@@ -64,7 +64,7 @@ pub fn audit_log(
     mut report_progress: impl FnMut(&AuditSummary),
 ) -> Result<AuditSummary> {
     let committee = genesis.build_committee();
-    let log = StoredLog::open(directory, committee.get_size())?;
+    let log = StoredLog::open(directory, &committee)?;
     let mut replay = Replay::new(
         &committee,
         load_genesis_ledger(genesis, directory)?,

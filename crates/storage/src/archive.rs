@@ -18,6 +18,7 @@ use crate::files::{
 };
 use crate::record_log::RecordReader;
 use crate::restart_set::RestartSet;
+use crate::segment::check_file_readable;
 use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 
 /// A file in each store's directory, whose blocks a link takes if the disk is full.
@@ -90,10 +91,10 @@ pub fn list_sealed_segments(directory: &Path, keep_count: usize) -> Result<Vec<S
     Ok(segments)
 }
 
-/// Lists the archive directories of the store in `directory` with a segment that cannot be opened,
+/// Lists the archive directories of the store in `directory` with a segment that cannot be read,
 /// each with the error. It blocks for as long as an archive's file system does.
 ///
-/// It opens the newest segment of each, and some older ones from `next_number`, which it advances
+/// It probes the newest segment of each, and some older ones from `next_number`, which it advances
 /// up to the first failure. An older one that is missing is left to the scan, which repairs it.
 pub fn list_unavailable_archives(
     directory: &Path,
@@ -111,14 +112,15 @@ pub fn list_unavailable_archives(
         }
         newest_targets.insert(archive, target);
     }
-    let find_error = |(archive, target)| Some((archive, File::open(target).err()?));
+    let check_segment = |target: PathBuf| check_file_readable(&File::open(target)?);
+    let find_error = |(archive, target)| Some((archive, check_segment(target).err()?));
     let mut failures: BTreeMap<_, _> = newest_targets.into_iter().filter_map(find_error).collect();
     *next_number = match sample.get(MAX_SAMPLED_SEGMENTS - 1) {
         Some((number, ..)) => number + 1,
         None => 0,
     };
     for (number, archive, target) in sample {
-        if let Err(error) = File::open(target)
+        if let Err(error) = check_segment(target)
             && error.kind() != io::ErrorKind::NotFound
         {
             failures.entry(archive).or_insert(error);

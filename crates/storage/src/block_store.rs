@@ -133,8 +133,8 @@ impl BlockStore {
     }
 
     /// See [`HeightStore::check_completeness`].
-    pub fn check_completeness(&self) -> Result<()> {
-        self.0.store.check_completeness()
+    pub fn check_completeness(&self, independent_heights: &[Height]) -> Result<()> {
+        self.0.store.check_completeness(independent_heights)
     }
 
     /// See [`HeightStore::close_expired_files`].

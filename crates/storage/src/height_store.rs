@@ -76,7 +76,12 @@ impl HeightStore {
             |location, record| store.replay_record(location, record),
         )?;
         create_reserve(directory);
+        // The owner may not sync for hours, and a scan of sealed segments may need the archive.
+        let has_rebuilt_index = replay_from == Position::START && log.get_end().segment > 0;
         store.log = Some(Mutex::new(log));
+        if has_rebuilt_index {
+            store.sync_log(0)?;
+        }
         Ok(store)
     }
 
@@ -99,10 +104,19 @@ impl HeightStore {
     }
 
     /// Fails if a read-only store lacks a height below its highest one, or if damage may hide a higher one.
-    /// Other damage is what a repair has left behind.
-    pub fn check_completeness(&self) -> Result<()> {
+    /// Other damage is what a repair has left behind. A value at one of `independent_heights` is stored
+    /// whether or not the lower ones are, so it is no evidence of their loss.
+    pub fn check_completeness(&self, independent_heights: &[Height]) -> Result<()> {
         let heights = self.get_heights();
-        let highest_height = heights.get_highest_height();
+        let mut highest_height = heights.get_highest_height();
+        while independent_heights.contains(&highest_height)
+            && let Some(gap) = heights.iter_gaps(highest_height).last()
+        {
+            highest_height = match *gap.end() + 1 == highest_height {
+                true => *gap.start() - 1,
+                false => highest_height - 1,
+            };
+        }
         if let Some(gap) = heights.iter_gaps(highest_height).next() {
             let cause = self
                 .damage

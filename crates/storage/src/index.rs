@@ -130,7 +130,6 @@ impl LocationIndex {
 
     /// Returns false if a file that holds heights `1..=last_height` of `stream` is missing,
     /// truncated or overwritten. It reads the last entry of each file, unless that `may_be_absent`.
-    /// If only that entry is damaged, its record is fetched again like any other.
     pub(crate) fn is_plausible(
         &self,
         stream: usize,
@@ -142,10 +141,6 @@ impl LocationIndex {
             match self.get_entry(stream, height) {
                 Ok(_) => {}
                 Err(error) if error.is_corruption() && may_be_absent(height) => {}
-                Err(error)
-                    if error.is_corruption()
-                        && !height.is_multiple_of(HEIGHTS_PER_FILE)
-                        && self.get_entry(stream, height - 1).is_ok() => {}
                 Err(error) if error.is_corruption() => {
                     tracing::warn!(%error, "rebuilding the index from the segments");
                     return Ok(false);

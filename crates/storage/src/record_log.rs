@@ -9,11 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::error::{FailureLatch, IoContext, Result, StorageError};
+use crate::error::{FailureLatch, IoContext, Result, StorageError, is_bad_sector};
 use crate::file_cache::FileCache;
 use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
 use crate::open_syncs::track_sync;
-use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
+use crate::segment::{
+    Extent, SegmentScan, SegmentWriter, check_file_readable, read_payload, scan_segment,
+};
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
@@ -307,7 +309,13 @@ impl RecordReader {
             return Ok(payload);
         }
         let path = self.files.get_path(segment);
-        payload.map_err(|cause| StorageError::from_failed_read(&path, cause))?;
+        if let Err(cause) = payload {
+            let is_lost = is_bad_sector(&cause)
+                && (!self.is_archived(segment) || check_file_readable(&file).is_ok());
+            if !is_lost {
+                return Err(StorageError::from_failed_read(&path, cause));
+            }
+        }
         let reason = format!("the record of {length} bytes at offset {offset} fails its checksum");
         Err(StorageError::new_corrupt(&path, reason))
     }

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
-use crate::files::{check_version, evict_file, replace_file};
+use crate::files::{check_version, evict_file, evict_pages, replace_file};
 use crate::open_syncs::track_sync;
 
 /// The largest payload of one record.
@@ -156,7 +156,7 @@ fn write_slices(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<(
     Ok(())
 }
 
-/// Reads the payload at `extent`. Returns `None` if it is truncated, unreadable or altered.
+/// Reads the payload at `extent`. Returns `None` if it is truncated or altered.
 pub(crate) fn read_payload(file: &File, extent: Extent) -> io::Result<Option<Bytes>> {
     if extent.length as usize > MAX_RECORD_BYTES {
         return Ok(None);
@@ -165,9 +165,23 @@ pub(crate) fn read_payload(file: &File, extent: Extent) -> io::Result<Option<Byt
     match file.read_exact_at(&mut payload, extent.offset + RECORD_HEADER_BYTES) {
         Ok(()) => Ok((crc32_iscsi(&payload) == extent.checksum).then(|| payload.into())),
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-        Err(error) if is_bad_sector(&error) => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+/// Fails if no probed page of `file` can be read. A network file system reports a timeout as `EIO`, so
+/// that error is a bad sector of an archived segment only if this check passes.
+pub(crate) fn check_file_readable(file: &File) -> io::Result<()> {
+    evict_pages(file);
+    let [first, middle, last] = list_probe_offsets(file.metadata()?.len());
+    let read_byte = |offset| file.read_at(&mut [0], offset).map(drop);
+    read_byte(first)
+        .or_else(|_| read_byte(middle))
+        .or_else(|_| read_byte(last))
+}
+
+fn list_probe_offsets(file_bytes: u64) -> [u64; 3] {
+    [0, file_bytes / 2, file_bytes.saturating_sub(1)]
 }
 
 /// What a scan found in one segment, besides the records.
@@ -311,7 +325,7 @@ impl Scanner<'_> {
             return true;
         }
         evict_file(self.path);
-        let mut offsets = [0, self.file_bytes / 2, self.file_bytes - 1].into_iter();
+        let mut offsets = list_probe_offsets(self.file_bytes).into_iter();
         offsets.any(|offset| {
             offset / PAGE_BYTES != failed_page_index
                 && (self.read_exact_at)(&mut [0], offset).is_ok()

@@ -9,7 +9,7 @@ use vatrena_storage::{
     BatchReader, BatchStore, BlockStore, HeightStore, Location, LogGap, NodeDirectory,
     SEGMENT_DIRECTORY, read_result_record,
 };
-use vatrena_types::{BatchId, BlockHeader, FinalizedBlock, Height, ValidatorIndex};
+use vatrena_types::{BatchId, BlockHeader, Committee, FinalizedBlock, Height, ValidatorIndex};
 
 /// A node executes a block before it has stored its header, so a killed one may lack this many.
 const MAX_UNSTORED_HEADER_COUNT: u64 = 16;
@@ -44,7 +44,7 @@ pub struct StoredLog {
 }
 
 impl StoredLog {
-    pub fn open(directory: &NodeDirectory, lane_count: usize) -> Result<Self> {
+    pub fn open(directory: &NodeDirectory, committee: &Committee) -> Result<Self> {
         let gap = LogGap::read_file(&directory.get_batches_directory())?;
         if let Some(heights) = gap.get_missing_heights() {
             bail!(
@@ -58,17 +58,24 @@ impl StoredLog {
             "the node started without data, and has not fetched the log yet; {INCOMPLETE_ADVICE}"
         );
         let blocks = BlockStore::open_read_only(&directory.get_blocks_directory())?;
-        (blocks.check_completeness())
+        // A node stores the two blocks around the boundary of every change that it learns of.
+        let boundary_heights: Vec<_> = (committee.iter_epochs())
+            .filter_map(Committee::get_last_change)
+            .flat_map(|change| [change.boundary.height, change.boundary.height + 1])
+            .collect();
+        (blocks.check_completeness(&boundary_heights))
             .with_context(|| format!("the headers are incomplete; {INCOMPLETE_ADVICE}"))?;
         let (batches, recovered) =
-            BatchStore::open_read_only(&directory.get_batches_directory(), lane_count)?;
+            BatchStore::open_read_only(&directory.get_batches_directory(), committee.get_size())?;
         let results_directory = directory.get_results_directory();
         let results = (results_directory.join(SEGMENT_DIRECTORY).try_exists())
             .with_context(|| format!("cannot inspect {}", results_directory.display()))?
             .then(|| HeightStore::open_read_only(&results_directory))
             .transpose()?;
-        (results.iter().try_for_each(HeightStore::check_completeness))
-            .with_context(|| format!("the results are incomplete; {INCOMPLETE_ADVICE}"))?;
+        (results
+            .iter()
+            .try_for_each(|store| store.check_completeness(&[])))
+        .with_context(|| format!("the results are incomplete; {INCOMPLETE_ADVICE}"))?;
         let executed_height =
             (results.as_ref()).map_or(Height(0), HeightStore::get_contiguous_height);
         let (header_height, body_height) = (

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use vatrena_ledger::ResultRecord;
 use vatrena_storage::{BatchStore, BlockStore, LogGap, ResultStore};
 use vatrena_types::{
-    BlockFields, BlockHeader, CommitVote, FinalizedBlock, Outcome, Transaction, VoteSetting,
-    testing::{TestNetwork, extend_block},
+    BlockFields, BlockHeader, CertifiedChange, Change, CommitVote, FinalizedBlock, Outcome,
+    ResultHeader, Transaction, VoteSetting,
+    testing::{TestNetwork, derive_key, extend_block},
 };
 
 use super::*;
@@ -349,4 +350,46 @@ fn a_boundary_is_checked_only_if_the_bodies_before_it_are_stored() {
             assert_audit_fails(&cluster, "no quorum of members has approved");
         }
     }
+}
+
+/// A node that was removed while it was down learns of the change, and is served no other block.
+#[test]
+fn boundary_blocks_above_the_log_are_no_evidence_of_lost_headers() {
+    let mut cluster = create_executed_cluster();
+    append_payments(&mut cluster, 20);
+    let get_block = |height: usize| &cluster.blocks[height - 1].0;
+    let directory = cluster.get_directory(0);
+    let store_block = |height| {
+        let store = BlockStore::open(&directory.get_blocks_directory()).unwrap();
+        store.put_block(get_block(height)).unwrap();
+    };
+    let (committee, boundary) = (&cluster.network.committee, get_block(24).header.clone());
+    let change = CertifiedChange {
+        change: Change {
+            chain_id: committee.get_chain_id(),
+            epoch: 1,
+            expires_at_ms: u64::MAX,
+            actions: Vec::new(),
+        },
+        certificate: Arc::new(cluster.network.certify_statement(ResultHeader {
+            height: boundary.height,
+            block_hash: boundary.get_hash(),
+            timestamp_ms: boundary.timestamp_ms,
+            results_root: Digest::ZERO,
+        })),
+        boundary,
+    };
+    let keys = ["a", "b", "c"].map(|label| Some(derive_key(label).get_public_key()));
+    let successor = committee.create_successor(change.into(), keys.into());
+    let open_log = |committee: &Committee| {
+        (StoredLog::open(&directory, committee).map(|log| log.get_finalized_height()))
+            .map_err(|error| format!("{error:#}"))
+    };
+    [24, 25].into_iter().for_each(store_block);
+    assert_eq!(open_log(&successor), Ok(Height(20)));
+    assert!((open_log(committee).unwrap_err()).contains("lacks the heights 21 to 23"));
+    store_block(23);
+    assert!((open_log(&successor).unwrap_err()).contains("lacks the heights 21 to 22"));
+    [21, 22].into_iter().for_each(store_block);
+    assert_eq!(open_log(&successor), Ok(Height(25)));
 }

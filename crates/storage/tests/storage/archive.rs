@@ -159,3 +159,27 @@ fn a_segment_with_a_bad_sector_does_not_stop_the_later_ones() {
     );
     assert!(segments[1].path.is_symlink());
 }
+
+/// Every read at a low offset of `/proc/self/mem` fails with `EIO`, as after a timeout of a soft mount.
+#[cfg(target_os = "linux")]
+#[test]
+fn an_archive_that_opens_but_fails_every_read_is_unavailable() {
+    let root = tempfile::tempdir().unwrap();
+    let store = HeightStore::open_with_segment_bytes(root.path(), 1 << 16).unwrap();
+    for height in Height::iter_range(Height(1)..=Height(HEIGHT_COUNT)) {
+        store.put_record(height, &create_value(height)).unwrap();
+    }
+    let path = crate::get_segment_path(&root.path().join(SEGMENT_DIRECTORY), 0);
+    fs::remove_file(&path).unwrap();
+    symlink("/proc/self/mem", &path).unwrap();
+    let is_unavailable = store.is_archive_unavailable(Height(1));
+    let failures = list_unavailable_archives(root.path(), &mut 0).unwrap();
+    assert_eq!(
+        (
+            is_unavailable,
+            store.get_corrupt_heights().len(),
+            failures.len()
+        ),
+        (true, 0, 1)
+    );
+}

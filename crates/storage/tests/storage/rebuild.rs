@@ -81,16 +81,73 @@ fn a_checkpoint_of_version_1_needs_no_rebuild() {
     }
 }
 
+/// Damages the index entry at `lane_height`, opens the store as a node without peers does, and reads that batch.
+#[track_caller]
+fn assert_damaged_entry_is_restored(lane_height: u64) {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("batches");
+    let blocks = BlockStore::open(&root.path().join("blocks")).unwrap();
+    let batches = store_forked_log(&directory, &blocks);
+    BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+    flip_byte(&directory.join(INDEX_FILE), lane_height * 20);
+    BatchStore::rebuild_lost_index(&directory, 2, &blocks).unwrap();
+    let (_writer, reader, _) = BatchStore::open(&directory, 2).unwrap();
+    let (expected, _) = (batches.iter())
+        .find(|(batch, _)| batch.get_id().height == lane_height)
+        .unwrap();
+    let actual = reader.read_ordered(ValidatorIndex(0), lane_height);
+    assert!(
+        actual.ok().flatten().as_ref() == Some(expected.get_bytes()),
+        "the entry is not restored from the segments"
+    );
+}
+
 #[test]
+fn a_damaged_last_entry_is_restored_from_the_segments() {
+    assert_damaged_entry_is_restored(60);
+}
+
+/// A known limit: only a peer's copy of the batch, or deleting the index, repairs such an entry.
+#[test]
+#[should_panic(expected = "the entry is not restored from the segments")]
+fn a_damaged_inner_entry_is_restored_from_the_segments() {
+    assert_damaged_entry_is_restored(58);
+}
+
+/// A known limit: the repair of that one entry reads the whole log.
+#[test]
+#[should_panic(expected = "one damaged entry discards the whole index")]
 fn one_damaged_entry_at_the_end_of_a_lane_needs_no_rebuild() {
     let directory = tempfile::tempdir().unwrap();
     fill_lanes(directory.path(), 1);
     let offset = LANE_HEIGHT / 204 * 4096 + LANE_HEIGHT % 204 * 20;
     flip_byte(&directory.path().join(INDEX_FILE), offset);
-    let (_writer, reader, recovered) = BatchStore::open(directory.path(), 1).unwrap();
-    assert_eq!(recovered.assembled_height, Height(9));
-    let result = reader.read_ordered(ValidatorIndex(0), LANE_HEIGHT);
-    assert!(result.unwrap_err().is_corruption());
+    let (_writer, _, recovered) = BatchStore::open(directory.path(), 1).unwrap();
+    assert!(
+        recovered.assembled_height == 9,
+        "one damaged entry discards the whole index"
+    );
+}
+
+#[test]
+fn a_rebuilt_height_index_is_saved_when_the_store_opens() {
+    for lost_file in [INDEX_FILE, "checkpoint"] {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, archive, unmounted] =
+            ["results", "archive", "unmounted"].map(|name| root.path().join(name));
+        let store = HeightStore::open_with_segment_bytes(&directory, SEGMENT_BYTES).unwrap();
+        (1..=2_000).for_each(|height| store.put_record(Height(height), &[7; 50]).unwrap());
+        store.sync_records().unwrap();
+        drop(store);
+        archive_store(&directory, &archive);
+        fs::remove_file(directory.join(lost_file)).unwrap();
+        drop(HeightStore::open(&directory).unwrap());
+        fs::rename(&archive, &unmounted).unwrap();
+        let store = HeightStore::open(&directory).unwrap();
+        assert_eq!(store.get_contiguous_height(), 2_000);
+        fs::rename(&unmounted, &archive).unwrap();
+        assert_eq!(store.get_record(Height(1)).unwrap().unwrap(), [7; 50][..]);
+    }
 }
 
 #[test]

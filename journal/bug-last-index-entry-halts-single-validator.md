@@ -1,0 +1,15 @@
+# A damaged last index entry halted a ledger of one validator
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** After one flipped bit in a lane's last index entry, execution stopped before that batch, although the segments were intact. No release has this bug.
+
+**Cause.** To [save a rebuild](bug-index-rebuild-exhausts-memory.md), start-up left a single damaged last entry to the repair, which assumes that a peer has the batch.
+
+**Fix.** That exception is removed: a damaged last entry causes a rebuild from the segments.
+
+**Still open:** any other damaged entry is repaired only from a peer, or by deleting the index. `a_damaged_inner_entry_is_restored_from_the_segments` is expected to fail.
+
+**Tests.** `a_damaged_last_entry_is_restored_from_the_segments` in `crates/storage/tests/storage/rebuild.rs`.
+
+**Cost.** One damaged last entry costs a read of the whole log, as in 0.4.0. `one_damaged_entry_at_the_end_of_a_lane_needs_no_rebuild` is expected to fail.
