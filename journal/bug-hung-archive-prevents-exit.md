@@ -8,7 +8,7 @@
 
 **Fix.** 25 s after a signal, the process exits with status 1 without the remaining threads. That is safe, since the stores recover from a crash at any point.
 
-**Still open:** without a signal, such a thread holds up the restart at a change of the committee. A deadline there would turn a slow stop into an exit of all validators at once.
+**Still open:** without a signal, such a thread holds up the restart at a change of the committee. A deadline there would turn a slow stop into an exit of all validators at once. `read_of_an_archive_that_never_returns_does_not_prevent_a_change` is expected to fail.
 
 **Tests.** `read_of_an_archive_that_never_returns_does_not_prevent_the_exit` in `crates/cli/tests/storage.rs`.
 

@@ -5,7 +5,9 @@ mod harness;
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
+use harness::changes::prepare_change;
 use harness::cluster::{Cluster, overwrite_range};
 use harness::{Process, Signal};
 use rustix::fs::{CWD, Mode};
@@ -211,8 +213,8 @@ fn segments_become_archivable_before_a_small_disk_is_full() {
     });
 }
 
-#[test]
-fn read_of_an_archive_that_never_returns_does_not_prevent_the_exit() {
+/// Starts one validator whose scan is blocked in a read of its archive.
+fn start_with_blocked_scan() -> Cluster {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.send_payments(300);
@@ -231,8 +233,34 @@ fn read_of_an_archive_that_never_returns_does_not_prevent_the_exit() {
     cluster.wait_for_report(DAMAGED, "blocks follow", |later| {
         later.finalized.height > report.finalized.height + 1
     });
+    cluster
+}
+
+#[test]
+fn read_of_an_archive_that_never_returns_does_not_prevent_the_exit() {
     // This fails unless the process exits.
-    cluster.stop_node(DAMAGED, Signal::TERM);
+    start_with_blocked_scan().stop_node(DAMAGED, Signal::TERM);
+}
+
+/// A known limit: the restart at a change joins every thread.
+#[test]
+#[should_panic(expected = "the node does not finalize blocks in epoch 1")]
+fn read_of_an_archive_that_never_returns_does_not_prevent_a_change() {
+    const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
+    let cluster = start_with_blocked_scan();
+    let (directory, members) = (cluster.get_path(""), [("member-0", "client.toml".into())]);
+    let submit = prepare_change(&directory, "--quota member-0=10", &members);
+    let _submitter = Process::spawn_command(&directory, &submit);
+    let (started_at, mut has_restarted) = (Instant::now(), false);
+    harness::wait_until("the node restarts or the timeout expires", || {
+        let report = cluster.read_status(DAMAGED);
+        has_restarted = report.is_some_and(|report| report.epoch == 1 && report.has_finalized);
+        has_restarted || started_at.elapsed() > RESTART_TIMEOUT
+    });
+    assert!(
+        has_restarted,
+        "the node does not finalize blocks in epoch 1"
+    );
 }
 
 #[test]
