@@ -145,16 +145,24 @@ fn the_accounts_show_a_majority_exactly_while_a_change_is_approved() {
 
 impl Network {
     fn open_account(&mut self, member: &str, name: &str) -> Outcome {
+        self.open_with_key(member, name, name)
+    }
+
+    fn open_with_key(&mut self, member: &str, name: &str, key_label: &str) -> Outcome {
         self.next_sequence += 1;
         let operation = Operation::OpenAccount {
             account: parse_account(name),
             currency: vatrena_types::testing::get_euro(),
-            key: derive_key(name).get_public_key(),
+            key: derive_key(key_label).get_public_key(),
         };
         let body = TransactionBody {
             key: derive_key(member).get_public_key(),
             ..create_body(member, self.next_sequence, operation)
         };
+        self.execute_body(body)
+    }
+
+    fn execute_body(&mut self, body: TransactionBody) -> Outcome {
         let transaction = Transaction::sign_body(body, &[], &SIGNING_KEY).unwrap();
         let used_ids = &mut UsedIds::default();
         (self.ledger.execute_transaction(&transaction, 1, used_ids)).outcome
@@ -207,6 +215,10 @@ fn names_are_reclaimed_whenever_another_member_has_opened_them() {
         );
         assert_eq!(
             network.open_account("bank-x", "bank-x.EUR"),
+            Outcome::InvalidKey
+        );
+        assert_eq!(
+            network.open_with_key("bank-x", "bank-x.EUR", "new key"),
             Outcome::Settled
         );
         let similar_name = format!("displaced-{}", "0".repeat(24));
@@ -216,6 +228,60 @@ fn names_are_reclaimed_whenever_another_member_has_opened_them() {
         );
         Ledger::from_accounts(network.ledger.get_accounts().to_vec()).unwrap();
     }
+}
+
+/// Lets `bank-x.EUR` use `range_count` separate sequences and then another key, and opens its name again
+/// with the first key. Asserts that its first transaction does not execute again.
+fn assert_no_replay(range_count: u32) {
+    let mut network = Network::new();
+    assert_eq!(
+        network.open_account("member-4", "bank-x.EUR"),
+        Outcome::Settled
+    );
+    let [key, next_key] =
+        ["bank-x.EUR", "next key"].map(|label| derive_key(label).get_public_key());
+    let create_rotation = |sequence, next_key| {
+        let operation = Operation::RotateKey {
+            account: parse_account("bank-x.EUR"),
+            key: next_key,
+        };
+        TransactionBody {
+            key,
+            ..create_body("bank-x.EUR", sequence, operation)
+        }
+    };
+    for index in 1..=u64::from(range_count) {
+        assert_eq!(
+            network.execute_body(create_rotation(2 * index, key)),
+            Outcome::Settled
+        );
+    }
+    assert_eq!(
+        network.execute_body(create_rotation(2 * u64::from(range_count) + 1, next_key)),
+        Outcome::Settled
+    );
+    let mut change = network.create_admission("bank-x");
+    change.actions.push(ChangeAction::ReclaimNames);
+    network.add_approvals(&[0, 1, 2], &change);
+    network.begin_epoch();
+    network.open_account("bank-x", "bank-x.EUR");
+    let outcome = network.execute_body(create_rotation(2, key));
+    assert!(
+        !outcome.consumes_sequence(),
+        "the transaction executes again"
+    );
+}
+
+#[test]
+fn transaction_of_a_renamed_account_does_not_execute_for_the_next_holder() {
+    assert_no_replay(3);
+}
+
+/// Open bug: see `journal/bug-renamed-account-replay.md`.
+#[test]
+#[should_panic(expected = "the transaction executes again")]
+fn transaction_of_a_renamed_account_with_retired_sequences_does_not_execute_again() {
+    assert_no_replay(vatrena_types::MAX_SEQUENCE_RANGES + 1);
 }
 
 #[test]
