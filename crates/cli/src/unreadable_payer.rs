@@ -79,8 +79,8 @@ impl Session {
     }
 
     /// Returns the member and the key of `payer`, if they are among `candidates`. A correct node proves
-    /// that an id of a member is unused only to the holder of the key of that member's customer. After a
-    /// faulty node's confirmation, the ledger rejects the payment without consuming its sequence or ids.
+    /// that an id of a member is unused only to the holder of the key of that member's customer, so a
+    /// quorum of such answers confirms a candidate.
     async fn find_confirmed_signer<'a>(
         &self,
         payer: AccountId,
@@ -109,8 +109,7 @@ impl Session {
             let proof =
                 Transaction::sign_with_nonce(body, Some(&details), rand::random(), &[], key)?;
             lookups.push(async move {
-                let client = self.get_reader();
-                (client.get_settlement_as_payer(proof.get_claim(), None, &proof)).await?;
+                self.get_reader().confirm_payer(&proof).await?;
                 Ok::<_, ReadError>((member, key))
             });
         }

@@ -31,6 +31,7 @@ mod error;
 mod feed;
 mod group;
 mod log_reader;
+mod payer_confirmation;
 mod probe;
 pub mod proto;
 mod read_limiter;

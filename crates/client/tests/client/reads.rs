@@ -371,3 +371,24 @@ async fn log_reader_leaves_an_only_source_that_sends_each_item_just_in_time() {
     };
     assert_ne!(block.validator_index, 0);
 }
+
+#[tokio::test]
+async fn faulty_minority_neither_confirms_nor_denies_a_payer() {
+    use Behavior::{DenyLookups, Honest, Silent};
+    for (behaviors, is_confirmed) in [
+        (
+            [Honest, Honest, DenyLookups, DenyLookups, DenyLookups],
+            false,
+        ),
+        ([DenyLookups, DenyLookups, Honest, Honest, Honest], true),
+        ([Silent, Silent, Honest, Honest, Honest], true),
+    ] {
+        let mock = MockNetwork::start(5, &behaviors).await;
+        mock.append_payments(1);
+        let (client, payment) = (mock.create_client(), mock.sign_payment(2));
+        match client.confirm_payer(&payment).await {
+            Ok(()) => assert!(is_confirmed, "{behaviors:?}"),
+            Err(error) => assert!(!is_confirmed && error.is_access_denied(), "{error}"),
+        }
+    }
+}

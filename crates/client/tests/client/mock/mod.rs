@@ -59,6 +59,8 @@ pub enum Behavior {
     WithholdSettlements,
     /// Denies settlements and accounts, and skips the first block of a log read.
     ClaimAbsence,
+    /// Answers the lookup of a settlement with `PERMISSION_DENIED`, after a delay of 100 ms.
+    DenyLookups,
     /// Answers everything with valid proofs about the first block.
     ServeFirstBlock,
     /// Answers reads truthfully as of the first block, like a validator that has been cut off since.

@@ -272,6 +272,10 @@ impl Ledger for MockValidator {
         request: Request<GetSettlementRequest>,
     ) -> Result<Response<GetSettlementResponse>, Status> {
         let (request, height) = (request.into_inner(), self.get_served_height().await);
+        if self.get_behavior() == Behavior::DenyLookups {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            return Err(Status::permission_denied("the credential lacks a scope"));
+        }
         let ledger = self.ledger.lock();
         let settlement = match self.get_behavior() {
             Behavior::ClaimAbsence => None,
