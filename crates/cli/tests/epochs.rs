@@ -628,3 +628,30 @@ fn change_is_learned_from_a_validator_whose_transport_key_it_replaces() {
     });
     assert_eq!(response.unwrap().get_ref().changes.len(), 1);
 }
+
+/// No peer can supply the old batches, and their signatures are by a retired key.
+#[test]
+fn a_lost_batch_index_is_rebuilt_after_a_key_replacement() {
+    let members = ["bank-a", "bank-b", "bank-c"];
+    let mut network = Network::launch(&members);
+    // The clients of bank-a submit to its lane.
+    let pay = "pay --from alice --to bob --amount 1 --timeout 100";
+    network.run_as("bank-a", pay).assert_exit(0);
+    let key = network.generate_key("bank-a/node-2.key");
+    network.apply_change(&format!("--validator-key bank-a={key}"), &members);
+    for member in members {
+        wait_until("the validator votes in epoch 1", || {
+            is_voting(&network.processes[member], 1)
+        });
+    }
+    for member in members {
+        network.stop_node(member);
+        let path = network
+            .get_path()
+            .join(member)
+            .join("data/batches/0000000000.index");
+        std::fs::remove_file(path).unwrap();
+    }
+    members.iter().for_each(|member| network.start_node(member));
+    network.run_as("bank-a", pay).assert_exit(0);
+}

@@ -173,6 +173,27 @@ fn a_rebuild_of_the_batch_index_requires_the_archive() {
 }
 
 #[test]
+fn a_lost_last_segment_needs_no_archive_if_the_checkpoint_is_intact() {
+    let root = tempfile::tempdir().unwrap();
+    let [directory, archive, unmounted] =
+        ["batches", "archive", "unmounted"].map(|name| root.path().join(name));
+    fill_lanes(&directory, 2);
+    let lost_number = list_sealed_segments(&directory, 0).unwrap().len() as u32;
+    archive_store(&directory, &archive);
+    fs::remove_file(crate::get_segment_path(
+        &directory.join("segments"),
+        lost_number,
+    ))
+    .unwrap();
+    fs::rename(&archive, &unmounted).unwrap();
+    let (mut writer, _, recovered) = BatchStore::open(&directory, 2).unwrap();
+    assert_eq!(recovered.assembled_height, Height(9));
+    let signer = &TestNetwork::new(2).signers[0];
+    let batch = Batch::seal_transactions(signer, LANE_HEIGHT + 1, Digest::ZERO, Vec::new());
+    assert!(writer.append_batch(&batch).unwrap().position.segment > lost_number);
+}
+
+#[test]
 fn a_rebuild_of_a_height_index_requires_the_archive() {
     let root = tempfile::tempdir().unwrap();
     let [directory, archive, unmounted] =
