@@ -37,6 +37,12 @@ pub fn has_sole_id(details: &PaymentDetails) -> bool {
     get_attribute(details, INSTRUCTION_ID_ATTRIBUTE).is_some()
 }
 
+/// Returns the reference that reserves `instruction_id` within the payee and the amount of `payment`.
+pub fn derive_transfer_reference(payment: &Payment, instruction_id: &Reference) -> Reference {
+    let operation = payment.get_instruction().operation;
+    derive_reference("instrid-transfer", &encode(&(instruction_id, operation)))
+}
+
 impl Holder {
     pub fn from_payment(payment: &Payment) -> Self {
         Self {
@@ -129,6 +135,20 @@ impl TransferReservation<'_> {
         Ok(used
             .filter(|used| used.is_lapsed)
             .map(|used| create_withheld_status(&session.genesis, self.payment, &used, subject)))
+    }
+
+    /// Returns the payment's status if the reservation withholds it. It reserves nothing.
+    pub async fn find_holder_status(
+        &self,
+        session: &Session,
+        is_unpaid_before_upgrade: bool,
+    ) -> Result<Option<Status>> {
+        let id = PaymentId::Reference(self.reference.clone());
+        let Some(used) = find_use(session, &self.payment.details, id).await? else {
+            return Ok(None);
+        };
+        let holder = Holder::from_reservation(&used.receipt.transaction);
+        (self.follow_holders(session, holder, None, is_unpaid_before_upgrade)).await
     }
 
     /// Withholds the payment if an equal one, settled or withheld, has the `InstrId` as its reference, or

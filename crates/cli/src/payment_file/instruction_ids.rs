@@ -23,8 +23,11 @@ use vatrena_types::{
 
 use super::RunOptions;
 use super::identity::derive_reference;
-use super::instruction_holders::{Holder, TransferReservation, has_sole_id};
+use super::instruction_holders::{
+    Holder, TransferReservation, derive_transfer_reference, has_sole_id,
+};
 use super::lookups::{look_up_payment, redate_withheld_rows};
+use super::moved_ids::{mark_instruction_id_payers, withhold_moved_ids};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
@@ -68,11 +71,15 @@ pub async fn reserve_instruction_ids(
     if !session.genesis.parameters.id_retention_days.is_unlimited() {
         withhold_lapsed_rows(session, plan, messages).await?;
     }
+    if !options.is_dry_run {
+        mark_instruction_id_payers(session, plan, messages).await?;
+    }
     // One after the other, so that two concurrent runs do not each obtain one reservation. A row
     // that the second scope withholds must hold the first.
     for scope in [ReservationScope::Transfer, ReservationScope::EndToEndId] {
         reserve_in_scope(session, plan, messages, scope, options).await?;
     }
+    withhold_moved_ids(session, &mut plan.entries, messages, options).await?;
     // An id that is still used for a row's past date may have lapsed for today, and must then be renewed.
     if !options.is_dry_run && redate_withheld_rows(session, &mut plan.entries).await? {
         reserve_in_scope(session, plan, messages, ReservationScope::Transfer, options).await?;
@@ -229,7 +236,7 @@ async fn reserve_in_scope(
 }
 
 /// Returns whether the row is not sent, and is rejected unless its `InstrId` leads to a version of it.
-fn is_refused(entry: &Entry) -> bool {
+pub fn is_refused(entry: &Entry) -> bool {
     matches!(entry.status, Status::Refused(_) | Status::Duplicate(..))
         && !entry.status.may_be_paid()
 }
@@ -267,10 +274,7 @@ fn derive_key<'a>(
             "instrid",
             &encode(&(&instruction_id, &details.end_to_end_id)),
         ),
-        ReservationScope::Transfer => {
-            let operation = payment.get_instruction().operation;
-            derive_reference("instrid-transfer", &encode(&(&instruction_id, operation)))
-        }
+        ReservationScope::Transfer => derive_transfer_reference(payment, &instruction_id),
     };
     let key = ReservationKey {
         scope,

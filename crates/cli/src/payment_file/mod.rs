@@ -9,6 +9,7 @@ mod identity;
 mod instruction_holders;
 mod instruction_ids;
 mod lookups;
+mod moved_ids;
 mod payment;
 mod plan;
 mod refused_rows;

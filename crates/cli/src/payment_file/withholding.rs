@@ -19,11 +19,20 @@ use super::payment::{Entry, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan};
 use crate::session::{Instruction, Resolution, Session};
 
-/// The remittance of a payer's marker. It is stored on the ledger.
-const MARKER_KIND: &[u8] = b"a payer of rows without ids";
+/// A reservation that records a fact about a payer. Both fields are stored on the ledger.
+#[derive(Clone, Copy)]
+pub struct PayerMarker {
+    pub reference_kind: &'static str,
+    pub remittance: &'static [u8],
+}
 
-fn derive_marker(payer: AccountId) -> Reference {
-    derive_reference("payer", &encode(&payer))
+const BATCH_MARKER: PayerMarker = PayerMarker {
+    reference_kind: "payer",
+    remittance: b"a payer of rows without ids",
+};
+
+fn derive_marker(marker: PayerMarker, payer: AccountId) -> Reference {
+    derive_reference(marker.reference_kind, &encode(&payer))
 }
 
 fn list_unsent_payers(entries: &[Entry]) -> HashMap<AccountId, ValidatorIndex> {
@@ -34,17 +43,33 @@ fn list_unsent_payers(entries: &[Entry]) -> HashMap<AccountId, ValidatorIndex> {
 
 /// Records on the ledger, once for each payer of the unsent rows, that it pays rows without ids.
 pub async fn mark_batch_payers(session: &Session, plan: &Plan) -> Result<()> {
+    mark_payers(
+        session,
+        plan,
+        list_unsent_payers(&plan.entries),
+        BATCH_MARKER,
+    )
+    .await
+}
+
+/// Reserves `marker` for each of `payers`, at its member.
+pub async fn mark_payers(
+    session: &Session,
+    plan: &Plan,
+    payers: HashMap<AccountId, ValidatorIndex>,
+    marker: PayerMarker,
+) -> Result<()> {
     let mark_payer = async |(payer, member)| {
         let details = PaymentDetails {
             member,
-            reference: Some(derive_marker(payer)),
+            reference: Some(derive_marker(marker, payer)),
             ..PaymentDetails::default()
         };
         let instruction = Instruction {
             payer,
             operation: Operation::ReserveId,
             details: Some(&details),
-            remittance: MARKER_KIND,
+            remittance: marker.remittance,
         };
         let key = plan.payers[&payer].key.as_ref().map_err(Clone::clone)?;
         match session.submit_instruction(instruction, 0, key).await? {
@@ -53,8 +78,29 @@ pub async fn mark_batch_payers(session: &Session, plan: &Plan) -> Result<()> {
             resolution => convert_reservation(resolution, "payer's marker").map(drop),
         }
     };
-    (stream::iter(list_unsent_payers(&plan.entries)).map(mark_payer))
+    (stream::iter(payers).map(mark_payer))
         .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_collect()
+        .await
+}
+
+/// Returns those of `payers` that have `marker`.
+pub async fn find_marked_payers(
+    session: &Session,
+    payers: HashMap<AccountId, ValidatorIndex>,
+    marker: PayerMarker,
+) -> Result<HashSet<AccountId>, ReadError> {
+    let find_marker = async |(payer, member)| {
+        let id = PaymentId::Reference(derive_marker(marker, payer));
+        // Without a business date, the marker is found for as long as any batch id that relied on it.
+        let settled = (session.get_reader())
+            .get_settlement_by_claim(Claim::Payment { member, id })
+            .await?;
+        Ok(settled.map(|_| payer))
+    };
+    (stream::iter(payers).map(find_marker))
+        .buffer_unordered(MAX_READS_IN_FLIGHT)
+        .try_filter_map(async |payer| Ok(payer))
         .try_collect()
         .await
 }
@@ -65,21 +111,11 @@ pub async fn withhold_batch_payers(
     session: &Session,
     entries: &mut [Entry],
 ) -> Result<(), ReadError> {
-    let find_marker = async |(payer, member)| {
-        let id = PaymentId::Reference(derive_marker(payer));
-        // Without a business date, the marker is found for as long as any batch id that relied on it.
-        let settled = (session.get_reader())
-            .get_settlement_by_claim(Claim::Payment { member, id })
-            .await?;
-        Ok(settled.map(|_| payer))
-    };
-    let marked_payers: HashSet<_> = (stream::iter(list_unsent_payers(entries)).map(find_marker))
-        .buffer_unordered(MAX_READS_IN_FLIGHT)
-        .try_collect()
-        .await?;
+    let marked_payers =
+        find_marked_payers(session, list_unsent_payers(entries), BATCH_MARKER).await?;
     for entry in entries.iter_mut().filter(|entry| entry.is_unsent()) {
         if let Some(payer) = entry.payment.as_ref().map(|payment| payment.payer)
-            && marked_payers.contains(&Some(payer))
+            && marked_payers.contains(&payer)
         {
             entry.withhold_row(format!(
                 "{payer} has paid a file without ids, and this may be that file with ids added; \

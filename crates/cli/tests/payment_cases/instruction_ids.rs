@@ -4,6 +4,13 @@ use crate::resending::{create_message, format_ids};
 use crate::retention::RETENTION_DAYS;
 use crate::{Network, create_uetr};
 
+fn format_instruction_id_and_uetr(number: u64) -> String {
+    format!(
+        "<InstrId>X-{number}</InstrId><UETR>{}</UETR>",
+        create_uetr(number)
+    )
+}
+
 #[test]
 fn a_withheld_row_binds_its_instruction_id_although_another_row_has_its_uetr() {
     let mut network = Network::start();
@@ -36,12 +43,31 @@ fn an_invalid_row_does_not_take_the_instruction_id_of_its_correction() {
 }
 
 #[test]
-#[should_panic(expected = "the balance of emma")]
 fn an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again() {
+    for mut network in [Network::start(), Network::start_with_retention()] {
+        let [first, second, third] = [1, 2, 3].map(format_instruction_id_and_uetr);
+        network.assert_current_message(&[(&first, 1), (&second, 2), (&third, 3)], &["ACSC"; 3]);
+        let today = network.devnet.get_today();
+        let rows = format!("payer,payee,amount,payment_id,date\nacme,emma,2,X-2,{today}");
+        for options in ["--dry-run", "", ""] {
+            network.pay_text(&rows, options).assert_exit(3);
+        }
+        // The InstrId binds only its own transfer.
+        let transactions = [("<TxId>X-1</TxId>", 1), ("<TxId>X-3</TxId>", 10)];
+        for _ in 0..2 {
+            network.assert_current_message(&transactions, &["PDNG", "ACSC"]);
+        }
+        network.assert_current_message(&[(&first, 1), (&second, 2), (&third, 3)], &["ACSC"; 3]);
+        network.assert_credits(&[("emma", 16)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the balance of emma")]
+fn an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again() {
     let mut network = Network::start();
-    let ids = format!("<InstrId>X-1</InstrId><UETR>{}</UETR>", create_uetr(1));
-    network.assert_message(&[(&ids, 1)], "", &["ACSC"]);
-    network.pay_text(&create_message(&[("<TxId>X-1</TxId>", 1)]), "");
+    network.assert_message(&[(&format_instruction_id_and_uetr(1), 1)], "", &["ACSC"]);
+    (network.devnet).run_command("pay --from acme --to emma --amount 1 --reference X-1");
     network.assert_credits(&[("emma", 1)]);
 }
 

@@ -1,0 +1,15 @@
+# A paid `InstrId` was paid again as a `TxId` or `payment_id`
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A transaction with an `InstrId` and a UETR was paid. An equal transfer with that `InstrId` as its `TxId`, `payment_id` or `--reference` was paid too.
+
+**Cause.** Only rows with an `InstrId` read the reservation of one.
+
+**Fix.** `pay-file` also reads it under each row's reference. To spare other files that read, a payer is marked on the ledger before its first such reservation, and only marked payers' rows are checked. A network that forgets ids checks every row.
+
+**Still open.** `pay` and Python do not read the reservation. Nor is a payer marked by what an earlier version sent, and two concurrent runs can each miss the other.
+
+**Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again` in `crates/cli/tests/payment_cases`, and an expected failure for `pay` beside it.
+
+**Cost.** One read for each payer of a file, and one for each row of a marked payer. One transaction for each payer of a file with `InstrId`s.
