@@ -31,6 +31,9 @@ const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A page takes one of its member's permits per this many entries, and may have as many KiB. That keeps
 /// it within `MAX_FEED_PAGE_BYTES`.
 const PERMIT_ENTRY_COUNT: usize = 256;
+/// A page ends with the entry that reaches the bytes of this time at the current rate of reads. Clients
+/// abandon a page after a few seconds, and that rate starts far below the link's.
+const PAGE_TRANSFER_DURATION: Duration = Duration::from_secs(1);
 /// One turn in the read pool ends with the batch that reaches this size.
 const TURN_BATCH_BYTES: usize = 2 << 20;
 
@@ -250,11 +253,13 @@ pub(crate) async fn read_page(
     let entry_count = (FeedCursor::iter_ended_blocks(&positions, first_height))
         .nth(MAX_FEED_RANGE_RESULTS)
         .map_or(positions.len(), |(index, _)| index);
+    let transfer_bytes =
+        api.context.link_budget.get_read_rate() * PAGE_TRANSFER_DURATION.as_secs_f64();
     let mut page = PageBuilder {
         positions: positions[..entry_count.min(max_entry_count)].to_vec(),
         results: Vec::new(),
         entries: Vec::new(),
-        remaining_bytes: max_entry_count << 10,
+        remaining_bytes: (transfer_bytes as usize).clamp(1, max_entry_count << 10),
         block: None,
     };
     let read_deadline = Instant::now() + PAGE_TIMEOUT;

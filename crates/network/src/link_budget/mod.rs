@@ -128,6 +128,12 @@ impl LinkBudget {
         state.schedulers[direction as usize].set_rates(now, total_rate, client_rates);
     }
 
+    /// Returns the current limit on the output of all reads, in bytes per second.
+    pub fn get_read_rate(&self) -> f64 {
+        let (state, _) = self.lock_state();
+        state.schedulers[Direction::Egress as usize].get_ceiling_rate(ClientClass::Reads)
+    }
+
     pub fn get_client_usage(&self) -> ClientUsage {
         self.lock_state().0.usage
     }

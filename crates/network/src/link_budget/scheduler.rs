@@ -131,6 +131,12 @@ impl<T> Scheduler<T> {
         self.unused_permits.set_limit(now, limit);
     }
 
+    /// Returns the limit of the rate control for `class`, in bytes per second.
+    pub(super) fn get_ceiling_rate(&self, class: ClientClass) -> f64 {
+        let limit = self.classes[class as usize].ceiling.get_limit();
+        limit.get_tokens_per_second()
+    }
+
     /// Returns a time from which the peers may use the link.
     pub(super) fn get_peer_ready_time(&self) -> Duration {
         (self.total.get_ready_time(1)).min(self.peer_assured.get_ready_time(1))

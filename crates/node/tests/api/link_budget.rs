@@ -16,9 +16,13 @@ use tokio::{
 };
 use vatrena_client::{
     LogContent, Scope,
-    proto::{ReadLogRequest, submit_response::Event},
+    proto::{GetFeedRequest, ReadLogRequest, submit_response::Event},
 };
 use vatrena_node::config::NodeConfig;
+use vatrena_types::{
+    FeedSubject, Transaction,
+    testing::{derive_key, parse_account},
+};
 
 use crate::{
     cluster::{Cluster, VALIDATOR_COUNT, submit_directly, wait_for_value},
@@ -108,4 +112,33 @@ async fn operator_port_stays_within_the_link_rate() {
     }
     assert!(received.starts_with(b"HTTP/1.1 200"));
     assert_within_link_rate(received.len(), started_at);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_feed_page_is_limited_by_the_initial_read_rate() {
+    const PAYMENT_COUNT: u64 = 20;
+    let cluster = start_cluster().await;
+    let payments = (1..=PAYMENT_COUNT).map(|sequence| {
+        let payment = cluster.network.sign_payment("alice", sequence, "bob", 1);
+        let payment =
+            Transaction::sign_body(*payment.get_body(), &[7; 10_000], &derive_key("alice"));
+        cluster.settle_transaction(payment.unwrap())
+    });
+    futures_util::future::join_all(payments).await;
+    let request = GetFeedRequest {
+        minimum_height: cluster.client.get_high_water_mark(),
+        ..GetFeedRequest::from_subject(FeedSubject::Account(parse_account("bob")))
+    };
+    let page = wait_for_value("the first validator serves a page", async || {
+        let mut rpc_client = cluster.connect_directly(0).await;
+        rpc_client.get_feed(request.clone()).await.ok()
+    })
+    .await;
+    // Reads start at 50 kB/s, which is 5 payments per second.
+    let entry_count = page.get_ref().entries.len() as u64;
+    assert!(
+        (1..PAYMENT_COUNT).contains(&entry_count),
+        "the page has {entry_count} entries, expected 1 to {}",
+        PAYMENT_COUNT - 1
+    );
 }
