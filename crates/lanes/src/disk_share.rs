@@ -168,6 +168,28 @@ mod tests {
         assert!(disk.try_store_byte(HOT_LANE, Duration::ZERO));
     }
 
+    /// A known issue: a restart forgets the usage, so two holders can have room for different lanes.
+    #[test]
+    #[should_panic(expected = "no lane has room at both holders")]
+    fn one_lane_has_room_at_every_holder_after_a_restart() {
+        let mut disks = [Disk::new(), Disk::new()];
+        for disk in &mut disks {
+            assert!((0..420).all(|_| disk.try_store_byte(HOT_LANE, Duration::ZERO)));
+        }
+        disks[1].shares = DiskShares::new(6, 4);
+        while disks[0].log_bytes < 1_000 {
+            let has_room =
+                |&lane: &ValidatorIndex| disks.iter().all(|disk| disk.shares.has_room(lane));
+            let lanes = [1, 2, 0].map(ValidatorIndex).into_iter().filter(has_room);
+            let lane = lanes.min_by_key(|&lane| disks[0].shares.lanes[lane].total_bytes as u64);
+            let lane = lane.expect("no lane has room at both holders");
+            for disk in &mut disks {
+                disk.try_store_byte(lane, Duration::ZERO);
+            }
+            disks[1].log_bytes = disks[0].log_bytes;
+        }
+    }
+
     #[test]
     fn equal_lanes_use_the_whole_disk_and_continue_below_the_minimum() {
         let mut disk = Disk::new();
