@@ -4,7 +4,7 @@ One entry per design decision: the problem, the options with their numbers, what
 the time of its decision; [docs/](../docs) describes it today.
 
 Each `bug-*.md` records one bug: how it showed, its cause, the fix, its test and its cost. [Limits of the fault model](limits-of-the-fault-model.md) and
-[limits of access control](access-limits-review.md) argue what cannot be fixed.
+[limits of access control](access-limits-review.md) argue what cannot be fixed. [Nine reproductions](replaced-cases.md) needed a replacement.
 
 ## Ordering
 

@@ -74,6 +74,7 @@ mod tests {
             ControlFrame::decode(message.slice(..ENVELOPE_BYTES - 1)),
             None
         );
-        assert_eq!(ControlFrame::decode(message.slice(1..)), None);
+        let unknown_channel = [&[3], &message[1..]].concat();
+        assert_eq!(ControlFrame::decode(unknown_channel.into()), None);
     }
 }
