@@ -250,6 +250,8 @@ impl ApiState {
     }
 }
 
+const MAX_ADMIN_KEY_COUNT: usize = 16;
+
 /// The part of a member's account that decides whether its credentials are valid.
 #[derive(Clone, PartialEq)]
 struct Authority {
@@ -295,6 +297,9 @@ pub(crate) struct Principals {
     /// In genesis order, followed by the anonymous one.
     members: Vec<Arc<Member>>,
     authorities: RwLock<Vec<Authority>>,
+    /// By member index, the last [`MAX_ADMIN_KEY_COUNT`] administrative keys that this node has seen,
+    /// oldest first. They attribute refusals, and grant no access.
+    admin_key_histories: RwLock<Vec<Vec<PublicKey>>>,
     /// The certificates in use, by their hash.
     known: Mutex<HashMap<Digest, Arc<Principal>>>,
     /// By member index and serial. An entry outlives its connections until its quota is restored.
@@ -325,6 +330,13 @@ impl Principals {
                 .map(Arc::new)
                 .collect(),
             authorities: RwLock::new(authorities.collect()),
+            admin_key_histories: RwLock::new(
+                genesis
+                    .validators
+                    .iter()
+                    .map(|validator| vec![validator.admin_key])
+                    .collect(),
+            ),
             known: Mutex::default(),
             usages: Mutex::default(),
             next_id: 0.into(),
@@ -421,8 +433,11 @@ impl Principals {
                     .genesis
                     .find_member(&grant.member)
                     .is_some_and(|member| {
-                        let admin_key = self.authorities.read()[usize::from(member)].admin_key;
-                        certificate.verify_signer(admin_key).is_ok()
+                        let admin_keys =
+                            self.admin_key_histories.read()[usize::from(member)].clone();
+                        admin_keys
+                            .into_iter()
+                            .any(|key| certificate.verify_signer(key).is_ok())
                     })
         })
     }
@@ -439,9 +454,23 @@ impl Principals {
                 status: account.map_or(AccountStatus::Active, |account| account.status.clone()),
             }
         });
-        let authorities: Vec<_> = accounts.collect();
+        self.replace_authorities(accounts.collect())
+    }
+
+    /// Returns whether `authorities` differ from the previous ones.
+    fn replace_authorities(&self, authorities: Vec<Authority>) -> bool {
         let has_changed = authorities != *self.authorities.read();
         if has_changed {
+            for (keys, authority) in self
+                .admin_key_histories
+                .write()
+                .iter_mut()
+                .zip(&authorities)
+            {
+                keys.retain(|&key| key != authority.admin_key);
+                keys.push(authority.admin_key);
+                keys.drain(..keys.len().saturating_sub(MAX_ADMIN_KEY_COUNT));
+            }
             *self.authorities.write() = authorities;
         }
         has_changed
@@ -506,10 +535,53 @@ mod tests {
     use super::*;
 
     fn issue_certificate(network: &TestNetwork) -> CertificateDer<'static> {
+        issue_with_key(network, "member-0")
+    }
+
+    fn rotate_admin_key(principals: &Principals, key_name: &str) {
+        assert!(principals.replace_authorities(vec![Authority {
+            admin_key: derive_key(key_name).get_public_key(),
+            status: AccountStatus::Active,
+        }]));
+    }
+
+    fn issue_with_key(network: &TestNetwork, key_name: &str) -> CertificateDer<'static> {
         let chain_id = network.committee.get_chain_id();
         let grant = Grant::create_unrestricted(chain_id, parse_account("member-0"));
-        let text = Credential::issue_pem(grant, &[derive_key("member-0")]);
+        let text = Credential::issue_pem(grant, &[derive_key(key_name)]);
         CertificateDer::from_pem_slice(text.as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn credential_of_a_rotated_key_is_refused_and_attributed_to_its_member() {
+        let network = TestNetwork::new(1);
+        let principals = Principals::new(network.genesis.clone().into());
+        rotate_admin_key(&principals, "second");
+        rotate_admin_key(&principals, "third");
+        for (key_name, expected) in [("member-0", true), ("second", true), ("stranger", false)] {
+            let certificate = issue_with_key(&network, key_name);
+            assert!(principals.authenticate_certificate(&certificate).is_err());
+            assert_eq!(
+                principals.is_signed_by_member(&certificate),
+                expected,
+                "{key_name}"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the key history does not survive a restart")]
+    fn credential_of_an_intermediate_key_is_attributed_after_a_restart() {
+        let network = TestNetwork::new(1);
+        let principals = Principals::new(network.genesis.clone().into());
+        rotate_admin_key(&principals, "second");
+        rotate_admin_key(&principals, "third");
+        let restarted = Principals::new(network.genesis.clone().into());
+        rotate_admin_key(&restarted, "third");
+        assert!(
+            restarted.is_signed_by_member(&issue_with_key(&network, "second")),
+            "the key history does not survive a restart"
+        );
     }
 
     #[test]

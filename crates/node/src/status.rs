@@ -72,6 +72,8 @@ pub struct Status {
     pub finalized_height: Gauge,
     pub finalized_timestamp_ms: Gauge,
     pub finalized_view: Gauge,
+    /// Whether consensus started without a write-ahead log.
+    pub has_lost_data: AtomicBool,
     /// `None` on a follower. The control thread never waits for this lock.
     pub control: Mutex<Option<Arc<ControlReport>>>,
 
@@ -97,6 +99,8 @@ pub struct Status {
     // Operator thread.
     /// Whether the node started without data, and still lacks a snapshot or blocks.
     pub is_log_incomplete: AtomicBool,
+    /// Whether a sync in the data directory has been open for the progress timeout.
+    pub is_store_blocked: AtomicBool,
     // Scan threads.
     pub scan: Mutex<crate::scan::ScanReport>,
 

@@ -42,6 +42,9 @@ fn blocked_sync_of_the_blocks_is_reported_with_its_path() {
         (report.get_finding(Code::SlowDisk))
             .is_some_and(|finding| finding.message.contains("data/blocks"))
     });
+    for observer in ["validator-0", "validator-1"] {
+        wait_for_state(&cluster, observer, 1, MemberState::StorageFault);
+    }
 }
 
 #[test]

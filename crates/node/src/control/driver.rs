@@ -24,6 +24,7 @@ use vatrena_types::{FinalizedBlock, ValidatorIndex, ValidatorSet};
 use super::{
     BlameReport, ControlContext, ControlReport, Phase, StartupWait, StorageFaults,
     links::Links,
+    report::is_wal_blocked,
     wal_thread::{WalCommand, WalHandle},
 };
 use crate::latency::LatencyStatistics;
@@ -55,6 +56,8 @@ struct Host {
     failure: Option<anyhow::Error>,
     last_blame: Option<BlameReport>,
     startup_wait: Option<StartupWait>,
+    /// When the block that ends this epoch was finalized.
+    boundary_finalized_at: Option<Instant>,
     /// The encoded [`StorageFaults`] that the next iteration sends to the peers.
     pending_fault_flags: Option<u8>,
     finality: LatencyStatistics,
@@ -101,6 +104,7 @@ impl Driver {
             failure: None,
             last_blame: None,
             startup_wait: None,
+            boundary_finalized_at: None,
             pending_fault_flags: None,
             finality: LatencyStatistics::default(),
             wal_sync: LatencyStatistics::default(),
@@ -171,8 +175,11 @@ impl Driver {
         let (host, status) = (&mut self.host, self.plane.get_status());
         let (_, now) = host.last_reading;
         let wal_wait = (host.links.own_stalls).subtract_stalls(host.wal.get_sync_wait(now), now);
+        let timing = host.context.timing;
+        let wal_wait_ms = wal_wait.as_millis() as u64;
         let storage_faults = StorageFaults {
-            is_wal_blocked: wal_wait > host.delta,
+            is_wal_blocked: is_wal_blocked(wal_wait_ms, timing.delta_ms, timing.block_interval_ms),
+            is_store_blocked: (host.context.status.is_store_blocked).load(Ordering::Relaxed),
             is_log_incomplete: (host.context.status.is_log_incomplete).load(Ordering::Relaxed),
         };
         host.pending_fault_flags = storage_faults.encode_flags();
@@ -187,9 +194,11 @@ impl Driver {
             stalls: host.links.own_stalls.statistics.clone(),
             last_blame: host.last_blame.clone(),
             startup_wait: host.startup_wait,
+            boundary_age_ms: (host.boundary_finalized_at)
+                .map(|time| time.elapsed().as_millis() as u64),
             finality: host.finality.clone(),
             wal_sync: host.wal_sync.clone(),
-            wal_wait_ms: wal_wait.as_millis() as u64,
+            wal_wait_ms,
             storage_faults,
             bulk_egress_percent: self.bulk_shares.egress_percent,
             bulk_ingress_percent: self.bulk_shares.ingress_percent,
@@ -226,6 +235,9 @@ impl Host {
 
     fn log_event(&mut self, event: Event) {
         self.startup_wait = StartupWait::apply_event(self.startup_wait, event);
+        if self.startup_wait == Some(StartupWait::DataLost) {
+            (self.context.status.has_lost_data).store(true, Ordering::Relaxed);
+        }
         match event {
             Event::DataLost => warn!(
                 required_peer_count = self.context.committee.get_fault_limit() + 1,
@@ -364,6 +376,9 @@ impl ControlIo for Host {
     }
 
     fn publish_block(&mut self, block: &FinalizedBlock) -> bool {
+        if block.header.ends_epoch() {
+            self.boundary_finalized_at.get_or_insert_with(Instant::now);
+        }
         let unix_time_ms = get_unix_time_ms();
         let latency = Duration::from_millis(unix_time_ms.saturating_sub(block.header.timestamp_ms));
         self.finality

@@ -8,7 +8,7 @@ mod driver;
 pub mod evidence;
 mod links;
 mod own_stalls;
-mod report;
+pub(crate) mod report;
 mod wal_thread;
 
 use std::{sync::Arc, time::Duration};

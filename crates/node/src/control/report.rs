@@ -45,28 +45,44 @@ impl StartupWait {
     }
 }
 
+/// Returns how long one stage of a payment, or one sync, may last before it counts as blocked.
+pub(crate) fn compute_progress_timeout_ms(delta_ms: u64, block_interval_ms: u64) -> u64 {
+    3_000 + block_interval_ms + 20 * delta_ms
+}
+
+/// Returns whether a sync that has been open for `wait_ms` is blocked, and not merely slow.
+pub(crate) fn is_wal_blocked(wait_ms: u64, delta_ms: u64, block_interval_ms: u64) -> bool {
+    wait_ms > compute_progress_timeout_ms(delta_ms, block_interval_ms)
+}
+
 /// The faults of a validator's storage. Its messages stay timely, so only it can tell its peers of them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageFaults {
-    /// A sync has been open for longer than Δ, so the validator casts no commit vote.
+    /// A sync has been open for the progress timeout, so the validator casts no commit vote.
     pub is_wal_blocked: bool,
     /// The validator started without data, and lacks blocks.
     pub is_log_incomplete: bool,
+    /// A sync of blocks, batches or results has been open for the progress timeout.
+    #[serde(default)]
+    pub is_store_blocked: bool,
 }
 
 impl StorageFaults {
     /// Returns one byte of flags, or `None` without a fault.
-    pub(super) fn encode_flags(self) -> Option<u8> {
-        let flags = u8::from(self.is_wal_blocked) | u8::from(self.is_log_incomplete) << 1;
+    pub(crate) fn encode_flags(self) -> Option<u8> {
+        let flags = u8::from(self.is_wal_blocked)
+            | u8::from(self.is_log_incomplete) << 1
+            | u8::from(self.is_store_blocked) << 2;
         (flags != 0).then_some(flags)
     }
 
     /// Ignores the flags and bytes of later versions.
-    pub(super) fn decode_flags(payload: &[u8]) -> Self {
+    pub(crate) fn decode_flags(payload: &[u8]) -> Self {
         let flags = payload.first().copied().unwrap_or(0);
         Self {
             is_wal_blocked: flags & 1 != 0,
             is_log_incomplete: flags & 2 != 0,
+            is_store_blocked: flags & 4 != 0,
         }
     }
 }
@@ -117,6 +133,9 @@ pub struct ControlReport {
     pub updated_at_ms: u64,
     pub phase: Phase,
     pub startup_wait: Option<StartupWait>,
+    /// The time since the block that ends this epoch was finalized.
+    #[serde(default)]
+    pub boundary_age_ms: Option<u64>,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// The intervals of over Δ in which the control thread did not run.

@@ -17,6 +17,7 @@ use super::{
     archive_check::ArchiveCheck,
     diagnosis::diagnose_status,
     disk_reader::DiskReader,
+    log_recovery::LogRecovery,
     port_probe::PortProbe,
     report::{
         LogPosition, MemberReport, Membership, OpenSync, STATUS_VERSION, Standing, StatusReport,
@@ -81,6 +82,7 @@ pub(super) struct StatusCollector {
     context: Arc<OperatorContext>,
     started_at: Instant,
     trends: Mutex<Trends>,
+    log_recovery: Mutex<LogRecovery>,
     archive_check: ArchiveCheck,
     disk_reader: DiskReader,
     port_probe: PortProbe,
@@ -94,6 +96,7 @@ impl StatusCollector {
             context,
             started_at: Instant::now(),
             trends: Mutex::default(),
+            log_recovery: Mutex::default(),
             port_probe: PortProbe::default(),
         })
     }
@@ -207,8 +210,6 @@ impl StatusCollector {
         report.finalized.height = context.get_finalized_height();
         report.is_entering_epoch = report.finalized.height < context.get_first_proposed_height()
             && report.uptime_ms <= parameters.startup_timeout_ms + report.get_progress_timeout_ms();
-        let is_log_incomplete = report.transfer.is_some() || report.missing_heights.is_some();
-        (status.is_log_incomplete).store(is_log_incomplete, Ordering::Relaxed);
 
         let mut bulk_links = status.bulk_links.lock().clone();
         bulk_links.resize_with(context.peers.len(), BulkLinkStatus::default);
@@ -217,6 +218,12 @@ impl StatusCollector {
             .collect();
         self.retain_voters(&mut report);
         let network_time_ms = estimate_network_time_ms(&report);
+        let is_log_incomplete = self.log_recovery.lock().is_log_incomplete(
+            &report,
+            status.has_lost_data.load(Ordering::Relaxed),
+            parameters.availability_ttl_ms,
+        );
+        (status.is_log_incomplete).store(is_log_incomplete, Ordering::Relaxed);
         let clock_offset_ms = network_time_ms
             .wrapping_sub(report.unix_time_ms)
             .cast_signed();
@@ -227,6 +234,7 @@ impl StatusCollector {
             report.upstreams = self.list_upstreams(&bulk_links);
         }
         self.trends.lock().apply_trends(&mut report, Instant::now());
+        (status.is_store_blocked).store(report.find_blocked_sync().is_some(), Ordering::Relaxed);
         report
     }
 

@@ -129,7 +129,7 @@ declare_enumeration! {
         #[default]
         Unknown,
         Abstaining,
-        /// By its own report, its write-ahead log is blocked or its log is incomplete.
+        /// By its own report, one of its syncs is blocked or its log is incomplete.
         StorageFault,
         ClockOffset,
         Late,

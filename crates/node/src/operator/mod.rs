@@ -8,6 +8,7 @@ mod collector;
 mod diagnosis;
 mod disk_reader;
 mod finding;
+mod log_recovery;
 pub mod logging;
 mod metrics;
 mod port_probe;

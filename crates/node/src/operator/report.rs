@@ -8,6 +8,7 @@ use vatrena_runtime::QueueStatistics;
 use vatrena_types::{Digest, Height, PublicKey, ValidatorIndex};
 
 use super::finding::{Finding, FindingCode, MemberState, Party, Verdict};
+use crate::control::report::compute_progress_timeout_ms;
 use crate::{
     control::{ControlLinkReport, ControlReport, Phase},
     latency::{LatencySecond, LatencyStatistics},
@@ -146,7 +147,10 @@ impl StatusReport {
     /// Returns whether a peer may still be connecting. At a change, every node closes its connections
     /// and starts its threads again.
     pub fn is_reconnecting(&self) -> bool {
-        self.is_entering_epoch && self.uptime_ms <= (8 * self.delta_ms).max(2_000)
+        let timeout_ms = (8 * self.delta_ms).max(2_000);
+        let boundary_age_ms = (self.control.as_ref()).and_then(|control| control.boundary_age_ms);
+        (self.is_entering_epoch && self.uptime_ms <= timeout_ms)
+            || boundary_age_ms.is_some_and(|age_ms| age_ms <= timeout_ms)
     }
 
     /// Returns whether a change has left this node without a source of blocks.
@@ -171,7 +175,13 @@ impl StatusReport {
     /// Returns how long a payment may wait at one stage. It covers the replacement of a leader: an
     /// idle one proposes every second, and is blamed after 1 s + 14Δ without finality.
     pub fn get_progress_timeout_ms(&self) -> u64 {
-        3_000 + self.block_interval_ms + 20 * self.delta_ms
+        compute_progress_timeout_ms(self.delta_ms, self.block_interval_ms)
+    }
+
+    /// Returns the open sync if it has lasted the progress timeout. A shorter one is only slow.
+    pub fn find_blocked_sync(&self) -> Option<&OpenSync> {
+        (self.open_sync.as_ref())
+            .filter(|sync| sync.wait_ms > self.get_progress_timeout_ms() + self.own_stall_ms)
     }
 
     /// Merges the last [`RECENT_SECONDS`] of `statistics`.

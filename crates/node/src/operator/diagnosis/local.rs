@@ -103,6 +103,16 @@ impl Diagnosis<'_> {
                 ),
                 "Wait, and delete no other node's data meanwhile. The fetch pauses while the disk is nearly full; `vatrena archive` frees space.",
             ));
+        } else if self.report.transfer.is_none()
+            && (self.report.control.as_ref()).is_some_and(|control| {
+                control.storage_faults.is_log_incomplete && control.startup_wait.is_none()
+            })
+        {
+            self.add_finding(Finding::new_degraded(
+                Code::IncompleteLog,
+                "This validator started without data. It counts as faulty until it holds the log up to a block dated availability_ttl_ms after its start-up.",
+                "Wait, and delete no other node's data meanwhile.",
+            ));
         }
     }
 
@@ -208,12 +218,10 @@ impl Diagnosis<'_> {
                 sync.breach_count > 0 && sync.max_us / 1_000 > 2 * self.report.own_stall_ms
             });
         let blocked_wal_ms = (self.report.control.as_ref())
-            .filter(|control| control.storage_faults.is_wal_blocked)
+            .filter(|control| control.wal_wait_ms > self.report.delta_ms)
             .map(|control| control.wal_wait_ms);
         // Other files may be synced slowly under load, since no vote waits for them.
-        let open_sync = (self.report.open_sync.as_ref()).filter(|sync| {
-            sync.wait_ms > self.report.get_progress_timeout_ms() + self.report.own_stall_ms
-        });
+        let open_sync = self.report.find_blocked_sync();
         if let Some(wait_ms) = blocked_wal_ms {
             let duration = format_milliseconds(wait_ms);
             self.add_finding(Finding::new_degraded(

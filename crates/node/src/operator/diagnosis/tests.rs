@@ -4,7 +4,7 @@ use vatrena_types::ValidatorIndex;
 
 use super::*;
 use crate::{
-    control::{ControlLinkReport, ControlReport, Phase},
+    control::{ControlLinkReport, ControlReport, Phase, StorageFaults, report::is_wal_blocked},
     operator::{EvidenceReport, MemberState},
 };
 
@@ -276,5 +276,74 @@ fn manual_has_a_row_for_every_finding() {
             manual.contains(&format!("\n| `{code}` |")),
             "no row for {code}"
         );
+    }
+}
+
+#[test]
+fn blocked_syncs_count_as_faults_without_a_fork_warning() {
+    for (payload, has_fork_warning) in [([1], false), ([4], false), ([2], true), ([6], true)] {
+        let faults = StorageFaults::decode_flags(&payload);
+        assert_eq!(faults.encode_flags(), Some(payload[0]));
+        let mut report = create_report(4);
+        let control = report.control.as_mut().unwrap();
+        control.storage_faults = faults;
+        control.links[1].storage_faults = faults;
+        assert!(list_findings(&mut report).contains(&"validator_storage bank-1".to_owned()));
+        let message = &report
+            .get_finding(FindingCode::ToleranceExceeded)
+            .unwrap()
+            .message;
+        assert!(message.starts_with("2 faulty"), "{message}");
+        assert_eq!(message.contains("fork"), has_fork_warning, "{message}");
+    }
+}
+
+#[test]
+fn write_ahead_log_sync_is_only_slow_until_the_progress_timeout() {
+    let timeout_ms = create_report(4).get_progress_timeout_ms();
+    for (wait_ms, expected) in [
+        (51, &["slow_disk"][..]),
+        (timeout_ms, &["slow_disk"]),
+        (timeout_ms + 1, &["tolerance_low", "slow_disk"]),
+    ] {
+        let mut report = create_report(4);
+        let control = report.control.as_mut().unwrap();
+        control.wal_wait_ms = wait_ms;
+        control.storage_faults.is_wal_blocked = is_wal_blocked(wait_ms, 50, 0);
+        assert_eq!(list_findings(&mut report), expected);
+    }
+}
+
+#[test]
+fn peers_that_have_yet_to_start_an_epoch_are_not_stalling() {
+    for (uptime_ms, expected) in [(500, MemberState::Unknown), (2_001, MemberState::Down)] {
+        let mut report = create_report(7);
+        (report.is_entering_epoch, report.uptime_ms) = (true, uptime_ms);
+        for index in 2..7 {
+            disconnect_peer(&mut report, index);
+            report.members[index].recent_gap_ms = uptime_ms;
+        }
+        diagnose_status(&mut report);
+        assert_eq!(report.members[2].state, expected);
+        assert_eq!(
+            report.get_finding(FindingCode::ToleranceExceeded).is_some(),
+            expected == MemberState::Down
+        );
+    }
+}
+
+#[test]
+fn peers_that_leave_a_finished_epoch_first_are_not_down() {
+    for (boundary_age_ms, expected) in [(None, true), (Some(900), false), (Some(2_001), true)] {
+        let mut report = create_report(7);
+        report.control.as_mut().unwrap().boundary_age_ms = boundary_age_ms;
+        for index in 2..7 {
+            disconnect_peer(&mut report, index);
+            report.members[index].recent_gap_ms = 500;
+        }
+        diagnose_status(&mut report);
+        for code in [FindingCode::ToleranceExceeded, FindingCode::NoQuorum] {
+            assert_eq!(report.get_finding(code).is_some(), expected, "{code}");
+        }
     }
 }

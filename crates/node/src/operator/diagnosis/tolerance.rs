@@ -1,6 +1,7 @@
 //! How much of the fault tolerance is left, given the state of each validator.
 
 use super::Diagnosis;
+use crate::control::Phase;
 use crate::operator::{
     finding::{Finding, FindingCode as Code, MemberState, Verdict},
     report::{StatusReport, Tolerance},
@@ -19,10 +20,18 @@ impl Diagnosis<'_> {
         }
         let message = format!("{}. Faults: {}.", tolerance.summary, tolerance.breakdown);
         if min_count > tolerance.tolerated_count {
+            let consequence = match min_count - count_only_blocked(self.report)
+                > tolerance.tolerated_count
+            {
+                true => {
+                    " Progress is not guaranteed, and a Byzantine validator could fork the chain."
+                }
+                false => " Progress is not guaranteed.",
+            };
             self.add_finding(Finding::new(
                 Code::ToleranceExceeded,
                 Verdict::AtRisk,
-                message + " Progress is not guaranteed, and a Byzantine validator could fork the chain.",
+                message + consequence,
                 "Treat this as an incident for all members, and restore the validators that the other findings name.",
             ));
         } else if max_count > 0 && 2 * max_count >= tolerance.tolerated_count {
@@ -38,6 +47,26 @@ impl Diagnosis<'_> {
         }
         self.report.tolerance = Some(tolerance);
     }
+}
+
+/// Counts the validators whose only fault is a blocked sync, which affects liveness but not safety.
+fn count_only_blocked(report: &StatusReport) -> usize {
+    let Some(control) = &report.control else {
+        return 0;
+    };
+    let is_only_blocked = |index: usize| {
+        let link = &control.links[index];
+        let (faults, is_voting) = match report.is_own_index(index) {
+            true => (control.storage_faults, control.phase != Phase::Abstaining),
+            false => (link.storage_faults, link.is_live && !link.is_abstaining),
+        };
+        report.members[index].state == MemberState::StorageFault
+            && is_voting
+            && !faults.is_log_incomplete
+    };
+    (0..report.members.len())
+        .filter(|&index| is_only_blocked(index))
+        .count()
 }
 
 fn measure_tolerance(report: &StatusReport) -> Tolerance {

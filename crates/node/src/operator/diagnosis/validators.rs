@@ -2,7 +2,7 @@
 
 use super::{Diagnosis, format_milliseconds, is_common_cause};
 use crate::{
-    control::{ControlLinkReport, Phase},
+    control::{ControlLinkReport, Phase, StorageFaults},
     operator::{
         finding::{Finding, FindingCode as Code, MemberState, Party, Verdict},
         report::{MemberReport, RECENT_SECONDS},
@@ -105,7 +105,7 @@ impl Diagnosis<'_> {
             .control
             .as_ref()
             .map(|control| control.storage_faults);
-        if own_faults.is_some_and(|faults| faults.is_wal_blocked || faults.is_log_incomplete) {
+        if own_faults.is_some_and(|faults| faults != StorageFaults::default()) {
             self.raise_own_state(MemberState::StorageFault);
         }
         let parties = self.select_peers(|index, _| {
@@ -115,7 +115,11 @@ impl Diagnosis<'_> {
                     1,
                     "a sync of its write-ahead log has not returned, so it cannot vote",
                 ),
-                (false, true) => (0, "it started without data, and still lacks blocks"),
+                _ if faults.is_store_blocked => (
+                    1,
+                    "a sync of its blocks, batches or results has not returned",
+                ),
+                (false, true) => (0, "it started without data, and may still lack blocks"),
                 (false, false) => return None,
             };
             Some((severity, detail.to_owned()))
@@ -184,7 +188,12 @@ impl Diagnosis<'_> {
 
     fn check_delays(&mut self) {
         let delta_ms = self.report.delta_ms;
+        let is_reconnecting = self.report.is_reconnecting();
         for member in &mut self.report.members {
+            // No heartbeat is due from a peer that is between two epochs.
+            if is_reconnecting && member.state == MemberState::Unknown {
+                member.recent_gap_ms = 0;
+            }
             // A gap consists of up to Δ between two heartbeats, and of their delay.
             let gap_delay_us =
                 (member.recent_gap_ms.checked_sub(delta_ms)).map(|excess_ms| 1_000 * excess_ms);
