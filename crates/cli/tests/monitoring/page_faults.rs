@@ -49,7 +49,9 @@ fn late_majority_is_named_and_listed_before_the_timely_peer() {
     wait_until(
         "the page names the late peers, and lists them first",
         || {
-            let parties = browser.read_text("[data-key=own_delta_breach] ul");
+            // Under a late leader payments stop, and that finding repeats its cause's parties.
+            let parties =
+                browser.read_text("[data-key=own_delta_breach] ul, [data-key=no_finality] ul");
             let rows = browser.read_text("#members");
             ["member-2", "member-3", "member-4"]
                 .iter()
