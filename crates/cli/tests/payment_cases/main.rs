@@ -9,6 +9,7 @@ mod legacy_claims;
 mod reports;
 mod resending;
 mod retention;
+mod swapped_ids;
 mod titles;
 mod upgrade;
 

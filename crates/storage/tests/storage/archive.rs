@@ -183,3 +183,74 @@ fn an_archive_that_opens_but_fails_every_read_is_unavailable() {
         (true, 0, 1)
     );
 }
+
+/// Fails the first read of more than one byte from a file named `archived`, as a timeout of a soft mount does.
+#[cfg(target_os = "linux")]
+const READ_TIMEOUT_LIBRARY_SOURCE: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pread64(int descriptor, void *data, size_t length, off64_t offset) {
+    static int failure_count;
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (length > 1 && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/archived")
+        && failure_count++ == 0) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_pread64, descriptor, data, length, offset);
+}
+"#;
+
+/// The test runs itself in a child process that preloads the library.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "an intact record is reported as corrupt")]
+fn one_failed_read_of_an_intact_archive_is_not_damage() {
+    use std::process::Command;
+
+    const CHILD_VARIABLE: &str = "VATRENA_TEST_HAS_READ_TIMEOUT";
+    let root = tempfile::tempdir().unwrap();
+    if std::env::var_os(CHILD_VARIABLE).is_none() {
+        fs::write(root.path().join("timeout.c"), READ_TIMEOUT_LIBRARY_SOURCE).unwrap();
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o", "timeout.so", "timeout.c"]);
+        assert!(
+            compiler
+                .current_dir(root.path())
+                .status()
+                .unwrap()
+                .success()
+        );
+        let output = Command::new(std::env::current_exe().unwrap())
+            .args([
+                "one_failed_read_of_an_intact_archive_is_not_damage",
+                "--nocapture",
+            ])
+            .env(CHILD_VARIABLE, "1")
+            .env("LD_PRELOAD", root.path().join("timeout.so"))
+            .output()
+            .unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(!errors.contains("panicked"), "{errors}");
+        return;
+    }
+    let store = HeightStore::open_with_segment_bytes(root.path(), 1 << 16).unwrap();
+    for height in Height::iter_range(Height(1)..=Height(HEIGHT_COUNT)) {
+        store.put_record(height, &create_value(height)).unwrap();
+    }
+    let path = crate::get_segment_path(&root.path().join(SEGMENT_DIRECTORY), 0);
+    let archived_path = root.path().join("archived");
+    fs::rename(&path, &archived_path).unwrap();
+    symlink(&archived_path, &path).unwrap();
+    let is_unavailable = store.is_archive_unavailable(Height(1));
+    assert!(
+        store.get_corrupt_heights().is_empty(),
+        "an intact record is reported as corrupt (is_unavailable = {is_unavailable})"
+    );
+}
