@@ -56,6 +56,16 @@ struct Attempts {
     expiries_ms: BTreeMap<String, Vec<u64>>,
 }
 
+impl Attempts {
+    fn find_latest_expiry_ms(&self, claims: &[String]) -> u64 {
+        (claims.iter().map(String::as_str).chain([ANY_CLAIM]))
+            .filter_map(|claim| self.expiries_ms.get(claim))
+            .flatten()
+            .copied()
+            .fold(0, u64::max)
+    }
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct FileTimestamps {
     created_at: Option<SystemTime>,
@@ -114,12 +124,13 @@ impl StateFile {
             for claim in claims {
                 (attempts.expiries_ms.entry(claim.clone()).or_default()).push(expires_at_ms);
             }
-            (claims.iter().map(String::as_str).chain([ANY_CLAIM]))
-                .filter_map(|claim| attempts.expiries_ms.get(claim))
-                .flatten()
-                .copied()
-                .fold(expires_at_ms, u64::max)
+            attempts.find_latest_expiry_ms(claims).max(expires_at_ms)
         })
+    }
+
+    /// Returns the latest expiry of the attempts that may have one of `claims`, or 0. It writes nothing.
+    pub fn read_latest_expiry_ms(&self, claims: &[String]) -> Result<u64> {
+        Ok(self.read_attempts()?.find_latest_expiry_ms(claims))
     }
 
     /// Forgets one attempt of [`Self::record_attempt`], whose outcome is final, and all that are long expired.

@@ -473,7 +473,13 @@ impl Session {
                         instruction.payer
                     );
                 } else if is_expired {
-                    resolve_expiry(validity, submission.get_absence_timestamp_ms())
+                    let claims = instruction.format_claims(sequence);
+                    match self.include_recorded_attempts(validity, &claims) {
+                        Ok(validity) => {
+                            resolve_expiry(validity, submission.get_absence_timestamp_ms())
+                        }
+                        Err(error) => Resolution::Unknown(format!("{error:#}")),
+                    }
                 } else {
                     Resolution::Unknown(error.to_string())
                 }
@@ -482,6 +488,19 @@ impl Session {
             Err(error @ SubmitError::NotSent { .. }) => Resolution::NotSent(error.to_string()),
             Err(error) => Resolution::Unknown(error.to_string()),
         })
+    }
+
+    /// Raises `final_after_ms` to the latest recorded expiry for `claims`. A concurrent command may have
+    /// recorded an attempt during the wait.
+    fn include_recorded_attempts(
+        &self,
+        mut validity: Validity,
+        claims: &[String],
+    ) -> Result<Validity> {
+        if let Some(time_ms) = &mut validity.final_after_ms {
+            *time_ms = self.state_file.read_latest_expiry_ms(claims)?.max(*time_ms);
+        }
+        Ok(validity)
     }
 }
 

@@ -5,6 +5,7 @@ mod harness;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use harness::{Devnet, Process, Signal, wait_until};
 
@@ -151,4 +152,73 @@ fn deadline_is_not_final_while_a_row_of_a_payment_file_may_be_valid() {
     });
     run.stop_with(Signal::KILL);
     (repeat_last_row().assert_exit(4)).assert_contains("an earlier attempt is valid until");
+}
+
+/// Sends sequence 7 without a deadline to a stopped validator, so that the attempt has no final outcome.
+fn send_unresolved_attempt(devnet: &Devnet) {
+    let output = send_payment(devnet, "--sequence 7 --timeout 5");
+    assert!(matches!(output.exit_code, Some(1 | 4)), "{}", output.stdout);
+}
+
+/// Replaces the lock file with a directory, so that every update of the state files fails.
+fn block_state_updates(devnet: &Devnet) {
+    let lock_path = devnet.get_directory().join("gateway.toml.lock");
+    _ = fs::remove_file(&lock_path);
+    fs::create_dir(&lock_path).unwrap();
+}
+
+#[test]
+fn deadline_is_not_final_after_a_recorded_attempt_if_the_state_is_unwritable() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    devnet.signal_validator(0, Signal::STOP);
+    send_unresolved_attempt(&devnet);
+    devnet.signal_validator(0, Signal::CONT);
+    block_state_updates(&devnet);
+    (send_payment(&devnet, &format!("--sequence 7 {PAST_DEADLINE}")).assert_exit(4))
+        .assert_contains("an earlier attempt is valid until");
+    send_payment(&devnet, &format!("--sequence 8 {PAST_DEADLINE}")).assert_exit(3);
+}
+
+#[test]
+fn deadline_is_not_final_after_an_attempt_that_starts_during_its_wait() {
+    let devnet = start_with_gateway(1, "--scope submit");
+    devnet.signal_validator(0, Signal::STOP);
+    let command = format!("{PAYMENT} --sequence 7 {PAST_DEADLINE} --timeout 100");
+    let mut process = Process::spawn_command(devnet.get_directory(), &command);
+    wait_until("the attempt with the deadline is recorded", || {
+        fs::read_to_string(devnet.get_directory().join(STATE_FILES[1]))
+            .is_ok_and(|text| text.contains("1577836800000"))
+    });
+    send_unresolved_attempt(&devnet);
+    devnet.signal_validator(0, Signal::CONT);
+    let exit_code = process.wait_for_exit().code();
+    let output = process.read_output();
+    assert_eq!(exit_code, Some(4), "{output}");
+    assert!(output.contains("attempt is valid until"), "{output}");
+}
+
+/// Open bug: see `journal/bug-retention-deadline-gives-up-in-stall.md`.
+#[test]
+#[should_panic(expected = "the command has ended before its deadline")]
+fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
+    let mut devnet = Devnet::start_with_retention(1, 5);
+    devnet.require_credentials();
+    (devnet.run_command("credential issue gateway --scope submit")).assert_exit(0);
+    devnet.write_file("gateway.toml", "credential = 'gateway.pem'");
+    let (today, start) = (devnet.get_today(), Instant::now());
+    let options = format!("--business-date {today} --deadline {today}T23:00:00Z");
+    devnet.signal_validator(0, Signal::STOP);
+    let command = format!("{PAYMENT} --reference R-1 --timeout 1 {options}");
+    let mut process = Process::spawn_command(devnet.get_directory(), &command);
+    wait_until("the command ends, or outlasts its timeout", || {
+        !process.is_running() || start.elapsed() > Duration::from_secs(30)
+    });
+    let is_waiting = process.is_running();
+    devnet.signal_validator(0, Signal::CONT);
+    assert!(
+        is_waiting,
+        "the command has ended before its deadline: {}",
+        process.read_output()
+    );
+    assert_eq!(process.wait_for_exit().code(), Some(0));
 }
