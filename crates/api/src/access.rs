@@ -21,7 +21,7 @@ use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
     AccountId, AccountStatus, Claim, Digest, Genesis, Height, MemberStatus, PublicKey, Role,
-    Transaction, ValidatorIndex,
+    SettlementReceipt, Transaction, ValidatorIndex,
 };
 
 use crate::{
@@ -177,16 +177,27 @@ impl Principal {
     }
 
     /// Whether the principal may see `first`, which consumed a claim of `submitted`. An id belongs
-    /// to a member, so `first` may have another payer.
+    /// to a member, so `first` may have another payer, even one that had the same name at its height.
     pub fn can_learn_conflict(
         &self,
         ledger: &Ledger,
+        genesis: &Genesis,
         submitted: &Transaction,
-        first: &Transaction,
+        first: &SettlementReceipt,
     ) -> bool {
-        let payer = &first.get_body().payer;
+        let (payer, height) = (
+            &first.transaction.get_body().payer,
+            first.certificate.statement.height,
+        );
+        let is_same_payer = || {
+            let earlier_account = ledger.find_earlier_account(genesis, payer, height);
+            *payer == submitted.get_body().payer
+                && earlier_account.map(|(index, _)| index)
+                    == ledger.find_account(payer).map(|(index, _)| index)
+        };
         self.can_learn_outcome(ledger, submitted)
-            && (*payer == submitted.get_body().payer || self.can_read_own(ledger, payer))
+            && (is_same_payer()
+                || self.can_read_transaction(ledger, genesis, height, &first.transaction, false))
     }
 
     /// Returns a refusal if the credential or its member has exhausted a quota.

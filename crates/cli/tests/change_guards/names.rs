@@ -2,6 +2,12 @@
 
 use std::fs;
 
+use vatrena_client::Credential;
+use vatrena_client::proto::{GetSettlementRequest, get_settlement_response};
+use vatrena_client::transport::Endpoint;
+use vatrena_types::testing::{get_euro, parse_account};
+use vatrena_types::{Claim, Operation, PaymentDetails, Transaction, TransactionBody};
+
 use super::*;
 
 /// Repeats the lookup, since it prints only the last validator's error, and bank-x runs no node.
@@ -177,6 +183,102 @@ fn repeated_payment_of_a_renamed_account_returns_its_receipt() {
         Some(0),
         "the repetition does not return the first receipt"
     );
+}
+
+/// Opens `bank-x.EUR` for bank-x with a new key, and funds it.
+fn reopen_name(cluster: &Cluster) {
+    fs::remove_file(cluster.get_path("keys/bank-x.EUR.key")).unwrap();
+    for command in [
+        "account open bank-x.EUR --member bank-x --timeout 100",
+        "pay --from alice --to bank-x.EUR --amount 500 --timeout 100",
+    ] {
+        cluster.run_command(command).assert_exit(0);
+    }
+}
+
+/// Open bug: see `journal/bug-reopened-name-rerun-paid-twice.md`.
+#[test]
+#[should_panic(expected = "the rerun has paid again")]
+fn rerun_under_a_reopened_name_does_not_pay_again() {
+    let (cluster, _) = displace_payer("--reference abc");
+    reopen_name(&cluster);
+    let expected = read_balance(&cluster, "bob");
+    cluster
+        .run_command("pay --from bank-x.EUR --to bob --amount 100 --reference abc --timeout 100");
+    let balance = read_balance(&cluster, "bob");
+    assert_eq!(balance, expected, "the rerun has paid again");
+}
+
+#[test]
+fn next_holder_of_a_name_cannot_read_a_receipt_of_the_renamed_account() {
+    let (cluster, _) = displace_payer("--reference abc");
+    reopen_name(&cluster);
+    for command in [
+        "pay --from bank-x.EUR --to bob --amount 1 --reference own --timeout 100",
+        "credential issue submitter --member bank-x --scope submit --out submitter.pem",
+        "credential issue reader --member bank-x --scope submit,read-own --out reader.pem",
+    ] {
+        cluster.run_command(command).assert_exit(0);
+    }
+    let genesis = read_genesis(&cluster.get_path("genesis.toml")).unwrap();
+    let key =
+        vatrena_keys::file::read_secret_key(&cluster.get_path("keys/bank-x.EUR.key")).unwrap();
+    let payer = parse_account("bank-x.EUR");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let address = cluster.read_config("validator-0").api_listen.to_string();
+    let mut endpoint = Endpoint::new(cluster.read_key("validator-0"), &address);
+    for file_name in ["submitter.pem", "reader.pem"] {
+        let text = fs::read_to_string(cluster.get_path(file_name)).unwrap();
+        endpoint.set_credential(Credential::parse_pem(&text).unwrap());
+        let request_settlement = |member: u16, reference: &str| {
+            let body = TransactionBody {
+                chain_id: genesis.build_committee().get_chain_id(),
+                payer,
+                key: key.get_public_key(),
+                sequence: 0,
+                expires_at_ms: 1,
+                operation: Operation::Pay {
+                    payee: parse_account("alice"),
+                    currency: get_euro(),
+                    amount: 1,
+                },
+            };
+            let details = PaymentDetails {
+                member: member.into(),
+                reference: Some(reference.parse().unwrap()),
+                ..PaymentDetails::default()
+            };
+            let claim = Claim::Payment {
+                member: details.member,
+                id: details.iter_ids().next().unwrap(),
+            };
+            let transaction =
+                Transaction::sign_with_details(body, Some(&details), &[], &key).unwrap();
+            let request = GetSettlementRequest {
+                transaction: transaction.get_bytes().clone(),
+                ..GetSettlementRequest::from_claim(&claim, 0)
+            };
+            runtime.block_on(async {
+                let mut rpc_client = endpoint.connect().await.ok()?;
+                Some(rpc_client.get_settlement(request).await)
+            })
+        };
+        harness::wait_until("the next holder reads its own receipt", || {
+            let response = request_settlement(3, "own").and_then(Result::ok);
+            matches!(
+                response.and_then(|response| response.into_inner().result),
+                Some(get_settlement_response::Result::Settlement(_))
+            )
+        });
+        harness::wait_until("the node denies the renamed account's receipt", || {
+            request_settlement(0, "abc").is_some_and(|result| {
+                let status = result
+                    .map(drop)
+                    .expect_err("the next holder reads the receipt");
+                status.message().contains("cannot read")
+            })
+        });
+    }
 }
 
 #[test]
