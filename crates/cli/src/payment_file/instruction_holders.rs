@@ -239,8 +239,18 @@ impl TransferReservation<'_> {
                 business_date: session.get_business_date(&payment.details),
                 ..PaymentDetails::default()
             };
-            let own = Holder::from_payment(payment);
-            match own.reserve_reference(session, details, key).await? {
+            let successor = match key {
+                Some(_) => {
+                    Holder::from_payment(payment)
+                        .reserve_reference(session, details, key)
+                        .await?
+                }
+                // A successor that has lapsed for the payment's date still withholds it.
+                None => find_use(session, &details, PaymentId::Reference(reference.clone()))
+                    .await?
+                    .map(|used| Holder::from_reservation(&used.receipt.transaction)),
+            };
+            match successor {
                 Some(successor) => holder = successor,
                 None => return Ok(None),
             }

@@ -84,14 +84,15 @@ pub async fn pay_rows(
                 Err(_) => {
                     // The file is refused whether or not the lookups succeed.
                     warn_on_error(
-                        refused_rows::resolve_rows(session, &mut plan, None)
+                        refused_rows::resolve_rows(session, &mut plan, None, is_identifiable)
                             .await
                             .map(drop),
                     );
                     plan.check_all_rows_valid()?;
                 }
                 Ok((_, reservation)) => {
-                    if !refused_rows::resolve_rows(session, &mut plan, reservation.as_ref()).await?
+                    if !refused_rows::resolve_rows(session, &mut plan, reservation.as_ref(), true)
+                        .await?
                     {
                         plan.check_all_rows_valid()?;
                         bail!("a row is invalid; nothing was sent");

@@ -12,10 +12,14 @@ use super::plan::{MAX_READS_IN_FLIGHT, Plan};
 use crate::session::Session;
 
 /// Replaces each refusal by the row's earlier outcome. Returns `false` if a row stays refused.
+///
+/// Without `has_identities`, a row cannot be told from an equal payment of another file. Such a row is
+/// left as not sent, and the caller must refuse the file.
 pub async fn resolve_rows(
     session: &Session,
     plan: &mut Plan,
     reservation: Option<&Reservation<'_>>,
+    has_identities: bool,
 ) -> Result<bool> {
     if let Some(reservation) = reservation.filter(|reservation| reservation.binds_rows()) {
         match reservation.reserve_batch_id(session, plan, true).await {
@@ -37,8 +41,17 @@ pub async fn resolve_rows(
     let mut unresolved_count = 0;
     for chunk in entries.chunks_mut(MAX_READS_IN_FLIGHT) {
         find_by_id(session, chunk.iter_mut().map(|entry| &mut **entry)).await?;
+        for entry in chunk.iter_mut() {
+            if !has_identities
+                && entry.unresolved_transfer.is_none()
+                && !entry.status.is_final()
+                && entry.status.may_be_paid()
+            {
+                entry.status = Status::NotSent;
+            }
+        }
         unresolved_count += (chunk.iter())
-            .filter(|entry| !entry.status.is_final())
+            .filter(|entry| !entry.status.is_final() && !entry.is_unsent())
             .count();
         // The error does not list the remaining rows.
         if unresolved_count >= MAX_LISTED_PROBLEMS {

@@ -84,3 +84,35 @@ fn a_lapsed_instruction_id_does_not_withhold_another_payer() {
     network.pay_text(&message, "");
     network.assert_credits(&[("emma", 2)]);
 }
+
+#[test]
+fn a_lapsed_instruction_id_of_a_second_payer_is_not_paid_again_as_a_transaction_id() {
+    let mut network = Network::start_with_retention();
+    let send_as_second_payer = |network: &Network, ids: &str, expected: &str| {
+        let message = create_message(&[(ids, 1)])
+            .replace("2024-01-08", &network.devnet.get_today().to_string())
+            .replace(">acme<", ">acme2<");
+        network.pay_text(&message, "");
+        assert_eq!(network.read_report_fields("TxSts"), [expected]);
+    };
+    network.assert_current_message(&[(&format_instruction_id_and_uetr(1), 1)], &["ACSC"]);
+    let ids = format!("<InstrId>X-1</InstrId><UETR>{}</UETR>", create_uetr(2));
+    send_as_second_payer(&network, &ids, "ACSC");
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    send_as_second_payer(&network, "<TxId>X-1</TxId>", "PDNG");
+    network.assert_credits(&[("emma", 2)]);
+}
+
+/// Open bug: see `journal/bug-moved-instrid-in-one-file.md`.
+#[test]
+#[should_panic(expected = "the exit code of the dry run")]
+fn a_dry_run_reports_an_instruction_id_that_moves_within_its_file() {
+    let network = Network::start();
+    let first = format_instruction_id_and_uetr(1);
+    let message = create_message(&[(&first, 1), ("<TxId>X-1</TxId>", 1)]);
+    let [dry_run, run] = ["--dry-run", ""].map(|options| network.pay_text(&message, options));
+    assert_eq!(
+        dry_run.exit_code, run.exit_code,
+        "the exit code of the dry run"
+    );
+}

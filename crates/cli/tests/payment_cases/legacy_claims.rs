@@ -203,7 +203,7 @@ fn a_settled_row_whose_id_is_refused_today_is_no_error_of_its_file() {
         let output = network.pay_text(&rows, "--batch-id invoices");
         let errors = &output.assert_exit(1).stderr;
         assert!(errors.contains("line 201: payment id"), "{errors}");
-        assert!(!errors.contains("line 202: payment id"), "{errors}");
+        assert!(!errors.contains("line 202"), "{errors}");
     }
     network.assert_credits(&[("emma", 1)]);
 }

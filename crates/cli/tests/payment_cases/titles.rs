@@ -40,3 +40,19 @@ fn a_row_with_an_id_stays_settled_when_its_title_is_ignored() {
     }
     network.assert_credits(&[("emma", 3)]);
 }
+
+/// Open bug: see `journal/bug-growing-file-ignored-title-withheld.md`.
+#[test]
+#[should_panic(expected = "the exit code of the file with the title 12:00")]
+fn a_growing_file_stays_settled_when_its_ignored_title_changes() {
+    let network = Network::start();
+    for (time, new_row) in [("11:00", ""), ("12:00", "2,acme,emma,2")] {
+        let text = format!("Exported at {time}\n{ROWS_WITH_IDS}\n{new_row}");
+        let output = network.pay_text(&text, "--ignore-title --batch-id invoices");
+        assert_eq!(
+            output.exit_code,
+            Some(0),
+            "the exit code of the file with the title {time}"
+        );
+    }
+}
