@@ -9,9 +9,19 @@ from pathlib import Path
 
 import pytest
 from conftest import run_devnet
+from test_attempts import require_credentials
 from test_proofs import pay_bob, shift_child_clocks
 
-from vatrena import Client, FormatError, OutcomeUnknownError, PaymentDetails, SecretKey, Settlement
+from vatrena import (
+    AccessDeniedError,
+    Client,
+    FormatError,
+    NotSentError,
+    OutcomeUnknownError,
+    PaymentDetails,
+    SecretKey,
+    Settlement,
+)
 
 
 def test_a_dated_payment_settles_once_and_an_old_one_is_refused(
@@ -84,3 +94,17 @@ def test_an_added_id_is_withheld_after_its_use_by_another_transfer_has_lapsed(
         with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
             send_payment(4, "500", reference_only)
         assert send_payment(4, "7", PaymentDetails(0, reference="REF-2")).is_settled
+
+
+def test_a_failed_read_of_the_markers_is_no_unknown_outcome(binary: str, tmp_path: Path) -> None:
+    def send_payment(timeout_s: float) -> None:
+        details, today = PaymentDetails(0, reference="REF-1"), datetime.now(UTC).date()
+        with Client(tmp_path / "genesis.toml", timeout_s=timeout_s) as client:
+            pay_bob(client, tmp_path, details=details, business_date=today)
+
+    with run_devnet(binary, tmp_path, 1, ("--id-retention-days=5",)):
+        require_credentials(tmp_path)
+    with pytest.raises(NotSentError):
+        send_payment(1)
+    with run_devnet(binary, tmp_path, 1), pytest.raises(AccessDeniedError):
+        send_payment(30)

@@ -334,7 +334,14 @@ class Client:
         )
         settle = self._settle_transaction if deadline is None else self.submit_until_final
         transaction = sign_payment()
-        if self._has_only_marked_ids(key, transaction):
+        try:
+            is_marked = self._has_only_marked_ids(key, transaction)
+        except OutcomeUnknownError as error:
+            # The read precedes the submission, so this call has sent no payment.
+            if isinstance(error.__cause__, AccessDeniedError):
+                raise error.__cause__ from None
+            raise NotSentError(str(error)) from error
+        if is_marked:
             self._check_no_version_settled(key, transaction, None)
         try:
             try:
