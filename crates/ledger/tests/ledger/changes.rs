@@ -284,6 +284,34 @@ fn transaction_of_a_renamed_account_with_retired_sequences_does_not_execute_agai
     assert_no_replay(vatrena_types::MAX_SEQUENCE_RANGES + 1);
 }
 
+/// Open bug: see `journal/bug-rejected-transaction-executes-for-new-issuer.md`.
+#[test]
+#[should_panic(expected = "the transaction executes again")]
+fn transaction_of_a_renamed_account_does_not_execute_for_an_account_that_a_change_creates() {
+    let mut network = Network::new();
+    assert_eq!(network.open_account("member-4", "bank-x"), Outcome::Settled);
+    // The customer has the key that the admission gives to the administrative account.
+    let operation = Operation::OpenAccount {
+        account: parse_account("customer"),
+        currency: vatrena_types::testing::get_euro(),
+        key: derive_key("customer").get_public_key(),
+    };
+    let body = TransactionBody {
+        key: derive_key("bank-x").get_public_key(),
+        ..create_body("bank-x", 5, operation)
+    };
+    let outcome = network.execute_body(body);
+    assert!(outcome.consumes_sequence() && outcome != Outcome::Settled);
+    let mut change = network.create_admission("bank-x");
+    change.actions.push(ChangeAction::ReclaimNames);
+    network.add_approvals(&[0, 1, 2], &change);
+    network.begin_epoch();
+    assert!(
+        !network.execute_body(body).consumes_sequence(),
+        "the transaction executes again"
+    );
+}
+
 #[test]
 fn change_of_a_stored_log_renames_and_reserves_nothing() {
     let mut network = Network::new();
