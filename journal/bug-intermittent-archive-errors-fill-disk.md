@@ -8,4 +8,4 @@
 
 **Open.** [The fix for an unreadable archive](bug-archive-read-errors-fill-disk.md) covers only errors that persist.
 
-**Test.** None yet. The reproduction injects the errors with `LD_PRELOAD`.
+**Test.** `one_failed_read_of_an_intact_archive_is_not_damage` in `crates/storage/tests/storage/archive.rs` is expected to fail. It injects one `EIO` with `LD_PRELOAD`, and covers the false report of damage, not the repair's use of space.

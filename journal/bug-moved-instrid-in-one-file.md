@@ -8,4 +8,4 @@
 
 **Open.** A fix must compare the rows of a file with each other.
 
-**Test.** `a_dry_run_reports_an_instruction_id_that_moves_within_its_file` in `crates/cli/tests/payment_cases` is expected to fail. The swapped ids have no test.
+**Test.** `a_dry_run_reports_an_instruction_id_that_moves_within_its_file` in `crates/cli/tests/payment_cases` is expected to fail. So is `one_of_two_equal_rows_with_swapped_ids_is_paid`.
