@@ -8,8 +8,10 @@
 
 **Fix.** `pay-file` also reads it under each row's reference. To spare other files that read, a payer is marked on the ledger before its first such reservation, and only marked payers' rows are checked. A network that forgets ids checks every row.
 
-**Still open.** `pay` and Python do not read the reservation. Nor is a payer marked by what an earlier version sent, and two concurrent runs can each miss the other.
+`pay` and Python's `send_payment` read it before every payment with a reference, with the payer's key as authorization. The ledger cannot decide this without a read: if the file consumed the `InstrId` itself, other transfers could not have it as their `TxId`.
 
-**Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again` in `crates/cli/tests/payment_cases`, and an expected failure for `pay` beside it.
+**Limits.** A payer of a file is not marked by what an earlier version sent, and two concurrent runs can each miss the other.
 
-**Cost.** One read for each payer of a file, and one for each row of a marked payer. One transaction for each payer of a file with `InstrId`s.
+**Tests.** `an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again` and `an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again` in `crates/cli/tests/payment_cases`, and `clients/python/tests/test_instruction_ids.py`.
+
+**Cost.** One read for each payer of a file, and one for each row of a marked payer. One transaction for each payer of a file with `InstrId`s. One read for each single payment with a reference, or two with retention; if it fails, the payment is not sent.

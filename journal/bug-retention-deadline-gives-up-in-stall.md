@@ -2,10 +2,12 @@
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** The network stalls for longer than `--timeout`. The command exits with 1 long before its deadline, and may name a denied read. Nothing is sent.
+**Symptom.** The network stalled for longer than `--timeout`. The command exited with 1 long before its deadline, and could name a denied read. Nothing was sent.
 
-**Cause.** `submit_attempt` reads the markers of the payment within `--timeout`, whatever the deadline.
+**Cause.** `submit_attempt` read the markers of the payment within `--timeout`, whatever the deadline. It first tried without the payer's key, which the running validators denied.
 
-**Open.** A fix must repeat that read until the deadline, and tell a stall from a denial. Repeat the command, or raise `--timeout`.
+**Fix.** The command and Python repeat the read until the deadline, unless a quorum denies it. Every such read is authorized by the payer's key.
 
-**Test.** `deadline_outlasts_the_timeout_on_a_network_that_forgets_ids` in `crates/cli/tests/attempts.rs` is expected to fail.
+**Tests.** `deadline_outlasts_the_timeout_on_a_network_that_forgets_ids` in `crates/cli/tests/attempts.rs`, and `test_a_deadline_outlasts_a_stall_before_the_submission`.
+
+**Cost.** None.

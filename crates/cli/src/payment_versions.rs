@@ -5,12 +5,33 @@
 use anyhow::{Context, Result};
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    Claim, Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt, Transaction,
+    AccountId, Operation, Outcome, PaymentDetails, PaymentId, SettlementReceipt, Transaction,
     TransactionBody, ValidatorIndex,
 };
 
 use crate::payment_file::derive_reference;
 use crate::session::{Instruction, Session};
+
+/// The result of a lookup that a payer's key authorizes.
+pub enum IdState {
+    Unused,
+    /// Another payer has used the id, and the credential cannot read its receipt.
+    Unreadable,
+    Used(Box<SettlementReceipt>),
+}
+
+impl IdState {
+    fn into_receipt(self) -> Option<SettlementReceipt> {
+        match self {
+            Self::Used(receipt) => Some(*receipt),
+            Self::Unused | Self::Unreadable => None,
+        }
+    }
+}
+
+pub fn generate_unused_id() -> PaymentId {
+    PaymentId::Reference(derive_reference("unused", &rand::random::<[u8; 16]>()))
+}
 
 impl Instruction<'_> {
     /// Returns whether `transaction` moves the same amount between the same accounts.
@@ -44,7 +65,7 @@ impl Session {
     ) -> Result<Option<SettlementReceipt>> {
         let ids = instruction.iter_ids().map(|id| (id, false));
         for (id, is_marker) in ids.chain(instruction.iter_markers().map(|id| (id, true))) {
-            if let Some(receipt) = self.find_payer_receipt(instruction, id, key).await?
+            if let Some(receipt) = (self.find_id_state(instruction, id, key).await?).into_receipt()
                 && (is_marker && !has_outcome
                     || instruction.may_be_version(&receipt.transaction, receipt.proof.outcome))
             {
@@ -54,69 +75,78 @@ impl Session {
         Ok(None)
     }
 
-    /// Returns whether the ledger would execute `instruction`, although an equal transfer has the marker of
-    /// one of its ids. That happens only on a network that forgets ids, once the other use of the id lapses.
-    pub async fn has_only_marked_ids(
+    /// Returns whether the ledger would execute `instruction`, although an equal transfer has its reference
+    /// as an `InstrId`, or has the marker of one of its ids.
+    pub async fn must_withhold_payment(
         &self,
         instruction: Instruction<'_>,
         key: &SigningKey,
     ) -> Result<bool> {
-        let date = (instruction.details).map(|details| self.select_business_date(details));
-        if !matches!(date, Some(Ok(Some(_)))) {
+        // The submission reports an invalid date.
+        let Some(Ok(date)) =
+            (instruction.details).map(|details| self.select_business_date(details))
+        else {
             return Ok(false);
-        }
-        let mut is_marked = false;
-        for marker in instruction.iter_markers() {
-            let receipt = self.find_payer_receipt(instruction, marker, key).await?;
-            is_marked |= receipt
+        };
+        let mut is_marked = (self.find_instruction_holder(instruction, key).await?).is_some();
+        // Only on a network that forgets ids can a marker outlast the other use of its id.
+        for marker in instruction.iter_markers().filter(|_| date.is_some()) {
+            let state = self.find_id_state(instruction, marker, key).await?;
+            is_marked |= (state.into_receipt())
                 .is_some_and(|receipt| receipt.transaction.get_body().payer == instruction.payer);
         }
         if !is_marked {
             return Ok(false);
         }
         for id in instruction.iter_ids() {
-            if (self.find_payer_receipt(instruction, id, key).await?).is_some() {
+            if let IdState::Used(_) = self.find_id_state(instruction, id, key).await? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// Returns the receipt under `id`, or `None` if the payer of `instruction` has not used `id`.
-    async fn find_payer_receipt(
+    /// Looks up `id` at the member and for the date of `instruction`. Its payer's `key` authorizes that
+    /// for any credential with the scope `submit`.
+    pub async fn find_id_state(
         &self,
         instruction: Instruction<'_>,
         id: PaymentId,
         key: &SigningKey,
-    ) -> Result<Option<SettlementReceipt>> {
+    ) -> Result<IdState> {
         let details = instruction.details.context("the payment has no ids")?;
         let (member, date) = (details.member, self.get_business_date(details));
-        let create_claim = |id| Claim::Payment { member, id };
-        match (self.find_settlement(create_claim(id.clone()), details)).await {
-            Err(error) if error.is_access_denied() => {}
-            result => return Ok(result?),
-        }
         let look_up_as_payer = async |id: PaymentId| {
-            let proof = self.sign_id_proof(instruction, member, id.clone(), key)?;
+            let proof = self.sign_id_proof(instruction.payer, member, id, key)?;
             let lookup =
-                (self.get_reader()).get_settlement_as_payer(create_claim(id), date, &proof);
+                (self.get_reader()).get_settlement_as_payer(proof.get_claim(), date, &proof);
             anyhow::Ok(lookup.await)
         };
         match look_up_as_payer(id).await? {
             // Either another payer has the id, or the credential is revoked. Then it cannot read an unused one.
             Err(error) if error.is_access_denied() => {
-                let unused_id = derive_reference("unused", &rand::random::<[u8; 16]>());
-                look_up_as_payer(PaymentId::Reference(unused_id)).await??;
-                Ok(None)
+                (look_up_as_payer(generate_unused_id()).await?).with_context(|| {
+                    format!(
+                        "the credential is invalid, or {} is not the current key of {}",
+                        key.get_public_key(),
+                        instruction.payer
+                    )
+                })?;
+                Ok(IdState::Unreadable)
             }
-            result => Ok(result?.map(|settled| settled.receipt)),
+            result => Ok(match result? {
+                Some(settled) => {
+                    IdState::Used(self.resolve_added_id(settled.receipt).await?.into())
+                }
+                None => IdState::Unused,
+            }),
         }
     }
 
-    /// Returns a transaction of the instruction's payer with `id`. It has expired, so it cannot take effect.
-    fn sign_id_proof(
+    /// Returns a transaction of `payer` with `id`. It has expired, so it cannot take effect.
+    pub fn sign_id_proof(
         &self,
-        instruction: Instruction<'_>,
+        payer: AccountId,
         member: ValidatorIndex,
         id: PaymentId,
         key: &SigningKey,
@@ -130,9 +160,12 @@ impl Session {
             PaymentId::Reference(reference) => details.reference = Some(reference),
         }
         let body = TransactionBody {
+            chain_id: self.chain_id,
+            key: key.get_public_key(),
+            payer,
+            sequence: 0,
             expires_at_ms: 0,
             operation: Operation::ReserveId,
-            ..instruction.create_body(self.chain_id, key, 0)
         };
         let nonce = rand::random();
         Ok(Transaction::sign_with_nonce(

@@ -1,10 +1,13 @@
 //! Sends one transaction and reports its outcome, for every command that signs one.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep_until};
+use vatrena_client::ReadError;
 use vatrena_keys::SigningKey;
 use vatrena_node::signals::StopSignals;
 use vatrena_types::{Genesis, Operation, Outcome, PaymentId, Receipt, SettlementReceipt};
@@ -14,6 +17,9 @@ use crate::client_config::write_file;
 use crate::describe::{classify_outcome, convert_settlement_to_json, describe_settlement};
 use crate::output::{Exit, UsageError, print_line, warn_on_error};
 use crate::session::{ConnectionArguments, Instruction, Resolution, Session, Validity};
+
+/// The least time between two starts of a read that is repeated until a deadline.
+const MIN_READ_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct TransactionArguments {
@@ -184,14 +190,14 @@ pub async fn send_and_report(
     {
         resolution = Resolution::Repeated(receipt.clone());
     }
-    let mut possible_version = None;
+    let mut withholding_cause = None;
     if !ids.is_empty() {
         let result = tokio::select! {
             result = reconcile_ids(session, instruction, &resolution, key) => result,
             () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
         };
         match result {
-            Ok(receipt) => possible_version = receipt,
+            Ok(cause) => withholding_cause = cause,
             Err(error) => resolution = Resolution::Unknown(format!("{error:#}")),
         }
     }
@@ -207,8 +213,8 @@ pub async fn send_and_report(
     if let Some(Deadline { time, .. }) = arguments.deadline {
         idempotency_key.arguments += &format!(" and --deadline {time:.3}");
     }
-    let (exit, text, object) = match &possible_version {
-        Some(receipt) => describe_possible_version(&session.genesis, receipt),
+    let (exit, text, object) = match &withholding_cause {
+        Some(cause) => describe_withholding(cause),
         None => describe_resolution(&session.genesis, idempotency_key, &resolution),
     };
     warn_on_error(if arguments.json {
@@ -232,11 +238,21 @@ async fn submit_attempt(
     key: &SigningKey,
     deadline: Option<Deadline>,
 ) -> Result<Resolution> {
-    match session.has_only_marked_ids(instruction, key).await {
-        Ok(false) => {}
-        // `reconcile_ids` then reports the version that has the marker.
-        Ok(true) => return Ok(Resolution::IdUsed),
-        Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
+    loop {
+        let retry_at = Instant::now() + MIN_READ_INTERVAL;
+        match session.must_withhold_payment(instruction, key).await {
+            Ok(false) => break,
+            // `reconcile_ids` then reports the other version.
+            Ok(true) => return Ok(Resolution::IdUsed),
+            Err(error)
+                if deadline.is_some_and(|deadline| Timestamp::now() < deadline.time)
+                    && (error.downcast_ref::<ReadError>())
+                        .is_some_and(|error| !error.is_access_denied()) =>
+            {
+                sleep_until(retry_at).await;
+            }
+            Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
+        }
     }
     let claims = instruction.format_claims(sequence);
     let expires_at_ms =
@@ -257,14 +273,14 @@ async fn submit_attempt(
     Ok(resolution)
 }
 
-/// Reserves the ids that `instruction` adds to a settled payment. Returns a receipt that may be that of a
+/// Reserves the ids that `instruction` adds to a settled payment. Returns why another payment may be a
 /// version of it, unless `resolution` shows that it has settled.
 async fn reconcile_ids(
     session: &Session,
     instruction: Instruction<'_>,
     resolution: &Resolution,
     key: &SigningKey,
-) -> Result<Option<SettlementReceipt>> {
+) -> Result<Option<String>> {
     let (first, is_repeated) = match resolution {
         Resolution::Repeated(receipt) => (Some(receipt), true),
         Resolution::SequenceUsed(receipt) => (Some(receipt), false),
@@ -279,25 +295,38 @@ async fn reconcile_ids(
         Some(first) => Some(first.clone()),
         None => session.find_version(instruction, key, is_repeated).await?,
     };
-    if let Some(version) = &version
-        && let Some(added_ids) = instruction.list_added_ids(&version.transaction)
+    let (added_ids, cause) = if let Some(version) = &version {
+        let cause = describe_possible_version(&session.genesis, version);
+        (instruction.list_added_ids(&version.transaction), cause)
+    } else if !is_repeated
+        && let Some(added_ids) = session.find_instruction_holder(instruction, key).await?
     {
+        let cause = format!(
+            "its reference is the InstrId of an equal transaction with {}, which may be this one; \
+             if it is another payment, send this one under new ids",
+            added_ids.original_id
+        );
+        (Some(added_ids), cause)
+    } else {
+        return Ok(None);
+    };
+    if let Some(added_ids) = added_ids {
         (session.reserve_added_ids(instruction, &added_ids, is_confirmed, key)).await?;
     }
-    Ok(version.filter(|_| !is_confirmed))
+    Ok((!is_confirmed).then_some(cause))
 }
 
-fn describe_possible_version(
-    genesis: &Genesis,
-    receipt: &SettlementReceipt,
-) -> (Exit, String, Value) {
-    let cause = describe_unresolved_id(receipt).unwrap_or_else(|| {
+fn describe_possible_version(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
+    describe_unresolved_id(receipt).unwrap_or_else(|| {
         format!(
             "one of its ids is that of a payment which may be this one: {}; \
              if it is another payment, send this one under new ids",
             describe_settlement(genesis, receipt)
         )
-    });
+    })
+}
+
+fn describe_withholding(cause: &str) -> (Exit, String, Value) {
     (
         Exit::Unknown,
         format!("unknown: {cause}\nthis attempt has no effect"),

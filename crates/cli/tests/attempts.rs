@@ -197,9 +197,7 @@ fn deadline_is_not_final_after_an_attempt_that_starts_during_its_wait() {
     assert!(output.contains("attempt is valid until"), "{output}");
 }
 
-/// Open bug: see `journal/bug-retention-deadline-gives-up-in-stall.md`.
 #[test]
-#[should_panic(expected = "the command has ended before its deadline")]
 fn deadline_outlasts_the_timeout_on_a_network_that_forgets_ids() {
     let mut devnet = Devnet::start_with_retention(1, 5);
     devnet.require_credentials();

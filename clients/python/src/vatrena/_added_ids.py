@@ -3,11 +3,14 @@
 The ledger does not execute such a repetition, so a later one with only the added id would be paid.
 """
 
+import contextlib
 import uuid
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 from ._borsh import BYTES_CODEC, AccountName, Reference, String, encode_value
 from .crypto import hash_message
+from .errors import OutcomeUnknownError
 from .payment import Attribute, PaymentClaim, PaymentDetails
 from .receipt import Outcome, SettlementReceipt
 from .transaction import Operation, ReserveId, Transaction
@@ -23,6 +26,15 @@ _TRANSFER_ATTRIBUTE = "transfer"
 _DIGEST_DIGITS = 32
 _REMEDY = "if it is another payment, send this one under new ids"
 _OPERATION_TYPE: Any = Operation
+_MAX_HOLDER_COUNT = 32
+
+
+class IdState(NamedTuple):
+    """The result of a lookup that a payer's key authorizes."""
+
+    receipt: SettlementReceipt | None
+    # False if another payer has used the id, and the credential cannot read its receipt.
+    is_readable: bool
 
 
 def _derive_reference(kind: str, content: bytes) -> str:
@@ -51,23 +63,25 @@ def derive_marker(submitted: Transaction, payment_id: uuid.UUID | str) -> str:
     return _derive_reference("txid-transfer", optional_reference + operation)
 
 
+def _list_named_ids(reservation: Transaction) -> list[uuid.UUID | str]:
+    ids: list[uuid.UUID | str] = []
+    for attribute in reservation.details.attributes if reservation.details else ():
+        if attribute.name == _ORIGINAL_REFERENCE_ATTRIBUTE:
+            ids.append(attribute.text)
+        elif attribute.name == _ORIGINAL_UETR_ATTRIBUTE:
+            with contextlib.suppress(ValueError):
+                ids.append(uuid.UUID(attribute.text))
+    return ids
+
+
 def parse_original_claim(receipt: SettlementReceipt) -> PaymentClaim | None:
     """Return a claim of the original payment, if `receipt` is that of an added id."""
     transaction, details = receipt.transaction, receipt.transaction.details
     kinds = (ADDED_ID_KIND, UNCONFIRMED_ID_KIND)
     if transaction.body.operation != ReserveId() or transaction.remittance not in kinds:
         return None
-    if details is None or not details.attributes:
-        return None
-    attribute = details.attributes[0]
-    if attribute.name == _ORIGINAL_REFERENCE_ATTRIBUTE:
-        return PaymentClaim(details.member, attribute.text)
-    if attribute.name != _ORIGINAL_UETR_ATTRIBUTE:
-        return None
-    try:
-        return PaymentClaim(details.member, uuid.UUID(attribute.text))
-    except ValueError:
-        return None
+    named_ids = _list_named_ids(transaction)
+    return PaymentClaim(details.member, named_ids[0]) if details and named_ids else None
 
 
 def is_original_receipt(original: SettlementReceipt, reservation: SettlementReceipt) -> bool:
@@ -94,14 +108,42 @@ def may_be_version(submitted: Transaction, receipt: SettlementReceipt) -> bool:
     return has_same_transfer and receipt.proof.outcome is Outcome.SETTLED
 
 
-def get_original_id(version: SettlementReceipt) -> uuid.UUID | str:
+def list_version_ids(version: SettlementReceipt) -> list[uuid.UUID | str]:
+    """Return the ids that `version` has or names, that of the original payment first."""
     claim = parse_original_claim(version)
-    return claim.id if claim else list_ids(version.transaction)[0]
+    return [*([claim.id] if claim else []), *list_ids(version.transaction)]
 
 
-def list_added_ids(submitted: Transaction, version: SettlementReceipt) -> list[uuid.UUID | str]:
-    used_ids = [*list_ids(version.transaction), get_original_id(version)]
-    return [own for own in list_ids(submitted) if own not in used_ids]
+def find_instruction_holder(
+    submitted: Transaction, find_state: Callable[[str], IdState], forgets_ids: bool
+) -> list[uuid.UUID | str] | None:
+    """Return the ids of an equal transfer whose `InstrId` is the reference of `submitted`.
+
+    `vatrena pay-file` reserves an `InstrId` within the payee and the amount, and names those ids.
+    If another payer has that reservation, a successor that is derived from the payer has them.
+    """
+    if submitted.details is None or submitted.details.reference is None:
+        return None
+    payer, operation = submitted.body.payer, encode_value(submitted.body.operation, _OPERATION_TYPE)
+    content = encode_value(submitted.details.reference, Reference) + operation
+    reference = _derive_reference("instrid-transfer", content)
+    for index in range(_MAX_HOLDER_COUNT):
+        receipt, is_readable = find_state(reference)
+        has_other_payer = not is_readable
+        if receipt:
+            has_other_payer = receipt.transaction.body.payer != payer
+            holder_ids = _list_named_ids(receipt.transaction)
+            if not holder_ids:
+                # Before 0.5.0, all payers shared one reservation, which named no ids.
+                return [reference]
+            if not has_other_payer and holder_ids[0] not in list_ids(submitted):
+                return holder_ids
+        # The payer's own successor may outlast the first reservation.
+        if not has_other_payer and (index > 0 or not forgets_ids):
+            return None
+        content = encode_value(reference, Reference) + encode_value(payer, AccountName)
+        reference = _derive_reference("instrid-next", content)
+    raise OutcomeUnknownError(f"{_MAX_HOLDER_COUNT} other payers hold reservations of its InstrId")
 
 
 def create_id_details(member: int, payment_id: uuid.UUID | str) -> PaymentDetails:
@@ -110,9 +152,10 @@ def create_id_details(member: int, payment_id: uuid.UUID | str) -> PaymentDetail
     return PaymentDetails(member, reference=payment_id)
 
 
-def create_attributes(submitted: Transaction, version: SettlementReceipt) -> tuple[Attribute, ...]:
-    """Return the attributes of a `ReserveId` for an id that `submitted` adds to `version`."""
-    original_id = get_original_id(version)
+def create_attributes(
+    submitted: Transaction, original_id: uuid.UUID | str
+) -> tuple[Attribute, ...]:
+    """Return the attributes of a `ReserveId` for an id that `submitted` adds to `original_id`."""
     is_uetr = isinstance(original_id, uuid.UUID)
     name = _ORIGINAL_UETR_ATTRIBUTE if is_uetr else _ORIGINAL_REFERENCE_ATTRIBUTE
     transfer = Attribute(_TRANSFER_ATTRIBUTE, _hash_transfer(submitted))
@@ -125,3 +168,8 @@ def describe_version(version: SettlementReceipt) -> str:
         return f"{cause}; look that one up and, {_REMEDY}"
     subject = f"the payment with {version.transaction.list_claims()[0]}"
     return f"{subject} has one of its ids, and may be this one; {_REMEDY}"
+
+
+def describe_holder(holder_id: uuid.UUID | str) -> str:
+    subject = f"an equal transaction with the id {holder_id}"
+    return f"its reference is the InstrId of {subject}, which may be this one; {_REMEDY}"

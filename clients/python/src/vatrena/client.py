@@ -23,14 +23,17 @@ import grpc
 from ._added_ids import (
     ADDED_ID_KIND,
     UNCONFIRMED_ID_KIND,
+    IdState,
     create_attributes,
     create_id_details,
     derive_marker,
+    describe_holder,
     describe_version,
+    find_instruction_holder,
     has_conflicting_ids,
     is_original_receipt,
-    list_added_ids,
     list_ids,
+    list_version_ids,
     may_be_version,
     parse_original_claim,
 )
@@ -334,14 +337,7 @@ class Client:
         )
         settle = self._settle_transaction if deadline is None else self.submit_until_final
         transaction = sign_payment()
-        try:
-            is_marked = self._has_only_marked_ids(key, transaction)
-        except OutcomeUnknownError as error:
-            # The read precedes the submission, so this call has sent no payment.
-            if isinstance(error.__cause__, AccessDeniedError):
-                raise error.__cause__ from None
-            raise NotSentError(str(error)) from error
-        if is_marked:
+        if self._read_withholding(key, transaction, deadline):
             self._check_no_version_settled(key, transaction, None)
         try:
             try:
@@ -427,15 +423,22 @@ class Client:
             details = replace(own, uetr=original.uetr, reference=original.reference)
             settlement = _create_settlement(replace(submitted, details=details), receipt)
         if settlement.is_settled:
-            self._reserve_added_ids(key, submitted, receipt, ADDED_ID_KIND)
+            self._reserve_added_ids(key, submitted, list_version_ids(receipt), ADDED_ID_KIND)
         return settlement
 
     def _reserve_added_ids(
-        self, key: SigningKey, submitted: Transaction, version: SettlementReceipt, kind: bytes
+        self,
+        key: SigningKey,
+        submitted: Transaction,
+        version_ids: Sequence[uuid.UUID | str],
+        kind: bytes,
     ) -> None:
-        """Reserve each id that `version` lacks or, if another transfer has it, its marker."""
-        attributes = create_attributes(submitted, version)
-        for added_id in list_added_ids(submitted, version):
+        """Reserve each id that is not in `version_ids` or, if another transfer has it, its marker.
+
+        The reservations name the first of `version_ids` as the original.
+        """
+        attributes = create_attributes(submitted, version_ids[0])
+        for added_id in (own for own in list_ids(submitted) if own not in version_ids):
             marker = derive_marker(submitted, added_id)
             for payment_id, remittance in [(added_id, kind), (marker, UNCONFIRMED_ID_KIND)]:
                 transaction = self._sign_reservation(
@@ -468,18 +471,42 @@ class Client:
             business_date=submitted.business_date,
         )
 
-    def _has_only_marked_ids(self, key: SigningKey, submitted: Transaction) -> bool:
-        """Return whether no id of `submitted` is used, but an equal transfer has the marker of one.
+    def _read_withholding(
+        self, key: SigningKey, submitted: Transaction, deadline: datetime | None
+    ) -> bool:
+        """Return `_must_withhold_payment`, whose reads are repeated until `deadline`."""
+        while True:
+            retry_at_s = time.time() + self.timeout_s
+            try:
+                return self._must_withhold_payment(key, submitted)
+            except OutcomeUnknownError as error:
+                # The reads precede the submission, so this call has sent no payment.
+                if isinstance(error.__cause__, AccessDeniedError):
+                    raise error.__cause__ from None
+                if deadline is None or time.time() >= deadline.timestamp():
+                    raise NotSentError(str(error)) from error
+                time.sleep(max(min(retry_at_s, deadline.timestamp()) - time.time(), 0))
 
-        That happens only on a network that forgets ids, once the other use of the id lapses.
+    def _must_withhold_payment(self, key: SigningKey, submitted: Transaction) -> bool:
+        """Return whether no id of `submitted` is used, but an equal transfer has one of them.
+
+        It has the reference as its `InstrId` or, on a network that forgets ids, has a marker.
         """
-        if self.genesis.id_retention_days is None:
-            return False
         ids = list_ids(submitted)
         find_receipt = functools.partial(self._find_payer_receipt, key, submitted)
-        receipts = (find_receipt(derive_marker(submitted, payment_id)) for payment_id in ids)
-        payers = (receipt.transaction.body.payer for receipt in receipts if receipt)
-        return submitted.body.payer in payers and not any(map(find_receipt, ids))
+        is_marked = self._find_instruction_holder(key, submitted) is not None
+        if not is_marked and self.genesis.id_retention_days is not None:
+            receipts = (find_receipt(derive_marker(submitted, payment_id)) for payment_id in ids)
+            payers = (receipt.transaction.body.payer for receipt in receipts if receipt)
+            is_marked = submitted.body.payer in payers
+        return is_marked and not any(map(find_receipt, ids))
+
+    def _find_instruction_holder(
+        self, key: SigningKey, submitted: Transaction
+    ) -> list[uuid.UUID | str] | None:
+        find_state = functools.partial(self._find_id_state, key, submitted)
+        forgets_ids = self.genesis.id_retention_days is not None
+        return find_instruction_holder(submitted, find_state, forgets_ids)
 
     def _check_no_version_settled(
         self, key: SigningKey, submitted: Transaction, known: Settlement | None
@@ -498,14 +525,23 @@ class Client:
                 is_marked = payment_id in markers and not (known and known.is_repeated)
                 version = receipt if is_marked or may_be_version(submitted, receipt) else None
         if version:
-            self._reserve_added_ids(key, submitted, version, UNCONFIRMED_ID_KIND)
+            self._reserve_added_ids(key, submitted, list_version_ids(version), UNCONFIRMED_ID_KIND)
             raise OutcomeUnknownError(describe_version(version))
+        if not (known and known.is_repeated) and (
+            holder_ids := self._find_instruction_holder(key, submitted)
+        ):
+            self._reserve_added_ids(key, submitted, holder_ids, UNCONFIRMED_ID_KIND)
+            raise OutcomeUnknownError(describe_holder(holder_ids[0]))
 
     def _find_payer_receipt(
         self, key: SigningKey, submitted: Transaction, payment_id: uuid.UUID | str
     ) -> SettlementReceipt | None:
         """Return the receipt under `payment_id`, or `None` if the payer has not used it."""
+        return self._find_id_state(key, submitted, payment_id).receipt
 
+    def _find_id_state(
+        self, key: SigningKey, submitted: Transaction, payment_id: uuid.UUID | str
+    ) -> IdState:
         def find_receipt(payment_id: uuid.UUID | str) -> SettlementReceipt | None:
             # It proves the payer's key, and has expired, so it cannot take effect.
             proof = self._sign_reservation(key, submitted, payment_id, deadline=_PAST_DEADLINE)
@@ -514,9 +550,9 @@ class Client:
 
         try:
             with contextlib.suppress(AccessDeniedError):
-                return find_receipt(payment_id)
+                return IdState(find_receipt(payment_id), is_readable=True)
             # Another payer has the id, unless the credential is denied an unused one too.
-            return find_receipt(uuid.uuid4())
+            return IdState(find_receipt(uuid.uuid4()), is_readable=False)
         except (AccessDeniedError, UnavailableError) as error:
             raise OutcomeUnknownError(str(error)) from error
 

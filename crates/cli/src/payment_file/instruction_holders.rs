@@ -4,7 +4,7 @@
 //! transaction with the first of them is sent. So the ledger executes at most one. If that id can never pay
 //! the transfer, or if the holder has another payer, a successor reservation decides in the same way.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::INSTRUCTION_ID_ATTRIBUTE;
 use vatrena_types::{
@@ -15,6 +15,7 @@ use super::identity::{derive_reference, submit_reservation};
 use super::lookups::{IdUse, create_withheld_status, find_use};
 use super::payment::{Duplication, Payment, Status, get_attribute};
 use crate::added_ids::{AddedIds, format_id_attribute, iter_named_ids, parse_original_id};
+use crate::payment_versions::IdState;
 use crate::session::{Instruction, Session};
 
 /// The remittances of the two kinds of reservation. They are stored on the ledger.
@@ -38,9 +39,16 @@ pub fn has_sole_id(details: &PaymentDetails) -> bool {
 }
 
 /// Returns the reference that reserves `instruction_id` within the payee and the amount of `payment`.
-pub fn derive_transfer_reference(payment: &Payment, instruction_id: &Reference) -> Reference {
-    let operation = payment.get_instruction().operation;
-    derive_reference("instrid-transfer", &encode(&(instruction_id, operation)))
+pub fn derive_transfer_reference(payment: Instruction, instruction_id: &Reference) -> Reference {
+    derive_reference(
+        "instrid-transfer",
+        &encode(&(instruction_id, payment.operation)),
+    )
+}
+
+/// Returns the reference that `payer` reserves if another payer has `reference`.
+fn derive_payer_successor(reference: &Reference, payer: AccountId) -> Reference {
+    derive_reference("instrid-next", &encode(&(reference, payer)))
 }
 
 impl Holder {
@@ -60,6 +68,11 @@ impl Holder {
         }
     }
 
+    /// Returns whether the reservation may stand for a transaction of `payer`. Before 0.5.0, all payers shared one.
+    fn binds_payer(&self, payer: AccountId) -> bool {
+        self.payer == payer || self.ids.is_empty()
+    }
+
     /// Returns the id that every transaction has which is sent under the reservation.
     fn get_required_id(&self, instruction_id: &Reference) -> Option<PaymentId> {
         match self.is_sole_id {
@@ -69,17 +82,17 @@ impl Holder {
     }
 
     /// Returns whether the ledger executes at most one of `payment` and the holder.
-    pub fn shares_claim(&self, payment: &Payment, instruction_id: &Reference) -> bool {
+    pub fn shares_claim(&self, payment: Instruction, instruction_id: &Reference) -> bool {
         (self.get_required_id(instruction_id))
-            .is_some_and(|required_id| payment.details.iter_ids().any(|id| id == required_id))
+            .is_some_and(|required_id| payment.iter_ids().any(|id| id == required_id))
     }
 
     /// Returns the ids of `payment` that the holder, which may be about to be sent, does not need.
-    pub fn list_added_ids(&self, payment: &Payment, instruction_id: &Reference) -> AddedIds {
+    pub fn list_added_ids(&self, payment: Instruction, instruction_id: &Reference) -> AddedIds {
         let original_id = (self.get_required_id(instruction_id))
             .filter(|_| self.payer == payment.payer)
             .unwrap_or_else(|| PaymentId::Reference(instruction_id.clone()));
-        let ids = payment.details.iter_ids();
+        let ids = payment.iter_ids();
         AddedIds {
             ids: ids.filter(|id| !self.ids.contains(id)).collect(),
             original_id,
@@ -115,6 +128,44 @@ impl Holder {
             }
         };
         Ok(first.map(|receipt| Self::from_reservation(&receipt.transaction)))
+    }
+}
+
+impl Session {
+    /// Returns the ids that `payment`, which is from no file, must reserve if its reference is the `InstrId` of
+    /// an equal transfer. Unlike a row, it is withheld even if the ledger has rejected that transfer.
+    pub async fn find_instruction_holder(
+        &self,
+        payment: Instruction<'_>,
+        key: &SigningKey,
+    ) -> Result<Option<AddedIds>> {
+        let Some(instruction_id) = payment.details.and_then(|own| own.reference.as_ref()) else {
+            return Ok(None);
+        };
+        let forgets_ids = !self.genesis.parameters.id_retention_days.is_unlimited();
+        let mut reference = derive_transfer_reference(payment, instruction_id);
+        for index in 0..MAX_HOLDER_COUNT {
+            let id = PaymentId::Reference(reference.clone());
+            let has_other_payer = match self.find_id_state(payment, id, key).await? {
+                IdState::Unused => false,
+                IdState::Unreadable => true,
+                IdState::Used(receipt) => {
+                    let holder = Holder::from_reservation(&receipt.transaction);
+                    if holder.binds_payer(payment.payer)
+                        && !holder.shares_claim(payment, instruction_id)
+                    {
+                        return Ok(Some(holder.list_added_ids(payment, instruction_id)));
+                    }
+                    holder.payer != payment.payer
+                }
+            };
+            // The payer's own successor may outlast the first reservation.
+            if !has_other_payer && (index > 0 || !forgets_ids) {
+                return Ok(None);
+            }
+            reference = derive_payer_successor(&reference, payment.payer);
+        }
+        bail!("{MAX_HOLDER_COUNT} other payers hold reservations of the InstrId {instruction_id}")
     }
 }
 
@@ -203,7 +254,7 @@ impl TransferReservation<'_> {
         for _ in 0..MAX_HOLDER_COUNT {
             reference = match holder.get_required_id(self.instruction_id) {
                 Some(id) if holder.payer == payment.payer => {
-                    if holder.shares_claim(payment, self.instruction_id) {
+                    if holder.shares_claim(instruction, self.instruction_id) {
                         return Ok(None);
                     }
                     let Some(used) = find_use(session, &payment.details, id.clone()).await? else {
@@ -231,7 +282,7 @@ impl TransferReservation<'_> {
                         description.into(),
                     )));
                 }
-                _ => derive_reference("instrid-next", &encode(&(reference, payment.payer))),
+                _ => derive_payer_successor(&reference, payment.payer),
             };
             let details = PaymentDetails {
                 member: payment.details.member,
@@ -255,7 +306,7 @@ impl TransferReservation<'_> {
                 None => return Ok(None),
             }
         }
-        let added_ids = holder.list_added_ids(payment, self.instruction_id);
+        let added_ids = holder.list_added_ids(instruction, self.instruction_id);
         let subject = format!(
             "an equal transaction with {} has its InstrId, and may be this one; rerun that file to \
              see its outcome",

@@ -274,7 +274,9 @@ fn derive_key<'a>(
             "instrid",
             &encode(&(&instruction_id, &details.end_to_end_id)),
         ),
-        ReservationScope::Transfer => derive_transfer_reference(payment, &instruction_id),
+        ReservationScope::Transfer => {
+            derive_transfer_reference(payment.get_instruction(), &instruction_id)
+        }
     };
     let key = ReservationKey {
         scope,
@@ -333,8 +335,8 @@ async fn find_status(
     state: &ReservationState,
 ) -> Result<Option<Status>> {
     let (own, holder) = (&payment.details, &state.holder);
-    let is_other_kind =
-        holder.is_sole_id != has_sole_id(own) && !holder.shares_claim(payment, instruction_id);
+    let is_other_kind = holder.is_sole_id != has_sole_id(own)
+        && !holder.shares_claim(payment.get_instruction(), instruction_id);
     if !is_other_kind && (has_sole_id(own) || !state.has_other_payer) {
         return Ok(None);
     }
@@ -374,7 +376,7 @@ async fn find_status(
     let other_ids = if has_sole_id(own) { "with" } else { "without" };
     Ok(is_other_kind.then(|| {
         Status::from_version(
-            Some(holder.list_added_ids(payment, instruction_id)),
+            Some(holder.list_added_ids(payment.get_instruction(), instruction_id)),
             format_args!(
                 "a transaction {other_ids} a UETR or a TxId has its InstrId, and may be this \
                  one; rerun that file to see its outcome"

@@ -90,7 +90,7 @@ pub async fn withhold_moved_ids(
             let reservation = TransferReservation {
                 payment,
                 instruction_id: reference,
-                reference: &derive_transfer_reference(payment, reference),
+                reference: &derive_transfer_reference(payment.get_instruction(), reference),
             };
             let is_unpaid = options.is_unpaid_before_upgrade;
             if let Some(status) = reservation.find_holder_status(session, is_unpaid).await? {

@@ -63,12 +63,55 @@ fn an_instruction_id_that_is_resent_as_a_transaction_id_is_not_paid_again() {
 }
 
 #[test]
-#[should_panic(expected = "the balance of emma")]
 fn an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again() {
-    let mut network = Network::start();
-    network.assert_message(&[(&format_instruction_id_and_uetr(1), 1)], "", &["ACSC"]);
-    (network.devnet).run_command("pay --from acme --to emma --amount 1 --reference X-1");
-    network.assert_credits(&[("emma", 1)]);
+    for mut network in [Network::start(), Network::start_with_retention()] {
+        network.devnet.require_credentials();
+        let issue = "credential issue gateway --member member-0 --scope submit";
+        network.devnet.run_command(issue).assert_exit(0);
+        (network.devnet).write_file("gateway.toml", "credential = 'gateway.pem'");
+        let today = network.devnet.get_today();
+        let send_payment = |network: &Network, arguments: &str| {
+            (network.devnet).run_command(&format!(
+                "pay --to emma --business-date {today} {arguments}"
+            ))
+        };
+        let [first, second] = [1, 2].map(format_instruction_id_and_uetr);
+        network.assert_current_message(&[(&first, 1), (&second, 2)], &["ACSC"; 2]);
+        // The second payer's reservation is a successor of the first payer's.
+        let ids = format!("<InstrId>X-2</InstrId><UETR>{}</UETR>", create_uetr(3));
+        let message = create_message(&[(&ids, 2)])
+            .replace("2024-01-08", &today.to_string())
+            .replace(">acme<", ">acme2<");
+        network.pay_text(&message, "").assert_exit(0);
+        network.assert_credits(&[("emma", 5)]);
+
+        let added_uetr = format!("--from acme --amount 1 --uetr {}", create_uetr(4));
+        for arguments in [
+            &format!("{added_uetr} --reference X-1"),
+            &added_uetr,
+            "--from acme --amount 1 --reference X-1",
+            "--from acme2 --amount 2 --reference X-2 --config gateway.toml",
+        ] {
+            send_payment(&network, arguments).assert_exit(4);
+        }
+        network.assert_current_message(&[(&first, 1), (&second, 2)], &["ACSC"; 2]);
+        network.assert_credits(&[]);
+
+        // The InstrId binds only its own payer and transfer, and no repetition of an earlier payment.
+        let [third, fourth, fifth] = [5, 6, 7].map(format_instruction_id_and_uetr);
+        let earlier = "--from acme --amount 7 --reference X-7";
+        send_payment(&network, earlier).assert_exit(0);
+        let transactions = [(&*third, 5), (&fourth, 6), (&fifth, 7)];
+        network.assert_current_message(&transactions, &["ACSC", "ACSC", "PDNG"]);
+        for arguments in [
+            earlier,
+            "--from acme --amount 100 --reference X-5",
+            "--from acme2 --amount 6 --reference X-6 --config gateway.toml",
+        ] {
+            send_payment(&network, arguments).assert_exit(0);
+        }
+        network.assert_credits(&[("emma", 124)]);
+    }
 }
 
 #[test]

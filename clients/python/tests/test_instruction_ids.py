@@ -1,0 +1,87 @@
+"""A reference that a payment file has used as an `InstrId`, and the read that checks it."""
+
+import os
+import signal
+import subprocess
+import threading
+import uuid
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import run_devnet
+
+from vatrena import Client, OutcomeUnknownError, PaymentDetails, SecretKey, Settlement
+
+SECOND_PAYER = "member-0.EUR"
+
+
+def pay_message(binary: str, directory: Path, payer: str, instruction_id: str) -> None:
+    now = datetime.now(UTC)
+    (directory / "message.xml").write_text(
+        '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>'
+        f"<GrpHdr><MsgId>M</MsgId><CreDtTm>{now:%Y-%m-%dT%H:%M:%SZ}</CreDtTm><NbOfTxs>1</NbOfTxs>"
+        "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><CdtTrfTxInf>"
+        f"<PmtId><InstrId>{instruction_id}</InstrId><UETR>{uuid.uuid4()}</UETR></PmtId>"
+        '<IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>'
+        f"<IntrBkSttlmDt>{now.date() - timedelta(days=1)}</IntrBkSttlmDt>"
+        f"<DbtrAcct><Id><Othr><Id>{payer}</Id></Othr></Id></DbtrAcct>"
+        "<CdtrAcct><Id><Othr><Id>bob</Id></Othr></Id></CdtrAcct>"
+        "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>"
+    )
+    subprocess.run([binary, "pay-file", "message.xml"], cwd=directory, check=True)
+
+
+def send_payment(
+    client: Client, directory: Path, payer: str, details: PaymentDetails, **options: Any
+) -> Settlement:
+    if client.genesis.id_retention_days is not None:
+        options["business_date"] = datetime.now(UTC).date()
+    key = SecretKey.load_file(directory / "keys" / f"{payer}.key")
+    return client.send_payment(
+        key, payer=payer, payee="bob", amount="1", currency="EUR", details=details, **options
+    )
+
+
+@pytest.mark.parametrize("options", [(), ("--id-retention-days=5",)])
+def test_an_instruction_id_is_not_paid_again_as_a_reference(
+    binary: str, tmp_path: Path, options: tuple[str, ...]
+) -> None:
+    with run_devnet(binary, tmp_path, 1, options), Client(tmp_path / "genesis.toml") as client:
+        for payer, instruction_id in [
+            ("alice", "X-1"),
+            ("alice", "X-2"),
+            (SECOND_PAYER, "X-2"),
+            ("alice", "X-3"),
+        ]:
+            pay_message(binary, tmp_path, payer, instruction_id)
+        uetr = uuid.uuid4()
+        for payer, details in [
+            ("alice", PaymentDetails(0, uetr, "X-1")),
+            ("alice", PaymentDetails(0, uetr)),
+            (SECOND_PAYER, PaymentDetails(0, reference="X-2")),
+        ]:
+            with pytest.raises(OutcomeUnknownError, match="if it is another payment"):
+                send_payment(client, tmp_path, payer, details)
+        details = PaymentDetails(0, reference="X-3")
+        assert send_payment(client, tmp_path, SECOND_PAYER, details).is_settled
+        assert client.get_balance("bob") == Decimal("1000005")
+
+
+def test_a_deadline_outlasts_a_stall_before_the_submission(binary: str, tmp_path: Path) -> None:
+    with (
+        run_devnet(binary, tmp_path, 1),
+        Client(tmp_path / "genesis.toml", timeout_s=2) as client,
+    ):
+        pid = int((tmp_path / "validator-0" / "node.pid").read_text())
+        os.kill(pid, signal.SIGSTOP)
+        timer = threading.Timer(3 * client.timeout_s, os.kill, (pid, signal.SIGCONT))
+        timer.start()
+        try:
+            deadline = datetime.now(UTC) + timedelta(minutes=5)
+            details = PaymentDetails(0, reference="A")
+            assert send_payment(client, tmp_path, "alice", details, deadline=deadline).is_settled
+        finally:
+            timer.join()
