@@ -6,8 +6,8 @@
 
 **Cause.** `can_learn_conflict` compared payers by name, although a name can pass to another account.
 
-**Fix.** It resolves the name at the height of the receipt, as `can_read_transaction` does.
+**Fix.** [No account is renamed](bug-new-member-settlement-account.md), so no name passes to another account. The code that resolved a name by height is deleted with the renaming.
 
-**Test.** `next_holder_of_a_name_cannot_read_a_receipt_of_the_renamed_account` in `crates/cli/tests/change_guards`.
+**Test.** `new_member_cannot_read_a_receipt_of_the_customer_that_has_its_name` in `crates/cli/tests/change_guards`.
 
-**Cost.** One hash per later reclaiming change for each disclosed conflict.
+**Cost.** That of the substitutes.

@@ -6,6 +6,8 @@
 
 **Cause.** `exclude_earlier_transactions` applies only to `OpenAccount`. `begin_epoch` creates accounts without the renamed account's sequences.
 
-**Open.** A fix changes a ledger rule. A key that no customer's account has had avoids the bug.
+**Fix.** [No account is renamed](bug-new-member-settlement-account.md), so no name passes to another account. The code that resolved a name by height is deleted with the renaming.
 
-**Test.** `transaction_of_a_renamed_account_does_not_execute_for_an_account_that_a_change_creates` in `crates/ledger` is expected to fail.
+**Test.** `transaction_of_a_customer_does_not_execute_for_an_account_that_a_change_creates` in `crates/ledger`.
+
+**Cost.** That of the substitutes.

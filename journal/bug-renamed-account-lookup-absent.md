@@ -6,11 +6,10 @@ Found by a model that wrote none of the code, in the unreleased 0.5.0.
 
 **Cause.** The lookup assumed that a name and an account belong together for ever.
 
-**Fix.** Both lookups return an error that names the renamed account, whose feed has the outcome. No validator signs such an absence.
+**Tried.** An error that named the renamed account. It left that account without receipts and statements, and a repeated payment was reported as a conflict.
 
-**Test.** `sequence_of_a_renamed_account_is_not_reported_as_unused` in `crates/cli/tests/change_guards`.
+**Fix.** [No account is renamed](bug-new-member-settlement-account.md), so no name passes to another account. The code that resolved a name by height is deleted with the renaming.
 
-**Open.** The lookup returns no receipt, since a client accepts only one that states the requested name. For the same reason, a payment that is repeated with its reference under the new name exits with 3, as a conflict. It moves no money, and prints the settled one.
-`repeated_payment_of_a_renamed_account_returns_its_receipt` is expected to fail.
+**Test.** `repeated_payment_of_the_customer_returns_its_receipt_after_the_admission` in `crates/cli/tests/change_guards`.
 
-**Cost.** One hash per lookup of a sequence and reclaiming change.
+**Cost.** That of the substitutes.

@@ -6,6 +6,8 @@
 
 **Cause.** An id belongs to a member, and the commands take the member of the name's present holder. Only sequences pass to the next holder.
 
-**Open.** A fix must consult the ids of another member, which the new holder may not read, so it needs a ledger rule. Until then, rerun nothing under a name that was opened again.
+**Fix.** [No account is renamed](bug-new-member-settlement-account.md), so no name passes to another account. The code that resolved a name by height is deleted with the renaming.
 
-**Test.** `rerun_under_a_reopened_name_does_not_pay_again` in `crates/cli/tests/change_guards` is expected to fail.
+**Test.** `repeated_payment_of_the_customer_returns_its_receipt_after_the_admission` in `crates/cli/tests/change_guards`.
+
+**Cost.** That of the substitutes.

@@ -3,13 +3,10 @@
 import subprocess
 import time
 from pathlib import Path
-from typing import Any
 
-import pytest
 from test_proofs import apply_change
 
-from vatrena import Client, Genesis, RevokeCredential, SecretKey, UnavailableError
-from vatrena._connection import Connection
+from vatrena import Client, Genesis, RevokeCredential, SecretKey
 
 MEMBERS = ["member-0", "member-1"]
 
@@ -19,30 +16,27 @@ def run_command(binary: str, directory: Path, arguments: str) -> str:
     return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=True).stdout
 
 
-def test_receipt_of_a_displaced_account_is_refused(
-    binary: str, devnet: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    run_command(binary, devnet, "account open issuer-usd --currency EUR --member member-2")
+def test_client_derives_the_substitutes_of_taken_names(binary: str, devnet: Path) -> None:
+    run_command(binary, devnet, "member init --dir bank-x --name bank-x --host 127.0.0.1")
+    for name in ("issuer-usd", "bank-x"):
+        run_command(binary, devnet, f"account open {name} --currency EUR --member member-2")
     run_command(binary, devnet, "pay --from alice --to issuer-usd --amount 2")
     run_command(binary, devnet, "pay --from issuer-usd --to bob --amount 1 --sequence 1")
-    responses: list[Any] = []
-    call_method = Connection.call_method
-
-    def replay_settlement(connection: Connection, method: str, *arguments: Any) -> Any:
-        if method != "GetSettlement":
-            return call_method(connection, method, *arguments)
-        if not responses:
-            responses.append(call_method(connection, method, *arguments))
-        return responses[0]
-
-    monkeypatch.setattr(Connection, "call_method", replay_settlement)
-    assert Client(Genesis.load_file(devnet / "genesis.toml")).find_receipt("issuer-usd", 1)
     key = run_command(binary, devnet, "key generate issuer.key").strip()
-    apply_change(binary, devnet, f"--add-currency USD:2={key}", MEMBERS)
+    options = f"--add-currency USD:2={key} --add-member bank-x/descriptor.toml --suspend bank-x"
+    apply_change(binary, devnet, options, MEMBERS)
     run_command(binary, devnet, "change export --output current.toml")
-    client = Client(Genesis.load_file(devnet / "current.toml"), timeout_s=3)
-    with pytest.raises(UnavailableError, match="earlier account named issuer-usd"):
-        client.find_receipt("issuer-usd", 1)
+    genesis = Genesis.load_file(devnet / "current.toml")
+    issuer, member = genesis.get_currency("USD").issuer, genesis.validators[3]
+    assert [genesis.resolve_name(name) for name in ("issuer-usd", "bank-x", "alice")] == [
+        issuer,
+        member.name,
+        "alice",
+    ]
+    with Client(genesis, timeout_s=100) as client:
+        assert client.get_account(issuer).key.hex() == key
+        assert client.get_account(member.name).key == member.admin_key
+        assert client.find_receipt("issuer-usd", 1)
 
 
 def test_revocation_waits_for_the_delay_of_the_ended_epoch(binary: str, devnet: Path) -> None:

@@ -21,6 +21,7 @@ from vatrena import (
     OpenAccount,
     Outcome,
     OutcomeUnknownError,
+    QuotaExceededError,
     Pay,
     PaymentDetails,
     SecretKey,
@@ -288,12 +289,17 @@ def test_settlement_account_at_another_member_is_not_paid(
     assert "cannot check which member holds member-1.EUR" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger needs a creditor agent")
-def test_signed_payment_to_another_members_account_is_rejected(legacy_network: Path) -> None:
+def test_signed_payment_to_another_members_account_is_rejected(
+    binary: str, legacy_network: Path
+) -> None:
     key = SecretKey.load_file(legacy_network / "keys/alice.key")
     with Client(legacy_network / "genesis.toml", credential=legacy_network / "all.pem") as client:
         payment = client.sign_operation(key, "alice", 77, Pay("member-1.EUR", "EUR", 1))
-        assert not client.submit_transactions([payment])[0].is_settled
+        with pytest.raises(QuotaExceededError, match="another member holds it"):
+            client.submit_transactions([payment])
+        apply_change(binary, legacy_network, "--protect-names", ["member-0", "member-1"])
+        assert client.submit_transactions([payment])[0].outcome is Outcome.FOREIGN_ACCOUNT
+        assert client.get_balance("member-1.EUR") == 0
 
 
 @pytest.mark.xfail(strict=True, raises=ExpiredError, reason="a client knows only its own attempts")

@@ -20,8 +20,8 @@ use vatrena_client::{CredentialCertificate, Grant, Scope, proto::Refusal};
 use vatrena_ledger::Ledger;
 use vatrena_runtime::get_unix_time_ms;
 use vatrena_types::{
-    AccountId, AccountStatus, Claim, Digest, Genesis, Height, MemberStatus, PublicKey, Role,
-    SettlementReceipt, Transaction, ValidatorIndex,
+    AccountId, AccountStatus, Claim, Digest, Genesis, MemberStatus, PublicKey, Role, Transaction,
+    ValidatorIndex,
 };
 
 use crate::{
@@ -108,14 +108,11 @@ impl Principal {
     }
 
     pub fn owns_account(&self, ledger: &Ledger, name: &AccountId) -> bool {
-        (ledger.find_account(name)).is_some_and(|(_, account)| self.owns_role(account.role))
-    }
-
-    fn owns_role(&self, role: Role) -> bool {
-        match role {
+        let account = ledger.find_account(name);
+        account.is_some_and(|(_, account)| match account.role {
             Role::Customer { member, .. } | Role::Member { member } => member == self.member.index,
             Role::Issuer { .. } => false,
-        }
+        })
     }
 
     pub fn owns_claim(&self, ledger: &Ledger, claim: &Claim) -> bool {
@@ -145,24 +142,18 @@ impl Principal {
         self.can_read_own(ledger, name) || (!with_sequences && is_member())
     }
 
-    /// Whether an account that the principal may read signed `transaction`, which is in the block at
-    /// `height`, or is its target. A failed transaction concerns only its signer.
+    /// Whether an account that the principal may read signed `transaction`, or is its target. A
+    /// failed transaction concerns only its signer.
     pub fn can_read_transaction(
         &self,
         ledger: &Ledger,
-        genesis: &Genesis,
-        height: Height,
         transaction: &Transaction,
         is_settled: bool,
     ) -> bool {
         let body = transaction.get_body();
         let target = body.operation.get_target();
         let mut names = std::iter::once(&body.payer).chain(target.filter(|_| is_settled));
-        let is_own = |name| {
-            (ledger.find_earlier_account(genesis, name, height))
-                .is_some_and(|(_, account)| self.owns_role(account.role))
-        };
-        self.has_scope(Scope::ReadAll) || (self.has_scope(Scope::ReadOwn) && names.any(is_own))
+        names.any(|name| self.can_read_own(ledger, name))
     }
 
     /// Whether the principal may learn why `submitted` consumed nothing. Anyone can sign a
@@ -177,27 +168,16 @@ impl Principal {
     }
 
     /// Whether the principal may see `first`, which consumed a claim of `submitted`. An id belongs
-    /// to a member, so `first` may have another payer, even one that had the same name at its height.
+    /// to a member, so `first` may have another payer.
     pub fn can_learn_conflict(
         &self,
         ledger: &Ledger,
-        genesis: &Genesis,
         submitted: &Transaction,
-        first: &SettlementReceipt,
+        first: &Transaction,
     ) -> bool {
-        let (payer, height) = (
-            &first.transaction.get_body().payer,
-            first.certificate.statement.height,
-        );
-        let is_same_payer = || {
-            let earlier_account = ledger.find_earlier_account(genesis, payer, height);
-            *payer == submitted.get_body().payer
-                && earlier_account.map(|(index, _)| index)
-                    == ledger.find_account(payer).map(|(index, _)| index)
-        };
+        let payer = &first.get_body().payer;
         self.can_learn_outcome(ledger, submitted)
-            && (is_same_payer()
-                || self.can_read_transaction(ledger, genesis, height, &first.transaction, false))
+            && (*payer == submitted.get_body().payer || self.can_read_own(ledger, payer))
     }
 
     /// Returns a refusal if the credential or its member has exhausted a quota.

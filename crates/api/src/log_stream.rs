@@ -249,14 +249,7 @@ fn add_settlements(
     let indexes: Vec<_> = api.settlements.read_ledger(|ledger| {
         let is_visible = |&index: &usize| {
             let is_settled = prover.get_outcomes()[index] == Outcome::Settled;
-            let (genesis, height) = (&api.context.genesis, results.get_height());
-            principal.can_read_transaction(
-                ledger,
-                genesis,
-                height,
-                &transactions[index],
-                is_settled,
-            )
+            principal.can_read_transaction(ledger, &transactions[index], is_settled)
         };
         (0..transactions.len()).filter(is_visible).collect()
     });

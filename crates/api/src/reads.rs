@@ -232,12 +232,11 @@ fn find_visible_settlement(
             receipt.proof.outcome == Outcome::Settled,
         );
         api.settlements.read_ledger(|ledger| {
-            let (genesis, height) = (&api.context.genesis, receipt.certificate.statement.height);
-            principal.can_read_transaction(ledger, genesis, height, transaction, is_settled)
+            principal.can_read_transaction(ledger, transaction, is_settled)
                 || (principal.has_scope(Scope::Submit)
                     && request.transaction_id == transaction.get_id().0[..])
                 || (submitted.as_ref()).is_some_and(|submitted| {
-                    principal.can_learn_conflict(ledger, genesis, submitted, receipt)
+                    principal.can_learn_conflict(ledger, submitted, transaction)
                 })
         })
     };

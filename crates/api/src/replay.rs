@@ -141,9 +141,9 @@ fn disclose_first_settlement(
             ..settlement
         }));
     }
-    let is_visible = api.settlements.read_ledger(|ledger| {
-        principal.can_learn_conflict(ledger, &api.context.genesis, submitted, first)
-    });
+    let is_visible = api
+        .settlements
+        .read_ledger(|ledger| principal.can_learn_conflict(ledger, submitted, &first.transaction));
     is_visible.then_some(Event::Settlement(settlement))
 }
 

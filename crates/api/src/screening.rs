@@ -37,6 +37,8 @@ enum Forecast {
     Unauthorized,
     /// The network has no directory, so the ledger would let the member's state grow without bound.
     OverDefaultLimit,
+    /// See [`Ledger::is_unprotected_credit`].
+    UnprotectedCredit,
     Authorized {
         payer: Role,
         is_failure_expected: bool,
@@ -192,6 +194,13 @@ fn find_exhaustion(
             "the payer's member exceeds the default max_accounts of {DEFAULT_MAX_ACCOUNTS} or its sequence ranges; the network needs a directory (vatrena member approve)"
         )));
     }
+    if forecast == Forecast::UnprotectedCredit {
+        let mut refusal = refuse_over_quota(
+            "the credited account has the name of a settlement account, but another member holds it (vatrena change propose --protect-names)".to_owned(),
+        );
+        refusal.set_cause(RefusalCause::ExpectedRejection);
+        return Some(refusal);
+    }
     let usable_bytes = api.disk_shortage.get_usable_bytes();
     if let Forecast::Authorized { payer, .. } = forecast
         && let Some(exhaustion) = api.volume_quotas.find_exhaustion(now, payer, usable_bytes)
@@ -239,6 +248,7 @@ fn forecast_outcome(
         Ok(index) if ledger.exceeds_default_limits(index, transaction) => {
             Forecast::OverDefaultLimit
         }
+        Ok(_) if ledger.is_unprotected_credit(transaction) => Forecast::UnprotectedCredit,
         Ok(index) => {
             let payer = &ledger.get_accounts()[index as usize];
             Forecast::Authorized {

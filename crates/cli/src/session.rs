@@ -253,7 +253,7 @@ impl Session {
     /// can have opened that account. With it as the creditor agent, the ledger checks who holds the account.
     pub async fn find_settling_agent(&self, payee: AccountId) -> Result<Option<RoutingId>> {
         if self.may_have_legacy_payments()
-            && let Some(member) = find_settling_member(&self.genesis, payee)
+            && let Some(member) = self.genesis.find_settling_member(payee)
             && let Some(directory) = (self.directory)
                 .get_or_try_init(|| self.get_reader().get_directory())
                 .await?
@@ -522,7 +522,10 @@ fn resolve_expiry(validity: Validity, absence_timestamp_ms: u64) -> Resolution {
 }
 
 async fn find_member(client: &Client, name: AccountId) -> Result<ValidatorIndex> {
-    let find_known = || client.get_group().get_genesis().find_member(&name);
+    let find_known = || {
+        let genesis = client.get_group().get_genesis();
+        (genesis.find_member(&name)).or_else(|| genesis.find_member(&genesis.resolve_name(name)))
+    };
     if find_known().is_none() {
         client.get_head_height().await?;
     }
@@ -538,21 +541,18 @@ pub fn explain_date_error(error: BusinessDateError) -> anyhow::Error {
     }
 }
 
-/// Returns the member whose settlement account has the name `account`.
-pub fn find_settling_member(genesis: &Genesis, account: AccountId) -> Option<ValidatorIndex> {
-    let (name, currency) = account.as_str().rsplit_once('.')?;
-    genesis.find_currency(currency.parse().ok()?)?;
-    genesis.find_member(&name.parse().ok()?)
-}
-
 /// Fails if `account` has the name of a settlement account, but another member opened it, as any could
-/// before the network had a directory.
+/// before the owner was a member, or before the network had a directory.
 pub fn check_settlement_account(genesis: &Genesis, account: AccountId, role: Role) -> Result<()> {
-    match (find_settling_member(genesis, account), role) {
+    match (genesis.find_settling_member(account), role) {
         (Some(owner), Role::Customer { member, .. }) if member != owner => bail!(
-            "{account} is an account at {}, and not the settlement account of {}",
+            "{account} is an account at {}, and not the settlement account of {}{}",
             genesis.validators[member].name,
             genesis.validators[owner].name,
+            match genesis.resolve_name(account) {
+                name if name == account => String::new(),
+                substitute => format!(", which is {substitute}"),
+            }
         ),
         _ => Ok(()),
     }

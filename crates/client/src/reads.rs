@@ -370,12 +370,8 @@ impl Client {
                 }
             };
             let transaction = context.decode_settled_transaction(&settlement.transaction)?;
-            let proof = check_settlement(
-                context.get_genesis(),
-                &settlement.proof,
-                &transaction,
-                [claim.clone()].into_iter(),
-            )?;
+            let proof =
+                check_settlement(&settlement.proof, &transaction, [claim.clone()].into_iter())?;
             let certificate = context
                 .result_certificates
                 .restore_certificate(decode(&settlement.certificate)?)?;

@@ -1,8 +1,7 @@
 //! Verified results of a submission.
 
 use vatrena_types::{
-    Claim, CommitReceipt, Digest, Genesis, Outcome, SettlementProof, SettlementReceipt,
-    Transaction, decode,
+    Claim, CommitReceipt, Digest, Outcome, SettlementProof, SettlementReceipt, Transaction, decode,
 };
 
 use crate::{NodeError, NodeIndex};
@@ -62,7 +61,6 @@ impl Settled {
 /// Decodes a proof, and checks that it shows `transaction` consuming one of `expected_claims`. The
 /// caller still needs a certificate on the proof's header.
 pub(crate) fn check_settlement(
-    genesis: &Genesis,
     encoded_proof: &[u8],
     transaction: &Transaction,
     mut expected_claims: impl Iterator<Item = Claim>,
@@ -75,11 +73,5 @@ pub(crate) fn check_settlement(
     }
     let proof: SettlementProof = decode(encoded_proof)?;
     proof.check_outcome(&transaction.get_id())?;
-    let (payer, height) = (&transaction.get_body().payer, proof.header.height);
-    if transaction.get_id_digests().is_empty() && genesis.is_reclaimed_after(payer, height) {
-        return Err(NodeError::create_invalid_answer(format!(
-            "the settlement at height {height} is of an earlier account named {payer}"
-        )));
-    }
     Ok(proof)
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use vatrena_ledger::{Displacement, Ledger};
+use vatrena_ledger::Ledger;
 use vatrena_replica::routing::ControlInput;
 use vatrena_runtime::QueueSender;
 use vatrena_types::{BlockHeader, CertifiedChange, Change, Genesis};
@@ -92,14 +92,7 @@ impl EpochEnd {
     /// epoch; that of the current one stops the node's threads once it is certified.
     pub fn cross_boundary(&self, boundary: &BlockHeader) -> Result<()> {
         if !self.is_in_current_epoch(boundary) {
-            let displacements = self.shared.ledger.write().begin_epoch(boundary);
-            for Displacement {
-                previous_name,
-                new_name,
-            } in displacements
-            {
-                tracing::warn!(%previous_name, %new_name, "a change has renamed a customer's account");
-            }
+            self.shared.ledger.write().begin_epoch(boundary);
             return Ok(());
         }
         let results = &self.shared.results;

@@ -90,9 +90,7 @@ impl Settlements {
         for results in self.get_block(height).ok()??.get_batches() {
             let batch = self.read_batch((results.lane, results.lane_height)).ok()?;
             self.read_ledger(|ledger| {
-                let find_account =
-                    |name: &_| ledger.find_earlier_account(&self.genesis, name, height);
-                postings.add_batch_with(find_account, batch.get_transactions(), &results.outcomes)
+                postings.add_batch(ledger, batch.get_transactions(), &results.outcomes)
             });
         }
         Some(postings)

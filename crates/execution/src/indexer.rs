@@ -116,14 +116,12 @@ fn read_entries(
         for (transaction, outcome) in batch.get_transactions().iter().zip(&results.outcomes) {
             if outcome.consumes_sequence() {
                 let body = transaction.get_body();
-                let (account, _) = ledger
-                    .find_earlier_account(&context.genesis, &body.payer, height)
-                    .with_context(|| {
-                        format!(
-                            "payer {} of the block at height {height} does not exist",
-                            body.payer
-                        )
-                    })?;
+                let (account, _) = ledger.find_account(&body.payer).with_context(|| {
+                    format!(
+                        "payer {} of the block at height {height} does not exist",
+                        body.payer
+                    )
+                })?;
                 let last_day = retention.compute_last_day(transaction, timestamp_ms);
                 let position = Position { height, ordinal };
                 entries.extend(Key::iter_consumed(transaction, account).map(|key| Entry {

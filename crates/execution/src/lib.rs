@@ -158,8 +158,7 @@ pub fn start_threads(
         .supervisor
         .create_queue("checkpoints", BACKLOG_QUEUE_BYTES);
 
-    let settlements =
-        Settlements::new(context.log.clone(), shared.clone(), context.genesis.clone());
+    let settlements = Settlements::new(context.log.clone(), shared.clone());
     feeds::start_threads(context, &settlements)?;
     assertions::start_threads(
         context,

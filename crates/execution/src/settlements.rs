@@ -7,14 +7,13 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use vatrena_ledger::{AccountIndex, AccountState, BatchProver, Ledger, SettledBlock, UsedIds};
+use vatrena_ledger::{AccountIndex, BatchProver, Ledger, SettledBlock, UsedIds};
 use vatrena_storage::{
     FinalizedLog, LanePosition, LogError, ResultStore,
     sequence_index::{Key, Lookup, Position, SequenceIndex},
 };
 use vatrena_types::{
-    AccountId, AccountProof, Batch, Claim, Day, Genesis, Height, IdDigest, IdRetention,
-    SettlementReceipt, Transaction,
+    AccountProof, Batch, Claim, Day, Height, IdDigest, IdRetention, SettlementReceipt, Transaction,
 };
 
 use super::Shared;
@@ -35,10 +34,6 @@ pub enum LookupError {
         "{0} is retired, or used with a receipt older than id_retention_days; the statement shows which"
     )]
     ForgottenOrRetired(Claim),
-    #[error(
-        "{0} is used by an account that a change has renamed; the outcome is in `vatrena feed --account {1}`"
-    )]
-    Renamed(Claim, AccountId),
     /// The answer follows once the executed blocks are certified.
     #[error("the outcome of {0} is not certified yet")]
     Uncertified(Claim),
@@ -52,18 +47,16 @@ pub enum LookupError {
 pub struct Settlements {
     log: Arc<FinalizedLog>,
     pub(super) shared: Arc<Shared>,
-    pub(super) genesis: Arc<Genesis>,
     id_retention: IdRetention,
     /// The batches of the latest lookups, newest first.
     provers: Arc<Mutex<VecDeque<(LanePosition, CachedProver)>>>,
 }
 
 impl Settlements {
-    pub(super) fn new(log: Arc<FinalizedLog>, shared: Arc<Shared>, genesis: Arc<Genesis>) -> Self {
+    pub(super) fn new(log: Arc<FinalizedLog>, shared: Arc<Shared>) -> Self {
         let id_retention = shared.ledger.read().get_id_retention();
         Self {
             log,
-            genesis,
             id_retention,
             shared,
             provers: Arc::default(),
@@ -147,15 +140,6 @@ impl Settlements {
         let proof = prover.prove_outcome(index).ok_or_else(report_mismatch)?;
         let transaction = batch.get_transactions()[index].clone();
         if !transaction.has_claim(claim) {
-            let body = transaction.get_body();
-            if let Claim::Sequence { payer, sequence } = *claim
-                && body.sequence == sequence
-                && self.read_ledger(|ledger| {
-                    (ledger.iter_displaced_accounts(body.payer)).any(|account| account.id == payer)
-                })
-            {
-                return Err(LookupError::Renamed(claim.clone(), payer));
-            }
             return Err(report_mismatch());
         }
         Ok(Some(SettlementReceipt {
@@ -290,36 +274,10 @@ impl Settlements {
             Claim::Sequence { payer, sequence } => (payer, sequence),
         };
         // The ledger filters out unused sequences, so a miss does not have to read every run.
-        let (index, displaced_name) = self.read_ledger(|ledger| {
-            let is_used = |account: &AccountState| account.sequences.contains_sequence(sequence);
-            let holder = (ledger.find_account(&payer)).filter(|(_, account)| is_used(account));
-            let displaced = (ledger.iter_displaced_accounts(payer))
-                .filter(|account| account.sequences.is_consumed(sequence));
-            (
-                holder.map(|(index, _)| index),
-                displaced.last().map(|account| account.id),
-            )
-        });
-        let position = match index {
-            Some(index) => self.find_sequence_position(claim, index, sequence, day),
-            None => Ok(None),
+        let index = match self.shared.ledger.read().find_account(&payer) {
+            Some((index, account)) if account.sequences.contains_sequence(sequence) => index,
+            _ => return Ok(None),
         };
-        match (position, displaced_name) {
-            (Ok(None) | Err(LookupError::Forgotten(_)), Some(name)) => {
-                Err(LookupError::Renamed(claim.clone(), name))
-            }
-            (position, _) => position,
-        }
-    }
-
-    /// The executed account at `index` must contain `sequence`, which is that of `claim`.
-    fn find_sequence_position(
-        &self,
-        claim: &Claim,
-        index: AccountIndex,
-        sequence: u64,
-        day: Day,
-    ) -> Result<Option<Position>, LookupError> {
         // The state is read first: the index has every block of a certified state.
         let (is_certified, is_consumed) = (self.shared.certified_state.read().get_sequences(index))
             .map_or((false, false), |set| {

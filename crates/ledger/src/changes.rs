@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use vatrena_types::{
-    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Digest, Genesis, Outcome, Role,
+    AccountId, AccountStatus, BlockHeader, Change, ChangeAction, Genesis, Outcome, Role,
     Transaction, ValidatorIndex, decode,
 };
 
-use crate::displacement::{Displacement, is_displaced_name, reclaim_names};
 use crate::operations::{OperationResult, check_condition};
 use crate::{AccountState, Ledger, members};
 
@@ -17,11 +16,13 @@ pub(crate) struct Network {
     genesis: Option<Arc<Genesis>>,
     /// With the network that it leads to.
     approved: Option<Arc<(Change, Genesis)>>,
-    /// The hashes of the boundaries of the executed changes that reclaim names, from the latest to the first.
-    pub reclaim_boundaries: Vec<Digest>,
 }
 
 impl Network {
+    pub fn get_genesis(&self) -> Option<&Genesis> {
+        self.genesis.as_deref()
+    }
+
     pub fn is_active_member(&self, member: ValidatorIndex) -> bool {
         (self.genesis.as_ref()).is_none_or(|genesis| genesis.is_active_member(member))
     }
@@ -29,24 +30,12 @@ impl Network {
     pub fn reserves_account(&self, name: AccountId) -> bool {
         (self.approved.as_ref())
             .is_some_and(|approved| approved.0.iter_new_accounts().any(|new| new == name))
-            || (is_displaced_name(&name)
-                && (self.genesis.as_ref()).is_some_and(|genesis| genesis.has_reclaimed_names()))
     }
 }
 
 impl Ledger {
     /// Sets what the accounts do not contain. `genesis` must be in the epoch of the last executed block.
     pub fn set_network(&mut self, genesis: &Genesis) {
-        self.set_genesis(genesis);
-        self.network.reclaim_boundaries = (genesis.iter_epochs())
-            .filter_map(Genesis::get_last_change)
-            .filter(|certified| certified.change.reclaims_names())
-            .map(|certified| certified.boundary.get_hash())
-            .collect();
-    }
-
-    /// Unlike [`Self::set_network`], it needs no history in `genesis`.
-    fn set_genesis(&mut self, genesis: &Genesis) {
         self.set_id_retention(genesis.parameters.id_retention_days);
         self.network.genesis = Some(Arc::new(genesis.clone()));
     }
@@ -56,21 +45,20 @@ impl Ledger {
         self.network.approved.as_ref().map(|approved| &approved.0)
     }
 
-    /// Applies the approved change. Call it after the block `boundary`. Returns the renamed accounts.
+    /// Applies the approved change. Call it after the block `boundary`.
     ///
     /// # Panics
     ///
     /// If no change is approved.
-    pub fn begin_epoch(&mut self, boundary: &BlockHeader) -> Vec<Displacement> {
+    pub fn begin_epoch(&mut self, boundary: &BlockHeader) {
         let approved = self.network.approved.take();
-        let (change, genesis) = &*approved.expect("the caller has compared the boundary's digest");
-        self.set_genesis(genesis);
-        let displacements = if change.reclaims_names() {
-            let boundary_hash = boundary.get_hash();
-            self.network.reclaim_boundaries.insert(0, boundary_hash);
-            reclaim_names(self, genesis, boundary_hash)
-        } else {
-            Vec::new()
+        let approved = approved.expect("the caller has compared the boundary's digest");
+        let (change, mut genesis) = Arc::unwrap_or_clone(approved);
+        genesis.substitute_names(&change, boundary.get_hash());
+        self.set_network(&genesis);
+        let select_name = |name| match change.substitutes_name(name) {
+            true => genesis.resolve_name(name),
+            false => name,
         };
         for action in &change.actions {
             let account = match *action {
@@ -79,6 +67,7 @@ impl Ledger {
                     admin_key,
                     ..
                 } => {
+                    let name = select_name(name);
                     let member = genesis.find_member(&name).expect("the change adds it");
                     AccountState::new(name, Role::Member { member }, admin_key)
                 }
@@ -87,9 +76,13 @@ impl Ledger {
                     issuer,
                     issuer_key,
                     ..
-                } => AccountState::new(issuer, Role::Issuer { currency: code }, issuer_key),
+                } => AccountState::new(
+                    select_name(issuer),
+                    Role::Issuer { currency: code },
+                    issuer_key,
+                ),
                 ChangeAction::SetAccountKey { account, key } => {
-                    let (index, _) = (self.find_account(&account))
+                    let (index, _) = (self.find_account(&select_name(account)))
                         .expect("every member and issuer has an account");
                     let account = self.edit_account(index);
                     account.key = key;
@@ -102,13 +95,12 @@ impl Ledger {
                 _ => continue,
             };
             self.insert_account(account)
-                .expect("the approved change has reserved or reclaimed the name");
+                .expect("the approved change has reserved or substituted the name");
         }
         members::clear_approvals(self);
         if let Some(directory) = self.get_directory().cloned() {
             members::adopt_directory(self, &directory);
         }
-        displacements
     }
 }
 
@@ -132,13 +124,18 @@ pub(crate) fn approve_change(
     if !members::record_approval(ledger, member, change.compute_digest()) {
         return Ok(());
     }
-    let has_free_names = change.iter_new_accounts().all(|name| {
-        (ledger.find_account(&name))
-            .is_none_or(|(_, holder)| change.reclaims_names() && holder.get_member().is_some())
-    });
+    let has_free_names = (change.iter_new_accounts())
+        .all(|name| change.substitutes_name(name) || ledger.find_account(&name).is_none());
     check_condition(has_free_names, Outcome::AccountExists)?;
     // This checks every key, so a single member must not be able to cause it.
     let next = (genesis.preview_change(&change)).map_err(|_| Outcome::InvalidChange)?;
+    // Rows that name only an agent resolve to the substitute, so none may have been paid to the old name.
+    let has_only_needed_substitutes = change.iter_substituted_names().all(|name| {
+        change.iter_new_accounts().any(|new| new == name)
+            || (ledger.find_account(&name))
+                .is_some_and(|(_, holder)| next.is_foreign_account(name, holder.role))
+    });
+    check_condition(has_only_needed_substitutes, Outcome::InvalidChange)?;
     // Only now do the accounts show a majority, by which a download recognizes this state.
     members::store_approval(ledger, member, change.compute_digest());
     ledger.network.approved = Some(Arc::new((change, next)));

@@ -420,22 +420,6 @@ impl Ledger {
         Ok(index)
     }
 
-    /// The account keeps its index. No account may have `new_name`.
-    pub(crate) fn rename_account(&mut self, index: AccountIndex, new_name: AccountId) {
-        let previous_name = std::mem::replace(&mut self.edit_account(index).id, new_name);
-        let Self {
-            accounts,
-            indexes,
-            hasher,
-            ..
-        } = self;
-        let entry = indexes.find_entry(hasher.hash_one(previous_name), |&other| other == index);
-        entry.expect("every account is in the table").remove();
-        indexes.insert_unique(hasher.hash_one(new_name), index, |&other| {
-            hasher.hash_one(accounts[other as usize].id)
-        });
-    }
-
     /// Adds the stored account at `index` to the tables that are derived from the accounts.
     fn register_account(&mut self, index: usize) -> Result<AccountIndex, LedgerError> {
         let Self {

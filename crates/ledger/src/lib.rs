@@ -12,13 +12,13 @@ pub mod accounts_file;
 mod block_results;
 mod changes;
 mod checkpoint;
-mod displacement;
 mod ledger;
 mod members;
 mod operations;
 mod results;
 mod salts;
 mod second_key;
+mod settlement_accounts;
 mod state_chunk;
 mod state_tree;
 
@@ -27,7 +27,6 @@ pub use block_results::{
     BatchProver, BatchResults, BlockResults, Certificates, RecordPart, ResultRecord, SettledBlock,
 };
 pub use checkpoint::{CheckpointSchedule, is_checkpoint};
-pub use displacement::Displacement;
 pub use ledger::{Execution, Ledger, LedgerError, UsedIds};
 pub use members::{MAX_REVOKED_CREDENTIALS, RANGES_PER_ACCOUNT};
 pub use results::{

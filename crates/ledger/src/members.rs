@@ -124,12 +124,22 @@ impl Members {
         }
     }
 
-    pub fn check_opening(&self, member: ValidatorIndex, account: AccountId) -> OperationResult {
+    /// `owner` is the member that has `account` as its settlement account, whatever the directory says.
+    pub fn check_opening(
+        &self,
+        member: ValidatorIndex,
+        account: AccountId,
+        owner: Option<ValidatorIndex>,
+    ) -> OperationResult {
+        check_condition(
+            owner.is_none_or(|owner| owner == member),
+            Outcome::ForeignAccount,
+        )?;
         let Some(directory) = &self.directory else {
             return Ok(());
         };
         let profile = &directory.members[member];
-        let is_owner = directory.check_ownership(profile.name, account).is_ok();
+        let is_owner = owner.is_some() || directory.check_ownership(profile.name, account).is_ok();
         check_condition(is_owner, Outcome::ForeignAccount)?;
         let account_count = self.usages[member].account_count;
         check_condition(account_count < profile.max_accounts, Outcome::MemberLimit)

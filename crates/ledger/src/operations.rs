@@ -5,7 +5,7 @@ use vatrena_types::{
     Transaction, ValidatorIndex,
 };
 
-use crate::{AccountIndex, AccountState, Ledger, changes, members, salts};
+use crate::{AccountIndex, AccountState, Ledger, changes, members, salts, settlement_accounts};
 
 /// The error is the reason for the rejection.
 pub(crate) type OperationResult<T = ()> = Result<T, Outcome>;
@@ -23,6 +23,7 @@ pub(crate) fn apply_operation(
         !account.status.is_frozen() && !is_suspended,
         Outcome::PayerFrozen,
     )?;
+    settlement_accounts::check_credit(ledger, transaction)?;
     let body = transaction.get_body();
     match body.operation {
         Operation::Pay {
@@ -59,9 +60,9 @@ pub(crate) fn apply_operation(
                     && !ledger.network.reserves_account(account),
                 Outcome::AccountExists,
             )?;
-            ledger.members.check_opening(member, account)?;
-            let mut opened = AccountState::new(account, Role::Customer { member, currency }, key);
-            crate::displacement::exclude_earlier_transactions(ledger, &mut opened)?;
+            let owner = settlement_accounts::find_owner(ledger, account);
+            ledger.members.check_opening(member, account, owner)?;
+            let opened = AccountState::new(account, Role::Customer { member, currency }, key);
             let index = (ledger.insert_account(opened)).map_err(|_| Outcome::AccountExists)?;
             if ledger.get_directory().is_some() {
                 salts::salt_new_account(ledger, index, transaction);

@@ -18,7 +18,9 @@ fn create_chain(epoch_count: u64, block_count: u64) -> Arc<Genesis> {
             chain_id: genesis.compute_chain_id(),
             epoch,
             expires_at_ms: u64::MAX,
-            actions: vec![ChangeAction::ReclaimNames],
+            actions: vec![ChangeAction::ProtectNames {
+                substituted_names: Vec::new(),
+            }],
         };
         let first = BlockHeader::create_genesis(&committee);
         let block = (0..block_count).fold(first, |parent, _| extend_block(&parent, &[]));

@@ -115,9 +115,13 @@ pub enum ChangeAction {
         issuer: AccountId,
         issuer_key: PublicKey,
     },
-    /// Renames each customer's account that has the name of a member, of an issuer or of another
-    /// member's settlement account in the next epoch.
-    ReclaimNames,
+    /// From the next epoch on, the ledger credits no account that has the name of another member's
+    /// settlement account.
+    ProtectNames {
+        /// Names of new members, of new issuers and of settlement accounts. Each gets a substitute that
+        /// no account has; see [`crate::Genesis::resolve_name`].
+        substituted_names: Vec<AccountId>,
+    },
 }
 
 /// What a majority of the members approves. Its actions apply in order, and take effect together.
@@ -139,11 +143,24 @@ impl Change {
         Digest::hash_value("vatrena/4/change", self)
     }
 
-    pub fn reclaims_names(&self) -> bool {
-        self.actions.contains(&ChangeAction::ReclaimNames)
+    pub fn protects_names(&self) -> bool {
+        (self.actions.iter()).any(|action| matches!(action, ChangeAction::ProtectNames { .. }))
     }
 
-    /// Iterates over the names of the accounts that the change creates.
+    /// Iterates over the names that get a substitute.
+    pub fn iter_substituted_names(&self) -> impl Iterator<Item = AccountId> {
+        let lists = self.actions.iter().filter_map(|action| match action {
+            ChangeAction::ProtectNames { substituted_names } => Some(substituted_names),
+            _ => None,
+        });
+        lists.flatten().copied()
+    }
+
+    pub fn substitutes_name(&self, name: AccountId) -> bool {
+        self.iter_substituted_names().any(|listed| listed == name)
+    }
+
+    /// Iterates over the proposed names of the accounts that the change creates.
     pub fn iter_new_accounts(&self) -> impl Iterator<Item = AccountId> {
         self.actions.iter().filter_map(|action| match *action {
             ChangeAction::AddMember { member, .. } => Some(member),

@@ -78,8 +78,8 @@ impl AccountPrefix {
     }
 }
 
-/// Returns the name of the account through which `member` itself pays and is paid in `currency`, or
-/// `None` if that name would be too long.
+/// Returns a name like `bank-b.EUR`, or `None` if it would be too long. A change can substitute it; see
+/// [`crate::Genesis::find_settlement_account`].
 pub fn derive_settlement_account(member: AccountId, currency: CurrencyCode) -> Option<AccountId> {
     format!("{member}.{currency}").parse().ok()
 }

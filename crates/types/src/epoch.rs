@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use crate::{
     AccountId, CertificateError, CertifiedChange, Change, ChangeAction, Committee, Currency,
     DecodeError, Digest, Genesis, GenesisError, Height, MAX_CHANGE_BYTES, MemberStatus, PublicKey,
-    Validator, ValidatorIndex, decode, encode,
+    Validator, ValidatorIndex, decode, encode, reserved_names::ReservedNames,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +26,11 @@ pub enum ChangeError {
     RemovedMember(AccountId),
     #[error("{0} is neither a member nor an issuer")]
     UnknownAccount(AccountId),
+    #[error(
+        "cannot substitute {0}: expected the name of a member or an issuer that the change adds, or of \
+         a settlement account, that has no substitute and whose member gets none"
+    )]
+    UnexpectedSubstitution(AccountId),
     #[error("key {0} is or was a validator's key, and cannot be used again")]
     ReusedKey(PublicKey),
     #[error("the quota of {0} is 0 MiB/s, expected at least 1")]
@@ -66,7 +71,7 @@ pub struct Epoch {
     statuses: BTreeMap<ValidatorIndex, MemberStatus>,
     quotas_mib_s: BTreeMap<ValidatorIndex, u32>,
     retired_keys: Vec<(PublicKey, ValidatorIndex)>,
-    has_reclaimed_names: bool,
+    pub(crate) names: ReservedNames,
     /// Absent in epoch 0, and in the result of [`Genesis::preview_change`].
     history: Option<Arc<History>>,
 }
@@ -132,11 +137,6 @@ impl Genesis {
     pub fn iter_active_members(&self) -> impl Iterator<Item = (ValidatorIndex, &Validator)> {
         ValidatorIndex::enumerate(&self.validators)
             .filter(|&(member, _)| self.is_active_member(member))
-    }
-
-    /// Returns whether a change up to this epoch has had [`ChangeAction::ReclaimNames`].
-    pub fn has_reclaimed_names(&self) -> bool {
-        self.epoch.has_reclaimed_names
     }
 
     /// Returns the quota that a change has set for `member`.
@@ -208,8 +208,8 @@ impl Genesis {
         Ok(())
     }
 
-    /// Returns the network that `change` would make of this one. The result has no history and no
-    /// committee. Every node decides alike, whichever addresses its genesis file has.
+    /// Returns the network that `change` would make of this one. The result has no history, no
+    /// committee and no new substitutes of names. Every node decides alike, whichever addresses its genesis file has.
     pub fn preview_change(&self, change: &Change) -> Result<Self, ChangeError> {
         self.check_envelope(change)?;
         let mut next = self.clone();
@@ -219,6 +219,7 @@ impl Genesis {
             next.apply_action(action)?;
         }
         next.validate_fields()?;
+        next.check_substituted_names(change)?;
         let quorum = next.iter_active_members().count() / 2 + 1;
         let unchanged_count = self.iter_unchanged_members(&next, change).count();
         if unchanged_count < quorum {
@@ -345,7 +346,7 @@ impl Genesis {
                 issuer,
                 issuer_key,
             }),
-            ChangeAction::ReclaimNames => self.epoch.has_reclaimed_names = true,
+            ChangeAction::ProtectNames { .. } => self.epoch.names.is_protected = true,
         }
         Ok(())
     }
@@ -411,6 +412,7 @@ impl Genesis {
             .map_err(|cause| ChangeError::Certificate { epoch, cause })?;
         // This checks every key, so a single peer must not be able to cause it.
         let mut next = self.preview_change(change)?;
+        next.substitute_names(change, boundary.get_hash());
         let keys = ValidatorIndex::enumerate(&next.validators)
             .map(|(member, validator)| next.is_active_member(member).then_some(validator.key));
         let committee = committee.create_successor(certified.clone(), keys.collect());

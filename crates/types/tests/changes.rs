@@ -11,19 +11,11 @@ use vatrena_types::{
 
 /// Signs `change` as the first block of the epoch of `genesis`, with the keys of `labels`.
 fn certify_change(genesis: &Genesis, action: ChangeAction, labels: [&str; 2]) -> CertifiedChange {
-    certify_actions(genesis, vec![action], labels)
-}
-
-fn certify_actions(
-    genesis: &Genesis,
-    actions: Vec<ChangeAction>,
-    labels: [&str; 2],
-) -> CertifiedChange {
     let change = Change {
         chain_id: genesis.compute_chain_id(),
         epoch: genesis.get_epoch() + 1,
         expires_at_ms: u64::MAX,
-        actions,
+        actions: vec![action],
     };
     let block = extend_block(
         &BlockHeader::create_genesis(&genesis.build_committee()),
@@ -219,39 +211,6 @@ fn an_altered_copy_of_a_known_change_is_refused() {
         altered[index] ^= 1;
         if let Ok(altered) = vatrena_types::decode(&altered) {
             assert!(apply_change(&second, altered).is_err(), "byte {index}");
-        }
-    }
-}
-
-#[test]
-fn only_the_names_of_a_new_member_are_reclaimed_from_earlier_blocks() {
-    let addition = ChangeAction::AddMember {
-        member: parse_account("bank-x"),
-        key: derive_key("voting").get_public_key(),
-        transport_key: None,
-        admin_key: derive_key("bank-x").get_public_key(),
-        addresses: [1, 2, 3].map(|port| format!("bank.example:{port}")),
-    };
-    for actions in [
-        vec![addition.clone()],
-        vec![addition, ChangeAction::ReclaimNames],
-    ] {
-        let mut genesis = TestNetwork::new(3).genesis;
-        let certified = Arc::new(certify_actions(&genesis, actions, FOUNDERS));
-        let (height, has_action) = (certified.boundary.height, certified.change.reclaims_names());
-        genesis.apply_changes(&[certified]).unwrap();
-        for (name, is_new) in [
-            ("bank-x", true),
-            ("bank-x.EUR", true),
-            ("member-0.EUR", false),
-            ("alice", false),
-        ] {
-            let name = parse_account(name);
-            assert_eq!(
-                genesis.is_reclaimed_after(&name, height),
-                is_new && has_action
-            );
-            assert!(!genesis.is_reclaimed_after(&name, height + 1));
         }
     }
 }

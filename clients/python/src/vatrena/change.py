@@ -1,6 +1,7 @@
 """Certified changes of a network's members, keys, parameters and currencies."""
 
 import enum
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import TypeVar
@@ -107,8 +108,11 @@ class AddCurrency:
 
 
 @dataclass(frozen=True)
-class ReclaimNames:
-    """Renames the customers' accounts that have the name of a member's or an issuer's account."""
+class ProtectNames:
+    """The ledger credits no account that has the name of another member's settlement account."""
+
+    substituted_names: tuple[AccountName, ...]
+    """Names of new members, of new issuers and of settlement accounts. Each gets a substitute."""
 
 
 # The order of the members defines the encoded tags.
@@ -122,7 +126,7 @@ ChangeAction = (
     | SetParameter
     | SetQuota
     | AddCurrency
-    | ReclaimNames
+    | ProtectNames
 )
 
 
@@ -173,22 +177,6 @@ def compute_revocation_delay_ms(genesis: Genesis, time_ms: int) -> int:
     return delay_ms
 
 
-def is_reclaimed_after(genesis: Genesis, name: str, height: int) -> bool:
-    """Return whether a change after `height` has reclaimed `name` for a new member or currency."""
-    while genesis.previous and genesis.first_height > height:
-        if name in _list_reserved_names(genesis) - _list_reserved_names(genesis.previous):
-            certified = decode_value(CertifiedChange, genesis.list_change_proofs()[-1])
-            return ReclaimNames() in certified.change.actions
-        genesis = genesis.previous
-    return False
-
-
-def _list_reserved_names(genesis: Genesis) -> set[str]:
-    members, currencies = [entry.name for entry in genesis.validators], genesis.currencies
-    accounts = (f"{member}.{currency.code}" for member in members for currency in currencies)
-    return {*members, *accounts, *(currency.issuer for currency in currencies)}
-
-
 def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
     change, boundary = certified.change, certified.boundary
     results = certified.certificate.statement
@@ -211,7 +199,40 @@ def _create_successor(genesis: Genesis, certified: CertifiedChange) -> Genesis:
     )
     for action in change.actions:
         successor = _apply_action(successor, action)
+    for action in change.actions:
+        if isinstance(action, ProtectNames):
+            for name in action.substituted_names:
+                substitute = _derive_substitute(results.block_hash, name)
+                successor = _substitute_name(successor, genesis, name, substitute)
     return successor
+
+
+def _derive_substitute(boundary_hash: bytes, name: str) -> str:
+    digest = hash_message("vatrena/5/substitute", boundary_hash + encode_value(name, AccountName))
+    stem, suffix = (name[:-4], name[-4:]) if re.search(r"\.[A-Z]{3}$", name) else (name, "")
+    return f"{stem[:10]}-{digest.hex()[:19]}{suffix}"
+
+
+def _substitute_name(successor: Genesis, previous: Genesis, name: str, substitute: str) -> Genesis:
+    """Record `substitute`, and give it to a member or an issuer that `previous` lacks."""
+    validators = (
+        replace(entry, name=substitute)
+        if entry.name == name and index >= len(previous.validators)
+        else entry
+        for index, entry in enumerate(successor.validators)
+    )
+    currencies = (
+        replace(entry, issuer=substitute)
+        if entry.issuer == name and index >= len(previous.currencies)
+        else entry
+        for index, entry in enumerate(successor.currencies)
+    )
+    return replace(
+        successor,
+        validators=tuple(validators),
+        currencies=tuple(currencies),
+        substitutes=(*successor.substitutes, (name, substitute)),
+    )
 
 
 def _replace_item(items: tuple[_T, ...], index: int, item: _T) -> tuple[_T, ...]:
@@ -233,7 +254,7 @@ def _apply_action(genesis: Genesis, action: ChangeAction) -> Genesis:
         case AddCurrency(code, decimals, issuer, issuer_key):
             currency = Currency(code, decimals, issuer, issuer_key)
             return replace(genesis, currencies=(*genesis.currencies, currency))
-        case SetAccountKey() | SetQuota() | ReclaimNames():
+        case SetAccountKey() | SetQuota() | ProtectNames():
             # A client reads accounts from the ledger, and only nodes apply quotas.
             return genesis
         case _:

@@ -63,7 +63,7 @@ from .certificate import (
     verify_assertion,
     verify_certificate,
 )
-from .change import apply_changes, compute_revocation_delay_ms, is_reclaimed_after
+from .change import apply_changes, compute_revocation_delay_ms
 from .crypto import SigningKey
 from .directory import Directory, MemberRecord
 from .errors import (
@@ -1087,12 +1087,7 @@ class Client:
         if set(expected).isdisjoint(transaction.list_claims()):
             raise VerificationError(f"the settlement is not for {expected[0]}")
         transaction.verify_signature(self.genesis.chain_id)
-        receipt = self._verify_outcome(event, transaction, certificates)
-        payer, height = transaction.body.payer, receipt.proof.header.height
-        is_sequence = isinstance(transaction.list_claims()[0], SequenceClaim)
-        if is_sequence and is_reclaimed_after(self.genesis, payer, height):
-            raise VerificationError(f"the settlement is of an earlier account named {payer}")
-        return receipt
+        return self._verify_outcome(event, transaction, certificates)
 
     def _verify_outcome(
         self,

@@ -102,6 +102,8 @@ class Genesis(_LeadingFields):
     change_proof: bytes = field(default=b"", repr=False)
     """The encoded `CertifiedChange` that began the epoch."""
     previous: "Genesis | None" = field(default=None, compare=False, repr=False)
+    substitutes: tuple[tuple[str, str], ...] = ()
+    """Each name that a change has substituted, with its substitute; see `resolve_name`."""
 
     @classmethod
     def load_file(cls, path: str | os.PathLike[str]) -> "Genesis":
@@ -190,6 +192,10 @@ class Genesis(_LeadingFields):
     def list_active_members(self) -> list[int]:
         """Return the indexes of the validators that form the committee."""
         return sorted(set(range(len(self.validators))) - self.inactive_members)
+
+    def resolve_name(self, name: str) -> str:
+        """Return the substitute that a change has given to `name`, or else `name`."""
+        return dict(self.substitutes).get(name, name)
 
     def get_quorum(self) -> int:
         return len(self.list_active_members()) // 2 + 1

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use vatrena_types::{AccountId, format_amount};
+use vatrena_types::{AccountId, Role, format_amount};
 
 use crate::output::{Exit, format_timestamp, print_line};
 use crate::session::{ConnectionArguments, Session};
@@ -23,10 +23,20 @@ pub async fn run_command(arguments: Arguments) -> Result<Exit> {
     let proof = session.read_account(arguments.account).await?;
     session.save_high_water_mark();
     let (account, state) = (&proof.account, &proof.certificate.statement);
+    let time = format_timestamp(state.timestamp_ms);
+    // A member's administrative account holds no funds, but has a key.
+    if arguments.json && matches!(account.role, Role::Member { .. }) {
+        print_line(json!({
+            "account": account.id,
+            "key": account.key,
+            "height": state.height,
+            "time": time,
+        }))?;
+        return Ok(Exit::Success);
+    }
     let currency = session.get_currency(account)?;
     let balance = format_amount(account.balance, currency.decimals);
     let credit_limit = format_amount(account.credit_limit, currency.decimals);
-    let time = format_timestamp(state.timestamp_ms);
     if arguments.json {
         print_line(json!({
             "account": account.id,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use vatrena_types::{AccountId, Directory, Genesis, Operation, derive_settlement_account, encode};
+use vatrena_types::{AccountId, Directory, Genesis, Operation, encode};
 
 use crate::output::{Exit, print_diagnostic, print_line};
 use crate::session::{ConnectionArguments, Instruction, Session, check_settlement_account};
@@ -66,22 +66,23 @@ pub async fn approve_directory(arguments: ApproveArguments) -> Result<Exit> {
 }
 
 /// Fails if a member holds another's settlement account, through which the directory would route that
-/// member's payments. Accounts are never deleted, so a frozen one is accepted.
+/// member's payments. Nothing can credit a frozen one, or any once the ledger protects the names.
 async fn check_settlement_accounts(session: &Session) -> Result<()> {
     let genesis = &session.genesis;
-    for validator in &genesis.validators {
-        let currencies = genesis.currencies.iter();
-        for name in currencies
-            .filter_map(|currency| derive_settlement_account(validator.name, currency.code))
-        {
-            let proof = (session.get_reader().get_account(name).await).with_context(|| {
-                format!("cannot check who holds {name}, which takes the scope read-all")
+    if genesis.protects_names() {
+        return Ok(());
+    }
+    for name in genesis.iter_settlement_accounts() {
+        let proof = (session.get_reader().get_account(name).await).with_context(|| {
+            format!("cannot check who holds {name}, which takes the scope read-all")
+        })?;
+        if let Some(proof) = proof.filter(|proof| !proof.account.status.is_frozen()) {
+            check_settlement_account(genesis, name, proof.account.role).with_context(|| {
+                format!(
+                    "nothing was approved; first approve `vatrena change propose --protect-names`, or \
+                     its bank must run `vatrena account freeze {name}`"
+                )
             })?;
-            if let Some(proof) = proof.filter(|proof| !proof.account.status.is_frozen()) {
-                check_settlement_account(genesis, name, proof.account.role).with_context(|| {
-                    format!("nothing was approved; its bank must first run `vatrena account freeze {name}`")
-                })?;
-            }
         }
     }
     Ok(())

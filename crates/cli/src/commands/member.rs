@@ -1,7 +1,7 @@
 //! `vatrena member`: creates a member's keys and directory, and joins it to a network.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vatrena_keys::{SigningKey, Token};
@@ -11,8 +11,8 @@ use vatrena_node::first_start::{consume_unused_key_record, record_unused_key};
 use vatrena_node::key_file::write_secret_key;
 use vatrena_node::setup::{PortBlock, confirm_clock, confirm_first_start};
 use vatrena_types::{
-    AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, Height,
-    MemberProfile, PublicKey, RoutingId, SecretKey, Validator, is_valid_host,
+    AccountId, AccountPrefix, Currency, CurrencyCode, DEFAULT_MAX_ACCOUNTS, Digest, Genesis,
+    Height, MemberProfile, PublicKey, RoutingId, SecretKey, Validator, is_valid_host,
 };
 
 use super::{confirm_log, directory, first_start::check_never_finalized, genesis::print_additions};
@@ -260,6 +260,45 @@ fn write_member_files(
     Ok(public_keys.0)
 }
 
+/// Gives the member and the issuers of `descriptor` the substitutes under which `genesis` lists them.
+/// Returns each replaced name with its substitute.
+fn apply_substitutes(
+    descriptor: &mut Descriptor,
+    genesis: &Genesis,
+) -> Vec<(AccountId, AccountId)> {
+    if genesis.validators.contains(&descriptor.validator)
+        && (descriptor.currencies.iter()).all(|entry| genesis.currencies.contains(entry))
+    {
+        return Vec::new();
+    }
+    let issuers = (descriptor.currencies.iter_mut()).map(|currency| &mut currency.issuer);
+    let names = std::iter::once(&mut descriptor.validator.name).chain(issuers);
+    let replace_name = |name: &mut AccountId| {
+        let substitute = genesis.resolve_name(*name);
+        (substitute != *name).then(|| (std::mem::replace(name, substitute), substitute))
+    };
+    names.filter_map(replace_name).collect()
+}
+
+/// Renames the key file that `member init` has written to `directory` for `proposed_name`.
+fn adopt_substitute(
+    directory: &Path,
+    proposed_name: AccountId,
+    substitute: AccountId,
+) -> Result<()> {
+    let keys = KeyDirectory::locate_default(directory);
+    let [source, destination] = [proposed_name, substitute].map(|name| keys.get_key_path(name));
+    if source.exists() && !destination.exists() {
+        std::fs::rename(&source, &destination)
+            .with_context(|| format!("cannot rename {}", source.display()))?;
+    }
+    print_diagnostic(format_args!(
+        "note: the network has {proposed_name} as {substitute}, whose key file is {}",
+        destination.display()
+    ));
+    Ok(())
+}
+
 fn join_network(arguments: JoinArguments) -> Result<()> {
     let JoinArguments { dir, chain_id, .. } = &arguments;
     let genesis = read_genesis(&arguments.genesis)?;
@@ -268,7 +307,8 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
         actual_chain_id == *chain_id,
         "{genesis_name} has chain id {actual_chain_id}, expected {chain_id}"
     );
-    let descriptor = Descriptor::read_file(&dir.join(DESCRIPTOR_NAME))?;
+    let mut descriptor = Descriptor::read_file(&dir.join(DESCRIPTOR_NAME))?;
+    let substitutions = apply_substitutes(&mut descriptor, &genesis);
     let name = descriptor.validator.name;
     ensure!(
         genesis.validators.contains(&descriptor.validator),
@@ -291,6 +331,9 @@ fn join_network(arguments: JoinArguments) -> Result<()> {
     }
     let node_directory = NodeDirectory(dir.clone());
     check_same_network(&node_directory, *chain_id)?;
+    for (proposed_name, substitute) in substitutions {
+        adopt_substitute(dir, proposed_name, substitute)?;
+    }
     if let Some(path) = move_foreign_changes(&node_directory, *chain_id)? {
         print_diagnostic(format_args!(
             "note: moved the changes of another network to {}",

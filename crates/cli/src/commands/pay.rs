@@ -11,7 +11,7 @@ use vatrena_types::{
 use crate::output::{Exit, print_line, warn_on_error};
 use crate::session::{
     BusinessDateArguments, Instruction, Session, check_amount_syntax, check_settlement_account,
-    find_settling_member, parse_amount_argument,
+    parse_amount_argument,
 };
 use crate::transact::{TransactionArguments, send_instruction};
 
@@ -103,7 +103,7 @@ impl ReferenceArgument {
 /// Checks who holds `payee`, if it has the name of a settlement account. With `has_agent`, the ledger
 /// checks that too.
 async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Result<()> {
-    if find_settling_member(&session.genesis, payee).is_none() {
+    if session.genesis.find_settling_member(payee).is_none() {
         return Ok(());
     }
     let proof = match session.get_reader().get_account(payee).await {

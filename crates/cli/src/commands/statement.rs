@@ -288,13 +288,6 @@ async fn read_entries(
             if !is_listed || proof.header.height > last_height {
                 continue;
             }
-            anyhow::ensure!(
-                [debited, credited].contains(&arguments.account),
-                "{} had another name on {}, before a change renamed it; pass a later --since, and \
-                 read the earlier entries with `vatrena feed`",
-                arguments.account,
-                crate::output::format_timestamp(proof.header.timestamp_ms)
-            );
             let amount = i128::from(amount);
             for (party, counterparty, amount) in
                 [(debited, credited, -amount), (credited, debited, amount)]

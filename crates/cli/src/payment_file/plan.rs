@@ -8,7 +8,7 @@ use vatrena_keys::SigningKey;
 use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_types::{
     AccountId, AccountProof, Currency, Directory, Genesis, MAX_TRANSACTION_BYTES, Role, RoutingId,
-    SequenceSet, ValidatorIndex, derive_settlement_account, encode,
+    SequenceSet, ValidatorIndex, encode,
 };
 
 use super::payment::{Entry, Payment, Status, UnresolvedTransfer};
@@ -123,7 +123,7 @@ pub async fn create_plan(
         if let Ok(agents) = agents
             && !has_invalid_account
         {
-            refusals.extend(name_settlement_accounts(transfer, &agents).err());
+            refusals.extend(name_settlement_accounts(&session.genesis, transfer, &agents).err());
         }
         payer_names.extend(transfer.payer);
         payee_names.extend(transfer.payee.filter(|_| checks_payees));
@@ -183,12 +183,13 @@ pub async fn create_plan(
 
 /// Where a row names no account, the agent itself pays or is paid.
 fn name_settlement_accounts(
+    genesis: &vatrena_types::Genesis,
     transfer: &mut Transfer,
     agents: &ResolvedAgents,
 ) -> Result<(), Refusal> {
     let currency = transfer.currency;
     let select_account = |account: Option<AccountId>, agent: &Option<(AccountId, RoutingId)>| {
-        account.or_else(|| derive_settlement_account(agent.as_ref()?.0, currency?))
+        account.or_else(|| genesis.find_settlement_account(agent.as_ref()?.0, currency?))
     };
     transfer.payer = select_account(transfer.payer, &agents.debtor);
     transfer.payee = select_account(transfer.payee, &agents.creditor);

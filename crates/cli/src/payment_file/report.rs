@@ -199,7 +199,7 @@ impl Status {
 fn get_reason_code(outcome: Outcome) -> ReasonCode {
     match outcome {
         Outcome::InsufficientFunds => ReasonCode::InsufficientFunds,
-        Outcome::UnknownAccount => ReasonCode::InvalidCreditorAccount,
+        Outcome::UnknownAccount | Outcome::ForeignAccount => ReasonCode::InvalidCreditorAccount,
         Outcome::CurrencyMismatch | Outcome::UnknownCurrency => ReasonCode::NotAllowedCurrency,
         Outcome::PayerFrozen | Outcome::PayeeFrozen => ReasonCode::BlockedAccount,
         Outcome::InvalidAmount => ReasonCode::InvalidAmount,

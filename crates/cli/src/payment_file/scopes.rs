@@ -1,7 +1,7 @@
 //! The members whose ids a run can read.
 
 use vatrena_client::Scope;
-use vatrena_types::{AccountId, ValidatorIndex, derive_settlement_account};
+use vatrena_types::{AccountId, ValidatorIndex};
 
 use crate::session::Session;
 
@@ -23,7 +23,7 @@ impl Session {
                 &self.genesis.currencies,
             );
             let mut names = (currencies.iter())
-                .filter_map(|currency| derive_settlement_account(owner, currency.code));
+                .filter_map(|currency| self.genesis.find_settlement_account(owner, currency.code));
             Some((member, names.find(|&name| has_key(name))?))
         })
     }

@@ -175,12 +175,7 @@ impl ResponseHandler<'_> {
                 .context
                 .decode_settled_transaction(&settlement.transaction)?,
         };
-        let proof = check_settlement(
-            self.context.get_genesis(),
-            &settlement.proof,
-            &transaction,
-            submitted.get_claims(),
-        )?;
+        let proof = check_settlement(&settlement.proof, &transaction, submitted.get_claims())?;
         let cache = &self.context.result_certificates;
         let certificate = self
             .obtain_certificate(

@@ -1,6 +1,6 @@
 //! The approval of a change by a majority of members.
 
-use vatrena_ledger::{Displacement, Ledger, UsedIds};
+use vatrena_ledger::{Ledger, UsedIds};
 use vatrena_types::testing::{TestNetwork, derive_key, parse_account};
 use vatrena_types::{
     BlockHeader, Change, ChangeAction, Directory, MemberStatus, Operation, Outcome, Transaction,
@@ -8,6 +8,8 @@ use vatrena_types::{
 };
 
 use crate::{SIGNING_KEY, create_body};
+
+mod names;
 
 /// Five members, so a change needs three approvals.
 struct Network {
@@ -52,8 +54,8 @@ impl Network {
         .outcome
     }
 
-    fn begin_epoch(&mut self) -> Vec<Displacement> {
-        (self.ledger).begin_epoch(&BlockHeader::create_genesis(&self.network.committee))
+    fn begin_epoch(&mut self) {
+        (self.ledger).begin_epoch(&BlockHeader::create_genesis(&self.network.committee));
     }
 
     #[track_caller]
@@ -145,15 +147,11 @@ fn the_accounts_show_a_majority_exactly_while_a_change_is_approved() {
 
 impl Network {
     fn open_account(&mut self, member: &str, name: &str) -> Outcome {
-        self.open_with_key(member, name, name)
-    }
-
-    fn open_with_key(&mut self, member: &str, name: &str, key_label: &str) -> Outcome {
         self.next_sequence += 1;
         let operation = Operation::OpenAccount {
             account: parse_account(name),
             currency: vatrena_types::testing::get_euro(),
-            key: derive_key(key_label).get_public_key(),
+            key: derive_key(name).get_public_key(),
         };
         let body = TransactionBody {
             key: derive_key(member).get_public_key(),
@@ -180,155 +178,4 @@ impl Network {
             ..self.create_suspension(1, name)
         }
     }
-}
-
-#[test]
-fn names_are_reclaimed_whenever_another_member_has_opened_them() {
-    for approval_count in 0..=3 {
-        let mut network = Network::new();
-        let mut change = network.create_admission("bank-x");
-        change.actions.push(ChangeAction::ReclaimNames);
-        assert_eq!(network.open_account("member-4", "bank-x"), Outcome::Settled);
-        assert_eq!(
-            network.open_account("member-4", "member-4.EUR"),
-            Outcome::Settled
-        );
-        network.add_approvals(&[0, 1, 2][..approval_count], &change);
-        assert_eq!(
-            network.open_account("member-4", "bank-x.EUR"),
-            Outcome::Settled
-        );
-        network.add_approvals(&[0, 1, 2][approval_count..], &change);
-        let (index, mut expected) = (network.ledger.find_account(&parse_account("bank-x.EUR")))
-            .map(|(index, account)| (index, account.clone()))
-            .unwrap();
-
-        let displacements = network.begin_epoch();
-        let previous_names = displacements
-            .iter()
-            .map(|entry| entry.previous_name.as_str());
-        assert_eq!(Vec::from_iter(previous_names), ["bank-x", "bank-x.EUR"]);
-        expected.id = displacements[1].new_name;
-        assert_eq!(
-            network.ledger.find_account(&expected.id),
-            Some((index, &expected))
-        );
-        assert_eq!(
-            network.open_account("bank-x", "bank-x.EUR"),
-            Outcome::InvalidKey
-        );
-        assert_eq!(
-            network.open_with_key("bank-x", "bank-x.EUR", "new key"),
-            Outcome::Settled
-        );
-        let similar_name = format!("displaced-{}", "0".repeat(24));
-        assert_eq!(
-            network.open_account("member-4", &similar_name),
-            Outcome::AccountExists
-        );
-        Ledger::from_accounts(network.ledger.get_accounts().to_vec()).unwrap();
-    }
-}
-
-/// Lets `bank-x.EUR` use `range_count` separate sequences and then another key, and opens its name again
-/// with the first key. Asserts that its first transaction does not execute again.
-fn assert_no_replay(range_count: u32) {
-    let mut network = Network::new();
-    assert_eq!(
-        network.open_account("member-4", "bank-x.EUR"),
-        Outcome::Settled
-    );
-    let [key, next_key] =
-        ["bank-x.EUR", "next key"].map(|label| derive_key(label).get_public_key());
-    let create_rotation = |sequence, next_key| {
-        let operation = Operation::RotateKey {
-            account: parse_account("bank-x.EUR"),
-            key: next_key,
-        };
-        TransactionBody {
-            key,
-            ..create_body("bank-x.EUR", sequence, operation)
-        }
-    };
-    for index in 1..=u64::from(range_count) {
-        assert_eq!(
-            network.execute_body(create_rotation(2 * index, key)),
-            Outcome::Settled
-        );
-    }
-    assert_eq!(
-        network.execute_body(create_rotation(2 * u64::from(range_count) + 1, next_key)),
-        Outcome::Settled
-    );
-    let mut change = network.create_admission("bank-x");
-    change.actions.push(ChangeAction::ReclaimNames);
-    network.add_approvals(&[0, 1, 2], &change);
-    network.begin_epoch();
-    network.open_account("bank-x", "bank-x.EUR");
-    let outcome = network.execute_body(create_rotation(2, key));
-    assert!(
-        !outcome.consumes_sequence(),
-        "the transaction executes again"
-    );
-}
-
-#[test]
-fn transaction_of_a_renamed_account_does_not_execute_for_the_next_holder() {
-    assert_no_replay(3);
-}
-
-/// Open bug: see `journal/bug-renamed-account-replay.md`.
-#[test]
-#[should_panic(expected = "the transaction executes again")]
-fn transaction_of_a_renamed_account_with_retired_sequences_does_not_execute_again() {
-    assert_no_replay(vatrena_types::MAX_SEQUENCE_RANGES + 1);
-}
-
-/// Open bug: see `journal/bug-rejected-transaction-executes-for-new-issuer.md`.
-#[test]
-#[should_panic(expected = "the transaction executes again")]
-fn transaction_of_a_renamed_account_does_not_execute_for_an_account_that_a_change_creates() {
-    let mut network = Network::new();
-    assert_eq!(network.open_account("member-4", "bank-x"), Outcome::Settled);
-    // The customer has the key that the admission gives to the administrative account.
-    let operation = Operation::OpenAccount {
-        account: parse_account("customer"),
-        currency: vatrena_types::testing::get_euro(),
-        key: derive_key("customer").get_public_key(),
-    };
-    let body = TransactionBody {
-        key: derive_key("bank-x").get_public_key(),
-        ..create_body("bank-x", 5, operation)
-    };
-    let outcome = network.execute_body(body);
-    assert!(outcome.consumes_sequence() && outcome != Outcome::Settled);
-    let mut change = network.create_admission("bank-x");
-    change.actions.push(ChangeAction::ReclaimNames);
-    network.add_approvals(&[0, 1, 2], &change);
-    network.begin_epoch();
-    assert!(
-        !network.execute_body(body).consumes_sequence(),
-        "the transaction executes again"
-    );
-}
-
-#[test]
-fn change_of_a_stored_log_renames_and_reserves_nothing() {
-    let mut network = Network::new();
-    for name in ["bank-x.EUR", "bank-y"] {
-        assert_eq!(network.open_account("member-4", name), Outcome::Settled);
-    }
-    let blocked = network.create_admission("bank-y");
-    network.add_approvals(&[0, 1], &blocked);
-    assert_eq!(
-        network.approve_change("member-2", &blocked, 1_000),
-        Outcome::AccountExists
-    );
-    network.add_approvals(&[0, 1, 2], &network.create_admission("bank-x"));
-    assert_eq!(network.begin_epoch(), []);
-    let similar_name = format!("displaced-{}", "0".repeat(24));
-    assert_eq!(
-        network.open_account("member-4", &similar_name),
-        Outcome::Settled
-    );
 }

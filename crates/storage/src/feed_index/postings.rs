@@ -1,9 +1,7 @@
 //! The feeds to which the transactions of one block belong.
 
-use vatrena_ledger::{AccountIndex, AccountState, Ledger};
-use vatrena_types::{
-    AccountId, FeedCursor, FeedSubject, Height, Outcome, Role, Transaction, ValidatorIndex,
-};
+use vatrena_ledger::{AccountIndex, Ledger};
+use vatrena_types::{FeedCursor, FeedSubject, Height, Outcome, Role, Transaction, ValidatorIndex};
 
 use super::run::Posting;
 
@@ -46,25 +44,15 @@ pub struct BlockPostings {
 }
 
 impl BlockPostings {
-    /// Adds the block's next batch. It must be the last one that `ledger` has executed.
+    /// Adds the block's next batch. `ledger` must have executed it.
     pub fn add_batch(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         outcomes: &[Outcome],
     ) {
-        self.add_batch_with(|name| ledger.find_account(name), transactions, outcomes);
-    }
-
-    /// Like [`Self::add_batch`]. `find_account` returns the account that had a name in that block.
-    pub fn add_batch_with<'a>(
-        &mut self,
-        find_account: impl Fn(&AccountId) -> Option<(AccountIndex, &'a AccountState)>,
-        transactions: &[Transaction],
-        outcomes: &[Outcome],
-    ) {
         let find_keys = |name| {
-            let (index, account) = find_account(name)?;
+            let (index, account) = ledger.find_account(name)?;
             let member_key = match account.role {
                 Role::Customer { member, .. } | Role::Member { member } => {
                     FeedKey::from_member(member)

@@ -92,10 +92,17 @@ fn describe_action(action: &ChangeAction, genesis: &Genesis) -> String {
         } => format!(
             "add currency {code} with {decimals} decimals, which account {issuer} issues with key {issuer_key}"
         ),
-        ChangeAction::ReclaimNames => {
-            "rename every customer's account that has the name of a member, of an issuer or of \
-             another member's settlement account; it keeps its bank, key and balance"
-                .to_owned()
+        ChangeAction::ProtectNames { substituted_names } => {
+            let mut text =
+                "credit no account that has the name of another member's settlement account"
+                    .to_owned();
+            for name in substituted_names {
+                text += &format!(
+                    "\n      leave the name {name} to any customer that has it, and use a substitute \
+                     that `vatrena change list` shows"
+                );
+            }
+            text
         }
     }
 }
@@ -122,6 +129,14 @@ pub(super) fn describe_committee(genesis: &Genesis) -> String {
             "\n  {member:>3} {} {status} {}",
             validator.name, validator.key
         );
+    }
+    for certified in genesis.list_changes(0) {
+        for name in certified.change.iter_substituted_names() {
+            text += &format!(
+                "\n  the substitute for {name} is {}",
+                genesis.resolve_name(name)
+            );
+        }
     }
     text
 }

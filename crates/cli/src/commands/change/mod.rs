@@ -173,9 +173,9 @@ impl Proposal {
         );
         // The ledger accepts such a change, since stored logs have them.
         ensure!(
-            self.change.reclaims_names() || self.change.iter_new_accounts().next().is_none(),
-            "the proposal adds a member or a currency without the action reclaim_names, so another \
-             member could hold its settlement accounts; propose it again with this version"
+            self.change.protects_names() || self.change.iter_new_accounts().next().is_none(),
+            "the proposal adds a member or a currency without the action protect_names, so another \
+             member could receive the payments to its settlement accounts; propose it again with this version"
         );
         self.check_exposure()
     }

@@ -1,19 +1,20 @@
 //! `vatrena change propose`.
 
-use std::{fmt::Display, path::PathBuf, str::FromStr};
+use std::{collections::BTreeSet, fmt::Display, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, de::IntoDeserializer};
 use vatrena_node::setup::PortBlock;
 use vatrena_types::{
-    AccountId, Change, ChangeAction, Currency, CurrencyCode, MemberStatus, ParameterName, PublicKey,
+    Account, AccountId, Change, ChangeAction, Currency, CurrencyCode, MemberStatus, ParameterName,
+    PublicKey,
 };
 
 use super::{Proposal, describe_change, open_current_session};
 use crate::commands::member::{derive_issuer_name, parse_currency};
 use crate::descriptor::Descriptor;
 use crate::output::{print_diagnostic, print_line};
-use crate::session::ConnectionArguments;
+use crate::session::{ConnectionArguments, Session};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
@@ -52,9 +53,12 @@ pub struct Arguments {
     /// Add a currency, with the key of its issuer's account, which is named like issuer-usd
     #[arg(long, value_name = "CODE:DECIMALS=KEY", value_parser = parse_new_currency)]
     add_currency: Vec<((CurrencyCode, u8), PublicKey)>,
-    /// Rename the accounts that hold another member's settlement account name. Adding a member or a currency implies this
+    /// Credit no account that has the name of another member's settlement account, and give that member a substitute. Adding a member or a currency implies this
     #[arg(long)]
-    reclaim_names: bool,
+    protect_names: bool,
+    /// Use a substitute for this name of a new member, a new issuer or a settlement account [default: each that a customer has, if the credential can read it]
+    #[arg(long, value_name = "NAME")]
+    substitute_name: Vec<AccountId>,
     /// For how long the approvals count
     #[arg(long, value_name = "DAYS", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=365))]
     valid_days: u64,
@@ -161,10 +165,54 @@ fn list_actions(arguments: &Arguments) -> Result<Vec<ChangeAction>> {
     Ok(actions)
 }
 
+/// Returns the account at `name`, or `None` if there is none or the credential cannot read it.
+async fn find_holder(session: &Session, name: AccountId) -> Result<Option<Account>> {
+    match session.get_reader().get_account(name).await {
+        Err(error) if error.is_access_denied() => Ok(None),
+        result => Ok(result?.map(|proof| proof.account)),
+    }
+}
+
+/// Returns the action that substitutes `names`, and each name that `change` needs and a customer has.
+async fn create_protection(
+    session: &Session,
+    change: &Change,
+    mut names: BTreeSet<AccountId>,
+) -> Result<ChangeAction> {
+    let mut probe = change.clone();
+    probe.actions.push(ChangeAction::ProtectNames {
+        substituted_names: Vec::new(),
+    });
+    let next = session.genesis.preview_change(&probe)?;
+    for name in change.iter_new_accounts() {
+        names.extend(find_holder(session, name).await?.map(|_| name));
+    }
+    // The settlement accounts of a member that gets a substitute are named after that.
+    let is_substituted = |name: AccountId| {
+        (next.find_settling_member(name))
+            .is_some_and(|member| names.contains(&next.validators[member].name))
+    };
+    let accounts = Vec::from_iter(
+        next.iter_settlement_accounts()
+            .filter(|&name| !is_substituted(name)),
+    );
+    for name in accounts {
+        if (find_holder(session, name).await?)
+            .is_some_and(|account| next.is_foreign_account(name, account.role))
+        {
+            names.insert(name);
+        }
+    }
+    Ok(ChangeAction::ProtectNames {
+        substituted_names: names.into_iter().collect(),
+    })
+}
+
 pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     let actions = list_actions(&arguments)?;
+    let protects_names = arguments.protect_names || !arguments.substitute_name.is_empty();
     ensure!(
-        !actions.is_empty() || arguments.reclaim_names,
+        !actions.is_empty() || protects_names,
         "the proposal changes nothing; see `vatrena change propose --help`"
     );
     let session = open_current_session(&arguments.connection).await?;
@@ -175,19 +223,13 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
         expires_at_ms: vatrena_node::get_unix_time_ms() + arguments.valid_days * DAY_MS,
         actions,
     };
-    if arguments.reclaim_names || change.iter_new_accounts().next().is_some() {
-        change.actions.push(ChangeAction::ReclaimNames);
+    if protects_names || change.iter_new_accounts().next().is_some() {
+        let names = arguments.substitute_name.iter().copied().collect();
+        let action = create_protection(&session, &change, names).await?;
+        change.actions.push(action);
     }
     let proposal = Proposal::new(change, genesis)?;
     proposal.check_exposure()?;
-    for name in proposal.change.iter_new_accounts() {
-        // The description covers an account that the credential cannot read.
-        if let Ok(Some(_)) = session.get_reader().get_account(name).await {
-            print_diagnostic(format_args!(
-                "warning: a customer's account is named {name}, and the change renames it"
-            ));
-        }
-    }
     proposal.write_file(&arguments.output)?;
     print_line(describe_change(&proposal))?;
     print_line(format_args!(

@@ -44,7 +44,7 @@ pub(super) async fn check_readiness(session: &Session, proposal: &Proposal) -> R
     check_quorum("present", quorum, current.iter_active_members(), &statuses)?;
     for (member, status) in &statuses {
         ensure!(
-            status.readiness.is_some() || !change.reclaims_names(),
+            status.readiness.is_some() || !change.protects_names(),
             "{member} runs a version before 0.5.0, which cannot execute this change; nothing was sent"
         );
     }

@@ -167,6 +167,10 @@ async fn send_approvals(
     for (member, result) in join_all(submissions).await {
         match result {
             Ok(Outcome::Settled) => approvers.push(member),
+            Ok(outcome @ Outcome::AccountExists) => print_diagnostic(format_args!(
+                "the approval of {member} is rejected: {outcome}; a customer has the name of a new \
+                 member or issuer, so propose the change again with --substitute-name for each of those"
+            )),
             Ok(outcome) => print_diagnostic(format_args!(
                 "the approval of {member} is rejected: {outcome}"
             )),
