@@ -8,7 +8,7 @@ use vatrena_types::{
     Reference, Role, RoutingId, Uetr, ValidatorIndex,
 };
 
-use crate::output::{Exit, print_line, warn_on_error};
+use crate::output::{Exit, print_diagnostic, print_line, warn_on_error};
 use crate::session::{
     BusinessDateArguments, Instruction, Session, check_amount_syntax, check_settlement_account,
     parse_amount_argument,
@@ -104,6 +104,16 @@ impl ReferenceArgument {
 /// checks that too.
 async fn check_payee(session: &Session, payee: AccountId, has_agent: bool) -> Result<()> {
     if session.genesis.find_settling_member(payee).is_none() {
+        return Ok(());
+    }
+    // The ledger decides, so the repetition of a payment from before the change gets its receipt.
+    if session.genesis.protects_names() {
+        let substitute = session.genesis.resolve_name(payee);
+        if substitute != payee {
+            print_diagnostic(format_args!(
+                "note: {payee} is another member's customer; the settlement account is {substitute}"
+            ));
+        }
         return Ok(());
     }
     let proof = match session.get_reader().get_account(payee).await {

@@ -332,7 +332,10 @@ impl Accounts {
         match self.payee_roles.get(&payee) {
             None => {}
             Some(Some(role @ Role::Customer { currency: held, .. })) if *held == currency => {
-                if let Err(error) = check_settlement_account(&session.genesis, payee, *role) {
+                let names_holder = session.genesis.protects_names() && agents.creditor.is_some();
+                if !names_holder
+                    && let Err(error) = check_settlement_account(&session.genesis, payee, *role)
+                {
                     refuse(ReasonCode::InvalidCreditorAccount, error.to_string());
                 }
             }

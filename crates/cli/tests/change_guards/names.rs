@@ -170,9 +170,40 @@ fn repeated_payment_of_the_customer_returns_its_receipt_after_the_admission() {
 }
 
 #[test]
+fn rerun_of_payments_to_the_customer_reports_them_as_settled_after_the_admission() {
+    let cluster = start_cluster(3);
+    initialize_member(&cluster);
+    let run_checked = |command: &str| {
+        cluster
+            .run_command(&format!("{command} --timeout 100"))
+            .assert_exit(0)
+    };
+    run_checked("account open bank-x.EUR --member member-0");
+    let files = [
+        (
+            "ids.csv",
+            "payer,payee,amount,payment_id\nalice,bank-x.EUR,1,A",
+        ),
+        ("rows.csv", "payer,payee,amount\nalice,bank-x.EUR,2"),
+    ];
+    for (name, text) in files {
+        fs::write(cluster.get_path(name), text).unwrap();
+    }
+    let send_payments = || {
+        run_checked("pay-file ids.csv");
+        run_checked("pay-file rows.csv --batch-id rows");
+        run_checked("pay --from alice --to bank-x.EUR --amount 4 --reference B");
+        assert_eq!(read_balance(&cluster, "bank-x.EUR"), "7.00");
+    };
+    send_payments();
+    apply_change(&cluster, "--add-member bank-x/descriptor.toml", 2);
+    send_payments();
+}
+
+#[test]
 fn message_that_names_only_the_agent_pays_the_substitute() {
     let (cluster, substitute) = admit_after_payment("--sequence 5");
-    let directory = r#"member = [{ name = "member-0" }, { name = "member-1" }, { name = "member-2" },
+    let directory = r#"member = [{ name = "member-0", routing_ids = ["BANKDEAA"] }, { name = "member-1" }, { name = "member-2" },
         { name = "bank-x", routing_ids = ["BANKDEXX"] }]"#;
     fs::write(cluster.get_path("directory.toml"), directory).unwrap();
     for index in 0..3 {
@@ -193,8 +224,10 @@ fn message_that_names_only_the_agent_pays_the_substitute() {
         .assert_exit(0);
     assert_eq!(read_balance(&cluster, &substitute), "507.00");
     (cluster.run_command("pay --from alice --to bank-x.EUR --amount 1 --timeout 100"))
-        .assert_exit(1)
+        .assert_exit(3)
         .assert_contains(&substitute);
+    let pay = "pay --from alice --to bank-x.EUR --amount 1 --creditor-agent BANKDEAA --timeout 100";
+    cluster.run_command(pay).assert_exit(0);
 }
 
 #[test]
