@@ -2,12 +2,15 @@
 //!
 //! Quotas apply where a transaction is admitted, so they do not bind a validator's own lane. Every
 //! ordered batch has an honest holder, and holders stop a lane that would leave the others no space.
+//!
+//! Holders differ in their disks and in the usage that they have counted, so their shares alone could
+//! stop every lane at some holder. A lane therefore also has room while [`RoundRobin`] admits it.
 
 use std::time::Duration;
 
 use vatrena_types::ValidatorIndex;
 
-use crate::DiskSpace;
+use crate::{DiskSpace, round_robin::RoundRobin};
 
 /// A lane may have recently stored this multiple of the space that is still usable. A member may have
 /// stored once as much, so that one member's clients cannot stop the lane of an honest validator.
@@ -37,10 +40,11 @@ pub(crate) struct DiskShares {
     /// A lane with fewer `total_bytes` always has room.
     equal_part_bytes: f64,
     max_recent_bytes: f64,
+    round_robin: RoundRobin,
 }
 
 impl DiskShares {
-    pub fn new(lane_count: usize, active_count: usize) -> Self {
+    pub fn new(lane_count: usize, active_count: usize, fault_limit: usize) -> Self {
         Self {
             lanes: vec![LaneUsage::default(); lane_count],
             active_count,
@@ -48,17 +52,23 @@ impl DiskShares {
             measured_at: Duration::ZERO,
             equal_part_bytes: f64::INFINITY,
             max_recent_bytes: f64::INFINITY,
+            round_robin: RoundRobin::new(lane_count, fault_limit),
         }
     }
 
+    /// Charges the next batch of the log to `lane`.
     pub fn add_bytes(&mut self, lane: ValidatorIndex, size_bytes: u64) {
+        self.round_robin.add_batch(lane, size_bytes);
         self.lanes[lane].total_bytes += size_bytes as f64;
         self.lanes[lane].recent_bytes += size_bytes as f64;
     }
 
-    pub fn has_room(&self, lane: ValidatorIndex) -> bool {
+    /// `pending_bytes` are the held or ordered bytes of `lane` that [`Self::add_bytes`] may not have charged yet.
+    pub fn has_room(&self, lane: ValidatorIndex, pending_bytes: u64) -> bool {
         let usage = &self.lanes[lane];
-        usage.total_bytes < self.equal_part_bytes || usage.recent_bytes < self.max_recent_bytes
+        usage.total_bytes < self.equal_part_bytes
+            || usage.recent_bytes < self.max_recent_bytes
+            || self.round_robin.admits_lane(lane, pending_bytes)
     }
 
     pub fn set_space(&mut self, now: Duration, space: DiskSpace) {
@@ -83,7 +93,7 @@ impl DiskShares {
             false => space.free_bytes as f64,
         };
         // The parts of f faulty validators may stay unused. At least one correct lane has no more than
-        // the q-th largest usage, and it must always have room.
+        // the q-th largest usage, so a part up to that usage is fair.
         let mut totals: Vec<_> = self.lanes.iter().map(|lane| lane.total_bytes).collect();
         totals.sort_unstable_by(|first, second| second.total_cmp(first));
         let active_count = self.active_count as f64;
@@ -99,39 +109,45 @@ impl DiskShares {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
-    const MIN_FREE_BYTES: u64 = 500;
+    const MIB: u64 = 1 << 20;
+    const MIN_FREE_MIB: u64 = 500;
     const HOT_LANE: ValidatorIndex = ValidatorIndex(0);
 
-    /// The log of four active and two inactive lanes on a disk with 1,000 usable bytes.
+    /// The log of four active and two inactive lanes on a disk with 1,000 usable MiB.
     struct Disk {
         shares: DiskShares,
-        log_bytes: u64,
+        log_mib: u64,
         now: Duration,
     }
 
     impl Disk {
         fn new() -> Self {
             Self {
-                shares: DiskShares::new(6, 4),
-                log_bytes: 0,
+                shares: DiskShares::new(6, 4, 1),
+                log_mib: 0,
                 now: Duration::ZERO,
             }
         }
 
-        /// Stores one byte of `lane` after `delay`, unless the lane has no room.
-        fn try_store_byte(&mut self, lane: ValidatorIndex, delay: Duration) -> bool {
+        /// Stores 1 MiB of `lane` after `delay`, unless the lane has no room.
+        fn try_store_mib(&mut self, lane: ValidatorIndex, delay: Duration) -> bool {
             self.now += delay;
             let space = DiskSpace {
-                unarchived_bytes: Some(self.log_bytes),
-                free_bytes: MIN_FREE_BYTES + 1_000 - self.log_bytes,
-                min_free_bytes: MIN_FREE_BYTES,
+                unarchived_bytes: Some(self.log_mib * MIB),
+                free_bytes: (MIN_FREE_MIB + 1_000 - self.log_mib) * MIB,
+                min_free_bytes: MIN_FREE_MIB * MIB,
             };
             self.shares.set_space(self.now, space);
-            let has_room = self.shares.has_room(lane);
-            self.shares.add_bytes(lane, has_room.into());
-            self.log_bytes += u64::from(has_room);
+            let has_room = self.shares.has_room(lane, 0);
+            if has_room {
+                self.shares.add_bytes(lane, MIB);
+                self.log_mib += 1;
+            }
             has_room
         }
     }
@@ -139,19 +155,19 @@ mod tests {
     #[test]
     fn one_lane_takes_three_fifths_at_once_and_never_the_last_tenth() {
         let mut disk = Disk::new();
-        while disk.try_store_byte(HOT_LANE, Duration::ZERO) {}
-        assert_eq!(disk.log_bytes, 600);
-        while disk.try_store_byte(HOT_LANE, USAGE_LIFETIME) {}
-        assert_eq!(disk.log_bytes, 901);
-        assert!(disk.try_store_byte(ValidatorIndex(1), Duration::ZERO));
+        while disk.try_store_mib(HOT_LANE, Duration::ZERO) {}
+        assert_eq!(disk.log_mib, 600);
+        while disk.try_store_mib(HOT_LANE, USAGE_LIFETIME) {}
+        assert_eq!(disk.log_mib, 901);
+        assert!(disk.try_store_mib(ValidatorIndex(1), Duration::ZERO));
     }
 
     #[test]
     fn a_hot_lane_continues_while_the_log_is_archived() {
         let mut disk = Disk::new();
         for _ in 0..100 {
-            assert!((0..400).all(|_| disk.try_store_byte(HOT_LANE, Duration::ZERO)));
-            disk.log_bytes = 100;
+            assert!((0..400).all(|_| disk.try_store_mib(HOT_LANE, Duration::ZERO)));
+            disk.log_mib = 100;
         }
     }
 
@@ -159,34 +175,79 @@ mod tests {
     fn lanes_use_the_whole_disk_although_one_validator_stores_nothing() {
         let mut disk = Disk::new();
         for lane in (0..1_000).map(|index| ValidatorIndex(index % 3)) {
-            let log_bytes = disk.log_bytes;
-            assert!(
-                disk.try_store_byte(lane, Duration::ZERO),
-                "{log_bytes} bytes"
-            );
+            let log_mib = disk.log_mib;
+            assert!(disk.try_store_mib(lane, Duration::ZERO), "{log_mib} MiB");
         }
-        assert!(disk.try_store_byte(HOT_LANE, Duration::ZERO));
+        assert!(disk.try_store_mib(HOT_LANE, Duration::ZERO));
     }
 
-    /// A known issue: a restart forgets the usage, so two holders can have room for different lanes.
     #[test]
-    #[should_panic(expected = "no lane has room at both holders")]
     fn one_lane_has_room_at_every_holder_after_a_restart() {
         let mut disks = [Disk::new(), Disk::new()];
         for disk in &mut disks {
-            assert!((0..420).all(|_| disk.try_store_byte(HOT_LANE, Duration::ZERO)));
+            assert!((0..420).all(|_| disk.try_store_mib(HOT_LANE, Duration::ZERO)));
         }
-        disks[1].shares = DiskShares::new(6, 4);
-        while disks[0].log_bytes < 1_000 {
+        disks[1].shares = DiskShares::new(6, 4, 1);
+        while disks[0].log_mib < 1_000 {
             let has_room =
-                |&lane: &ValidatorIndex| disks.iter().all(|disk| disk.shares.has_room(lane));
+                |&lane: &ValidatorIndex| disks.iter().all(|disk| disk.shares.has_room(lane, 0));
             let lanes = [1, 2, 0].map(ValidatorIndex).into_iter().filter(has_room);
             let lane = lanes.min_by_key(|&lane| disks[0].shares.lanes[lane].total_bytes as u64);
             let lane = lane.expect("no lane has room at both holders");
             for disk in &mut disks {
-                disk.try_store_byte(lane, Duration::ZERO);
+                disk.try_store_mib(lane, Duration::ZERO);
             }
-            disks[1].log_bytes = disks[0].log_bytes;
+            disks[1].log_mib = disks[0].log_mib;
+        }
+    }
+
+    /// Every holder restarts, archives and loses space at random. The last f lanes are down, or
+    /// store whenever one holder has room.
+    #[test]
+    fn a_correct_lane_has_room_at_every_holder_whatever_each_has_counted() {
+        for seed in 0..200 {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            let (lane_count, is_down) = (random.random_range(2..10), random.random_bool(0.5));
+            let fault_limit = (lane_count - 1) / 2;
+            let correct_count = lane_count - fault_limit;
+            let create_shares = || DiskShares::new(lane_count, lane_count, fault_limit);
+            let mut holders = Vec::from_iter((0..correct_count).map(|_| create_shares()));
+            for _ in 0..2_000 {
+                let holder = &mut holders[random.random_range(0..correct_count)];
+                if random.random_bool(0.01) {
+                    *holder = create_shares();
+                }
+                let space = DiskSpace {
+                    unarchived_bytes: random
+                        .random_bool(0.01)
+                        .then(|| random.random_range(0..500 * MIB)),
+                    free_bytes: random.random_range(0..20 * MIB),
+                    min_free_bytes: 10 * MIB,
+                };
+                holder.set_space(Duration::ZERO, space);
+                let count_holders = |lane| {
+                    holders
+                        .iter()
+                        .filter(|holder| holder.has_room(lane, 0))
+                        .count()
+                };
+                let mut lanes: Vec<_> = ValidatorIndex::iter_below(correct_count)
+                    .filter(|&lane| count_holders(lane) == correct_count)
+                    .collect();
+                assert!(
+                    !lanes.is_empty(),
+                    "seed {seed}: no lane has room at every holder"
+                );
+                let faulty_lanes = ValidatorIndex::iter_below(lane_count).skip(correct_count);
+                lanes.extend(faulty_lanes.filter(|&lane| !is_down && count_holders(lane) > 0));
+                let (lane, size_bytes) = (
+                    *lanes.choose(&mut random).unwrap(),
+                    random.random_range(1..=MIB),
+                );
+                for holder in &mut holders {
+                    holder.add_bytes(lane, size_bytes);
+                }
+            }
         }
     }
 
@@ -194,8 +255,8 @@ mod tests {
     fn equal_lanes_use_the_whole_disk_and_continue_below_the_minimum() {
         let mut disk = Disk::new();
         for lane in (0..1_000).map(|index| ValidatorIndex(index % 4)) {
-            assert!(disk.try_store_byte(lane, Duration::ZERO));
+            assert!(disk.try_store_mib(lane, Duration::ZERO));
         }
-        assert!(disk.try_store_byte(HOT_LANE, Duration::ZERO));
+        assert!(disk.try_store_mib(HOT_LANE, Duration::ZERO));
     }
 }

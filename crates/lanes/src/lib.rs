@@ -20,6 +20,7 @@ mod message;
 mod need;
 mod relay_record;
 mod resumption;
+mod round_robin;
 mod routes;
 mod routing;
 mod starvation;

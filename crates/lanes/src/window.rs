@@ -122,7 +122,11 @@ impl Windows {
             limiters: [DISPUTED_LINK_SHARE, UNREPORTED_LINK_SHARE].map(create_limiter),
             shared_bytes: WINDOW_TIME.as_secs_f64() * link_bytes_per_second,
             recent_bytes: 0.0,
-            disk_shares: DiskShares::new(lane_heights.len(), committee.get_voter_count()),
+            disk_shares: DiskShares::new(
+                lane_heights.len(),
+                committee.get_voter_count(),
+                committee.get_fault_limit(),
+            ),
             link_bytes_per_second,
             paced_bytes_per_second: link_bytes_per_second,
             quorum: committee.get_quorum(),
@@ -176,9 +180,10 @@ impl Windows {
             .sum(),
             false => 0,
         };
-        let is_admitted = ((lane.used_bytes - rival_bytes) as f64)
+        let used_bytes = lane.used_bytes - rival_bytes;
+        let is_admitted = (used_bytes as f64)
             < equal_part.max(lane.largest_batch_bytes as f64) + share
-            && self.disk_shares.has_room(header.lane)
+            && self.disk_shares.has_room(header.lane, used_bytes)
             && (header.size_bytes >= SMALL_BATCH_BYTES
                 || lane.small_batches.try_consume_tokens(now, 1));
         if is_admitted {
