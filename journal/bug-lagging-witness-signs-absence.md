@@ -8,7 +8,7 @@
 
 **Fix.** A witness signs an absence only after it has certified every block that it had finalized when it was asked.
 
-A balance has no signers per call. One faulty validator can still serve one of up to `max_answer_age` to a client without a high-water mark, which is the documented bound. Excluding that would take a quorum's round trip for every read.
+Balances have [a proof of the current height](bug-future-timestamp-stale-balance.md).
 
 **Tests.** `absence_waits_for_its_height_and_for_the_finalized_height`.
 

@@ -260,6 +260,8 @@ def test_stale_and_substituted_answers_are_refused(
     call_method, answers = Connection.call_method, dict[str, Any]()
 
     def repeat_first_answer(connection: Connection, method: str, *arguments: Any) -> Any:
+        if method == "GetHead":
+            return call_method(connection, method, *arguments)
         return answers.get(method) or answers.setdefault(
             method, call_method(connection, method, *arguments)
         )

@@ -44,7 +44,7 @@ def alter_responses(monkeypatch: pytest.MonkeyPatch, alter: Callable[[Any], obje
 
     def call_and_alter(*arguments: Any) -> Any:
         response = call_method(*arguments)
-        if "GetChanges" not in arguments:
+        if "GetChanges" not in arguments and "GetHead" not in arguments:
             alter(response)
         return response
 

@@ -310,7 +310,25 @@ def test_deadline_is_not_final_while_another_clients_attempt_is_valid(devnet: Pa
             pay_bob(client, devnet, sequence=1, deadline=deadline)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one node serves a balance")
+def test_replayed_head_proves_no_balance_and_no_end_of_a_feed(
+    devnet: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call_method, answers = Connection.call_method, dict[str, Any]()
+
+    def replay_first_answer(connection: Connection, method: str, *arguments: Any) -> Any:
+        if method not in answers:
+            answers[method] = call_method(connection, method, *arguments)
+        return answers[method]
+
+    with Client(devnet / "genesis.toml") as client:
+        monkeypatch.setattr(Connection, "call_method", replay_first_answer)
+        client.get_balance("bob")
+    with Client(devnet / "genesis.toml", max_answer_age_s=3_600, timeout_s=2) as client:
+        for read_value in (client.get_balance, lambda name: next(client.read_feed(account=name))):
+            with pytest.raises(UnavailableError, match="signature of validator"):
+                read_value("bob")
+
+
 def test_new_client_refuses_a_superseded_balance(
     devnet: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

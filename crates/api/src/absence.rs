@@ -17,7 +17,7 @@ use crate::{
     reads::{Read, to_unavailable},
 };
 
-/// For each member: the absences that await their signatures, and likewise the small pages of feeds.
+/// For each member: the absences that await their signatures, and likewise the heads and the small pages of feeds.
 const MEMBER_PERMIT_COUNT: usize = 128;
 /// Validators still work for a call that was cancelled, so it keeps its permit until they have signed,
 /// but at most this long.
@@ -44,7 +44,7 @@ impl AssertionPermits {
 }
 
 /// Runs `work` in a task of its own, which holds `permit` even if the caller is cancelled.
-async fn run_with_permit<T: Send + 'static>(
+pub(crate) async fn run_with_permit<T: Send + 'static>(
     permit: OwnedSemaphorePermit,
     work: impl Future<Output = Option<T>> + Send + 'static,
 ) -> Option<T> {
@@ -76,13 +76,15 @@ pub(crate) async fn collect_signatures(
     let certify_assertion =
         async move { settlements.certify_assertion(requester, assertion).await };
     let certificate = run_with_permit(permit, certify_assertion).await;
-    let certificate = certificate.ok_or_else(|| {
-        Status::unavailable(format!(
-            "fewer than {} validators have confirmed the answer at height {height} in time",
-            api.context.committee.get_quorum()
-        ))
-    })?;
+    let certificate = certificate.ok_or_else(|| create_quorum_error(api, height))?;
     Ok(encode_signatures(&certificate, &api.context.committee))
+}
+
+pub(crate) fn create_quorum_error(api: &ApiState, height: Height) -> Status {
+    Status::unavailable(format!(
+        "fewer than {} validators have confirmed the answer at height {height} in time",
+        api.context.committee.get_quorum()
+    ))
 }
 
 /// Like [`Read::read_settlement`], with the signatures on an absence if the request has a nonce.
@@ -137,7 +139,7 @@ pub(crate) async fn read_account(
 }
 
 /// Returns `None` if the request asks for no signatures.
-fn parse_nonce(nonce: &[u8]) -> Result<Option<AbsenceNonce>, Status> {
+pub(crate) fn parse_nonce(nonce: &[u8]) -> Result<Option<AbsenceNonce>, Status> {
     let parsed = (!nonce.is_empty()).then(|| nonce.try_into());
     parsed.transpose().map_err(|_| {
         Status::invalid_argument(format!("nonce has {} bytes, expected 0 or 16", nonce.len()))

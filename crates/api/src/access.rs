@@ -39,6 +39,7 @@ pub(crate) struct Member {
     pub active_count: AtomicUsize,
     pub absence_permits: AssertionPermits,
     pub feed_permits: AssertionPermits,
+    pub head_permits: AssertionPermits,
     quota: SubmitterQuota,
 }
 
@@ -307,6 +308,7 @@ impl Principals {
             active_count: 0.into(),
             absence_permits: AssertionPermits::default(),
             feed_permits: AssertionPermits::default(),
+            head_permits: AssertionPermits::default(),
             quota: SubmitterQuota::create_for_member(member_count),
         };
         let authorities = genesis.validators.iter().map(|validator| Authority {

@@ -24,6 +24,7 @@ mod feed;
 mod filter;
 mod finality;
 mod handover;
+mod head;
 mod ingress;
 mod listener;
 mod log_stream;
@@ -102,7 +103,7 @@ struct ApiState {
     read_pool: ReadPool,
     admission: Admission,
     certificate_groups: CertificateGroups,
-    recent_blocks: RecentBlocks,
+    recent_blocks: Arc<RecentBlocks>,
     ingress_queue: IngressQueue,
     sealed_batches: SealedBatches,
     committed_batches: CommittedBatches,
@@ -139,7 +140,7 @@ pub fn start_threads(
         read_pool: ReadPool::new(config.api_threads),
         admission: Admission::new(context.role.is_validator()),
         certificate_groups: CertificateGroups::default(),
-        recent_blocks: RecentBlocks::new(&context.log)?,
+        recent_blocks: RecentBlocks::new(&context.log)?.into(),
         ingress_queue: IngressQueue::new(config.batch_total_wait),
         sealed_batches: SealedBatches::default(),
         committed_batches: CommittedBatches::default(),

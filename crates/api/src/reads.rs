@@ -47,24 +47,6 @@ impl<'a> Read<'a> {
         })
     }
 
-    pub async fn read_head(
-        &self,
-        request: proto::GetHeadRequest,
-    ) -> Result<proto::GetHeadResponse, Status> {
-        let recent_blocks = &self.api.recent_blocks;
-        let heights = recent_blocks.subscribe_head_height();
-        self.wait_for_height(heights, Height(request.minimum_height.max(1)), "finalized")
-            .await?;
-        let head = recent_blocks.get_head().expect("the height is at least 1");
-        self.api
-            .freshness
-            .check_timestamp(head.header.timestamp_ms)?;
-        Ok(proto::GetHeadResponse {
-            certificate: encode(&head.certificate.expect("a head is certified")).into(),
-            block: encode(&head.header.get_summary()).into(),
-        })
-    }
-
     pub async fn read_settlement(
         &self,
         request: &proto::GetSettlementRequest,

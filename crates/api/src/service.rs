@@ -12,7 +12,7 @@ use crate::{
     ApiFilter, ApiState, absence,
     changes::list_changes,
     connection::Connection,
-    feed, log_stream,
+    feed, head, log_stream,
     reads::{Read, read_certificate},
     session::{CertificateGroup, Session},
     submit_batches::{join_responses, split_requests},
@@ -191,7 +191,7 @@ impl Ledger for LedgerService {
         request: Request<proto::GetHeadRequest>,
     ) -> Result<Response<proto::GetHeadResponse>, Status> {
         let result = self
-            .run_authorized(self.admit_read()?.read_head(request.into_inner()))
+            .run_authorized(head::read_head(&self.admit_read()?, request.into_inner()))
             .await;
         self.filter_result(result, |filter, result| filter.filter_head(result))
     }

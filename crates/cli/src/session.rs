@@ -304,7 +304,7 @@ impl Session {
         {
             return Ok(signer);
         }
-        let proof = match (self.client.get_account(name).await, grant) {
+        let proof = match (self.client.get_recent_account(name).await, grant) {
             (Err(error), Some(grant)) if error.is_access_denied() => {
                 let signer = self.assume_signer(name, grant, currency).await?;
                 return signer.ok_or(error.into());

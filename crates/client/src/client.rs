@@ -15,8 +15,8 @@ use vatrena_load_control::Route;
 use vatrena_types::{Height, Transaction};
 
 use crate::{
-    ClientGroup, LogContent, LogReader, NodeIndex, Submission, clock::get_unix_time_ms,
-    connection::Connection, reads::Freshness,
+    ClientGroup, LogContent, LogReader, NodeError, NodeIndex, ReadError, Submission,
+    clock::get_unix_time_ms, connection::Connection, reads::Freshness,
 };
 
 /// A displaced client uses the group's shared connection for a random time in this range before it
@@ -178,6 +178,19 @@ impl Client {
 
     pub(crate) fn get_timeout(&self) -> Duration {
         self.0.timeout
+    }
+
+    /// Returns the time at which a read that starts now ends.
+    pub(crate) fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.0.timeout
+    }
+
+    pub(crate) fn create_timeout_error(&self) -> ReadError {
+        ReadError {
+            timeout: self.0.timeout,
+            validator_index: self.0.preferred_validator,
+            last_error: NodeError::NoAnswer,
+        }
     }
 
     pub(crate) fn get_preferred_validator(&self) -> NodeIndex {

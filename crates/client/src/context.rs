@@ -20,7 +20,8 @@ use vatrena_types::{
 
 use crate::{
     Credential, NodeError, NodeIndex, backlog::Backlog, certificates::CertificateCache,
-    epochs::KnownEpoch, read_limiter::ReadLimiter, transport::Endpoint,
+    current_height::HeightRounds, epochs::KnownEpoch, read_limiter::ReadLimiter,
+    transport::Endpoint,
 };
 
 pub(crate) struct GroupContext {
@@ -49,6 +50,7 @@ pub(crate) struct GroupContext {
     /// The latest failure that sent a submission to the backlog, for those that wait behind it.
     pub backlog_cause: Mutex<Option<(NodeIndex, NodeError)>>,
     pub read_limiter: ReadLimiter,
+    pub height_rounds: HeightRounds,
     pub counters: Counters,
 }
 
@@ -87,6 +89,7 @@ impl GroupContext {
             backlog: Backlog::default(),
             backlog_cause: Mutex::default(),
             read_limiter: ReadLimiter::new(),
+            height_rounds: HeightRounds::default(),
             counters: Counters::default(),
             id_retention: genesis.parameters.id_retention_days,
             has_only_checked_ids: genesis.has_only_checked_ids(),

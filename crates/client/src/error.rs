@@ -178,9 +178,9 @@ pub enum SubmitError {
 
 /// No validator delivered a verified answer in time, access is denied, or too many reads are queued.
 #[derive(Debug, Clone, thiserror::Error)]
-#[error("{}", match last_error {
-    NodeError::AccessDenied(_) | NodeError::Forgotten(_) | NodeError::TooManyReads { .. } => last_error.to_string(),
-    _ => format!("no verified answer within {timeout:.1?}; last from validator {validator_index}: {last_error}"),
+#[error("{}", match self.is_immediate() {
+    true => last_error.to_string(),
+    false => format!("no verified answer within {timeout:.1?}; last from validator {validator_index}: {last_error}"),
 })]
 pub struct ReadError {
     pub timeout: Duration,
@@ -189,6 +189,14 @@ pub struct ReadError {
 }
 
 impl ReadError {
+    /// Whether the error ends a read before its timeout.
+    pub(crate) fn is_immediate(&self) -> bool {
+        matches!(
+            self.last_error,
+            NodeError::AccessDenied(_) | NodeError::Forgotten(_) | NodeError::TooManyReads { .. }
+        )
+    }
+
     /// Whether the sequence is used or retired, and older than `id_retention_days`. Only the statement
     /// has its outcome, so a retry cannot succeed.
     pub fn is_forgotten(&self) -> bool {

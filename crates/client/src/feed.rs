@@ -98,13 +98,14 @@ impl FeedReader {
         self.cursor
     }
 
-    /// Returns the next entries that have settled. Even a page before the head may have none.
+    /// Returns the next entries that have settled. Even a page before the head may have none. A page at
+    /// the head includes every block that [`Client::get_account`] would.
     pub async fn read_page(&mut self) -> Result<FeedPage, ReadError> {
         self.request_page(false).await
     }
 
     /// Like [`Self::read_page`], but waits for an entry. After about a second without one, it returns an
-    /// empty page with a later cursor.
+    /// empty page with a later cursor. A faulty node can defer the newest entries to a later page.
     pub async fn wait_for_page(&mut self) -> Result<FeedPage, ReadError> {
         self.request_page(true).await
     }
@@ -112,9 +113,14 @@ impl FeedReader {
     async fn request_page(&mut self, waits: bool) -> Result<FeedPage, ReadError> {
         let (client, subject, start) = (&self.client, self.subject, self.cursor);
         let context = &client.get_group().context;
+        let deadline = client.compute_deadline();
+        let minimum_height = match waits {
+            true => client.get_high_water_mark(),
+            false => client.find_current_height(deadline).await?,
+        };
         let request = &GetFeedRequest {
             start: Some(start.into()),
-            minimum_height: client.get_high_water_mark(),
+            minimum_height,
             waits,
             covers_results: true,
             ..GetFeedRequest::from_subject(subject)
@@ -128,7 +134,7 @@ impl FeedReader {
             freshness.check_block(assertion.height, assertion.timestamp_ms)?;
             Ok(Answer::Proven(page))
         };
-        let page = client.ask_nodes(PAGE_HEDGE_DELAY, self.purpose, ask_node);
+        let page = client.ask_nodes(deadline, PAGE_HEDGE_DELAY, self.purpose, ask_node);
         let page = (page.await?.into_option()).expect("the call reports no absence");
         client.raise_high_water_mark(page.get_last_assertion().height);
         self.cursor = page.next_cursor;

@@ -1,7 +1,7 @@
 //! The verifying client library of the Vatrena ledger, and its gRPC definitions.
 //!
 //! The library trusts only the genesis file. It verifies every answer, never returns a state older
-//! than one that it has returned before or than a few seconds, and moves to another validator when one is down, slow or
+//! than one that it has returned before or than the call, and moves to another validator when one is down, slow or
 //! lying. It needs a Tokio runtime. `docs/api.md` describes the protocol and the failover rules.
 //!
 //! ```no_run
@@ -26,6 +26,7 @@ mod clock;
 mod connection;
 mod context;
 mod credential;
+mod current_height;
 mod epochs;
 mod error;
 mod feed;

@@ -1,7 +1,8 @@
 //! Verified reads, hedged over the validators.
 //!
-//! A read asks for a state at or above the client's high-water mark, and of a bounded age. One
-//! proof settles it. That of an absence is the signatures of q validators on a nonce of the client.
+//! A read asks for a state at or above the client's high-water mark and the current height, and of a
+//! bounded age. One proof settles it. That of an absence is the signatures of q validators on a nonce
+//! of the client.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,9 +10,9 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use vatrena_load_control::Stage;
 use vatrena_types::{
-    AbsenceNonce, AccountId, AccountProof, Assertion, BlockSummary, Certificate, Claim,
-    CommitCertificate, Committee, Day, Directory, Height, Predicate, ProofError, SettlementReceipt,
-    Transaction, ValidatorIndex, ValidatorSet, decode,
+    AbsenceNonce, AccountId, AccountProof, Assertion, Certificate, Claim, Committee, Day,
+    Directory, Height, Predicate, ProofError, SettlementReceipt, Transaction, ValidatorIndex,
+    ValidatorSet, decode,
 };
 
 use crate::{
@@ -20,8 +21,8 @@ use crate::{
     connection::Connection,
     error::Denials,
     proto::{
-        Absence, GetAccountRequest, GetHeadRequest, GetSettlementRequest, GetStatusRequest,
-        GetStatusResponse, decode_signatures, get_account_response, get_settlement_response,
+        Absence, GetAccountRequest, GetSettlementRequest, GetStatusRequest, GetStatusResponse,
+        decode_signatures, get_account_response, get_settlement_response,
     },
     receipts::check_settlement,
     transport::RpcClient,
@@ -76,7 +77,7 @@ pub(crate) struct Freshness<'a> {
 }
 
 impl Freshness<'_> {
-    fn get_minimum_height(self) -> u64 {
+    pub fn get_minimum_height(self) -> u64 {
         // Retired keys can put any timestamp on a block of their epoch.
         let first_height = self.client.get_group().get_committee().get_first_height();
         self.minimum_height.max(first_height.into())
@@ -104,7 +105,7 @@ impl Freshness<'_> {
 }
 
 impl<T> Answer<T> {
-    fn verify_absence(
+    pub fn verify_absence(
         absence: Absence,
         predicate: Predicate,
         freshness: Freshness<'_>,
@@ -132,7 +133,7 @@ impl<T> Answer<T> {
     }
 }
 
-fn require_result<T>(result: Option<T>) -> Result<T, NodeError> {
+pub(crate) fn require_result<T>(result: Option<T>) -> Result<T, NodeError> {
     result.ok_or_else(|| NodeError::create_invalid_answer("the response has no result"))
 }
 
@@ -142,9 +143,12 @@ impl Client {
         // The first connection may reveal that the validator is down or slow; the second avoids it.
         for _ in 0..2 {
             self.migrate_immediately(Instant::now());
-            self.ask_nodes(CONNECT_HEDGE_DELAY, Purpose::Connect, |_, _| async {
-                Ok(Answer::Proven(()))
-            })
+            self.ask_nodes(
+                self.compute_deadline(),
+                CONNECT_HEDGE_DELAY,
+                Purpose::Connect,
+                |_, _| async { Ok(Answer::Proven(())) },
+            )
             .await?;
         }
         Ok(())
@@ -235,9 +239,22 @@ impl Client {
         Ok(Some(settled))
     }
 
-    /// Returns the verified state of an account, or `None` if it does not exist.
+    /// Returns the verified state of an account, or `None` if it does not exist. The state includes every
+    /// block up to a height that [`Self::get_head_height`] would have returned.
     pub async fn get_account(&self, name: AccountId) -> Result<Option<AccountProof>, ReadError> {
-        self.find_account(name, false).await
+        self.find_current_account(name, false).await
+    }
+
+    /// Like [`Self::get_account`] in one call to one node, which may omit later blocks than the high-water
+    /// mark, for up to [`crate::ClientOptions::max_answer_age`] by their timestamps. After one
+    /// [`Self::get_head_height`], any number of these reads include what was finalized before that call.
+    pub async fn get_recent_account(
+        &self,
+        name: AccountId,
+    ) -> Result<Option<AccountProof>, ReadError> {
+        let freshness = self.get_freshness(self.get_high_water_mark());
+        self.find_account(name, false, freshness, self.compute_deadline())
+            .await
     }
 
     /// Like [`Self::get_account`], with the account's consumed sequences in the proof.
@@ -245,7 +262,7 @@ impl Client {
         &self,
         name: AccountId,
     ) -> Result<Option<AccountProof>, ReadError> {
-        self.find_account(name, true).await
+        self.find_current_account(name, true).await
     }
 
     /// Returns the verified directory of members, or `None` if the network has adopted none.
@@ -254,44 +271,6 @@ impl Client {
             .get_account(self.get_group().context.directory_holder)
             .await?;
         Ok(proof.and_then(|proof| proof.account.status.get_member_record()?.directory.clone()))
-    }
-
-    /// Returns the height of a finalized block that is at or above the high-water mark, and no older
-    /// than [`crate::ClientOptions::max_answer_age`].
-    pub async fn get_head_height(&self) -> Result<u64, ReadError> {
-        let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
-        let freshness = self.get_freshness(minimum_height);
-        let hedge_delay = context.policy.lock().get_timeout(Stage::Commit);
-        let ask_validator = |_, mut rpc_client: RpcClient| async move {
-            let response = rpc_client
-                .get_head(GetHeadRequest {
-                    minimum_height: freshness.get_minimum_height(),
-                })
-                .await?;
-            let certificate: Arc<CommitCertificate> = decode(&response.get_ref().certificate)?;
-            let block: BlockSummary = decode(&response.get_ref().block)?;
-            if block.compute_ref() != certificate.statement.0 {
-                return Err(ProofError::StatementMismatch.into());
-            }
-            let height = block.height;
-            if block.is_padding() {
-                return Err(NodeError::create_invalid_answer(format!(
-                    "block {height} is padding, and no part of the log"
-                )));
-            }
-            freshness.check_block(height, block.timestamp_ms)?;
-            context
-                .commit_certificates
-                .verify_certificate(certificate)?;
-            self.raise_high_water_mark(height);
-            self.record_timestamp(block.timestamp_ms);
-            Ok(Answer::Proven(height))
-        };
-        Ok(self
-            .ask_nodes(hedge_delay, Purpose::Query, ask_validator)
-            .await?
-            .into_option()
-            .map_or(minimum_height, u64::from))
     }
 
     /// Returns what one member of the committee reports about itself. Nothing in it is verified.
@@ -395,16 +374,29 @@ impl Client {
                 validator_index,
             }))
         };
-        self.ask_nodes(hedge_delay, purpose, ask_validator).await
+        self.ask_nodes(self.compute_deadline(), hedge_delay, purpose, ask_validator)
+            .await
+    }
+
+    async fn find_current_account(
+        &self,
+        name: AccountId,
+        with_sequences: bool,
+    ) -> Result<Option<AccountProof>, ReadError> {
+        let (mut freshness, deadline) = (self.get_freshness(0), self.compute_deadline());
+        freshness.minimum_height = self.find_current_height(deadline).await?;
+        self.find_account(name, with_sequences, freshness, deadline)
+            .await
     }
 
     async fn find_account(
         &self,
         name: AccountId,
         with_sequences: bool,
+        freshness: Freshness<'_>,
+        deadline: Instant,
     ) -> Result<Option<AccountProof>, ReadError> {
-        let (context, minimum_height) = (&self.get_group().context, self.get_high_water_mark());
-        let freshness = self.get_freshness(minimum_height);
+        let context = &self.get_group().context;
         // A correct validator may wait for its next checkpoint to be certified.
         let checkpoint_window =
             Duration::from_millis(context.get_genesis().get_checkpoint_window_ms());
@@ -453,7 +445,7 @@ impl Client {
             Ok(Answer::Proven(proof))
         };
         Ok(self
-            .ask_nodes(hedge_delay, Purpose::Query, ask_validator)
+            .ask_nodes(deadline, hedge_delay, Purpose::Query, ask_validator)
             .await?
             .into_option())
     }
@@ -462,12 +454,13 @@ impl Client {
     /// `hedge_delay` without a result adds more calls.
     pub(crate) async fn ask_nodes<T, Call: Future<Output = Result<Answer<T>, NodeError>>>(
         &self,
+        deadline: Instant,
         hedge_delay: Duration,
         purpose: Purpose<'_>,
         ask_validator: impl Fn(NodeIndex, RpcClient) -> Call,
     ) -> Result<Answer<T>, ReadError> {
         let (group, started_at) = (self.get_group(), Instant::now());
-        let (limiter, deadline) = (&group.context.read_limiter, started_at + self.get_timeout());
+        let limiter = &group.context.read_limiter;
         let mut last_error = (self.get_preferred_validator(), NodeError::NoAnswer);
         let create_error = |(validator_index, last_error)| ReadError {
             timeout: self.get_timeout(),

@@ -55,7 +55,14 @@ from ._retention import (
     is_receipt_final,
 )
 from .account import Account, AccountProof, Customer, Member
-from .assertion import AccountAbsent, AccountSubject, ClaimUnused, FeedCursor, MemberSubject
+from .assertion import (
+    AccountAbsent,
+    AccountSubject,
+    ClaimUnused,
+    FeedCursor,
+    MemberSubject,
+    NoLaterBlock,
+)
 from .certificate import (
     ResultCertificate,
     ResultHeader,
@@ -223,8 +230,9 @@ class Client:
 
     It follows the changes of the committee by their proofs; `genesis` is in the latest known epoch.
 
-    A balance or an absence is accepted only from a block that is at most `max_answer_age_s` old by
-    this machine's clock; by default, the age up to which a node serves its state.
+    A balance or an absence includes every block that a quorum had finalized before the call. Its
+    block is also at most `max_answer_age_s` old by this machine's clock; by default, the age up to
+    which a node serves its state.
 
     `credential` is the path of a file from `vatrena credential issue`. Only validators with
     `anonymous_access`, such as those of a devnet, serve a client that has none.
@@ -401,7 +409,7 @@ class Client:
             return self._find_member_index(parse_credential_member(self._credential))
 
     def _get_member(self, account: str) -> int:
-        role = self.get_account(account).role
+        role = self.get_recent_account(account).role
         if not isinstance(role, Customer):
             raise FormatError(f"{account} is not a customer account")
         return role.member
@@ -817,14 +825,56 @@ class Client:
 
         return self._read_value(ask_validator)
 
+    def get_head_height(self) -> int:
+        """Return a height that includes every block that a quorum had finalized before the call."""
+        self._read_value(self._raise_to_current_height)
+        return self.high_water_mark
+
+    def _raise_to_current_height(self, connection: Connection, timeout_s: float) -> None:
+        nonce = secrets.token_bytes(_NONCE_BYTES)
+        request = ledger_pb2.GetHeadRequest(minimum_height=self.high_water_mark, nonce=nonce)
+        response = connection.call_method("GetHead", request, ledger_pb2.GetHeadResponse, timeout_s)
+        verify_assertion(response.later_blocks, NoLaterBlock(nonce), self.genesis)
+        self._check_freshness(response.later_blocks)
+        self._raise_high_water_mark(response.later_blocks.height)
+
+    def _read_current_value(self, ask_validator: Callable[[Connection, float], _T]) -> _T:
+        """Like `_read_value`, after the high-water mark has been raised to the current height."""
+        is_current = False
+
+        def ask_for_both(connection: Connection, timeout_s: float) -> _T:
+            nonlocal is_current
+            ends_at_s = time.monotonic() + timeout_s
+            if not is_current:
+                self._raise_to_current_height(connection, timeout_s)
+                is_current = True
+            return ask_validator(connection, max(ends_at_s - time.monotonic(), 0))
+
+        return self._read_value(ask_for_both)
+
     def get_account(self, name: str) -> Account:
-        """Return the verified state of an account."""
+        """Return the verified state of an account, at the height of `get_head_height` or above."""
+        return self._find_account(name, self._read_current_value)
+
+    def get_recent_account(self, name: str) -> Account:
+        """Like `get_account` in one call to one node, which may omit the latest blocks.
+
+        The state is at or above `high_water_mark`, and at most `max_answer_age_s` old by its
+        timestamp. So it includes what was finalized before the last `get_head_height`.
+        """
+        return self._find_account(name, self._read_value)
+
+    def _find_account(
+        self,
+        name: str,
+        read_value: Callable[[Callable[[Connection, float], Account | None]], Account | None],
+    ) -> Account:
         name = normalize_account(name)
         encode_value(name, AccountName)
-        request = ledger_pb2.GetAccountRequest(name=name, minimum_height=self.high_water_mark)
-        request.nonce = secrets.token_bytes(_NONCE_BYTES)
+        request = ledger_pb2.GetAccountRequest(name=name, nonce=secrets.token_bytes(_NONCE_BYTES))
 
         def ask_validator(connection: Connection, timeout_s: float) -> Account | None:
+            request.minimum_height = self.high_water_mark
             response_type = ledger_pb2.GetAccountResponse
             response = connection.call_method("GetAccount", request, response_type, timeout_s)
             if response.HasField("absence"):
@@ -841,7 +891,7 @@ class Client:
             self._account_timestamp_ms = max(self._account_timestamp_ms, timestamp_ms)
             return proof.account
 
-        account = self._read_value(ask_validator)
+        account = read_value(ask_validator)
         if account is None:
             raise UnknownAccountError(f"account {name} does not exist")
         return account
@@ -887,9 +937,8 @@ class Client:
     def _read_page(
         self, subject: MemberSubject | AccountSubject, start: FeedCursor, *, waits: bool
     ) -> FeedPage:
-        request = create_request(subject, start, self.high_water_mark, waits=waits)
-
         def ask_validator(connection: Connection, timeout_s: float) -> FeedPage:
+            request = create_request(subject, start, self.high_water_mark, waits=waits)
             response_type = ledger_pb2.GetFeedResponse
             response = connection.call_method("GetFeed", request, response_type, timeout_s)
             page = verify_page(subject, start, response, self.genesis)
@@ -899,7 +948,7 @@ class Client:
             self._raise_high_water_mark(response.ranges[-1].height)
             return page
 
-        return self._read_value(ask_validator)
+        return (self._read_value if waits else self._read_current_value)(ask_validator)
 
     def follow_log(self, from_height: int = 1) -> Iterator[Block]:
         """Yield consecutive verified blocks without end; an idle network makes one per second.

@@ -1,4 +1,4 @@
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use futures_util::{FutureExt, future::join_all};
 use vatrena_client::{
@@ -171,9 +171,8 @@ async fn new_client_skips_validators_that_answer_from_the_past() {
     assert_eq!(mock.create_client().get_head_height().await.unwrap(), 3);
 }
 
-/// A known issue: the timestamp of a log that is dated ahead says nothing about an answer's age.
+/// The timestamp of a log that is dated ahead says nothing about an answer's age.
 #[tokio::test]
-#[should_panic(expected = "the client accepted a superseded balance")]
 async fn new_client_skips_a_validator_that_answers_from_the_past_of_a_log_that_is_dated_ahead() {
     let mock = MockNetwork::start(3, &[Behavior::CutOff]).await;
     mock.ledger.lock().clock_lead_ms = 3_600_000;
@@ -184,6 +183,32 @@ async fn new_client_skips_a_validator_that_answers_from_the_past_of_a_log_that_i
     let proof = mock.create_client().get_account(name).await.unwrap();
     let balance = proof.unwrap().account.balance;
     assert_eq!(balance, 3, "the client accepted a superseded balance");
+}
+
+#[tokio::test]
+async fn node_that_proves_the_current_height_cannot_serve_an_earlier_balance() {
+    let mock = MockNetwork::start(3, &[Behavior::ServeFirstBalance]).await;
+    mock.append_payments(3);
+    let name = parse_account(ACCOUNT_NAME);
+    let recent = mock.create_client().get_recent_account(name).await.unwrap();
+    assert_eq!(recent.unwrap().account.balance, 1);
+    let proof = mock.create_client().get_account(name).await.unwrap();
+    assert_eq!(proof.unwrap().account.balance, 3);
+}
+
+#[tokio::test]
+async fn concurrent_reads_share_only_proofs_of_the_height_that_start_after_them() {
+    let mock = MockNetwork::start(1, &[]).await;
+    mock.append_payments(1);
+    let (client, name) = (mock.create_client(), parse_account(ACCOUNT_NAME));
+    let count_proofs = || mock.pipeline.head_count.load(Ordering::Relaxed);
+    client.get_account(name).await.unwrap();
+    let initial_count = count_proofs();
+    client.get_account(name).await.unwrap();
+    assert!(count_proofs() > initial_count);
+    let results = join_all((0..200).map(|_| client.get_account(name))).await;
+    assert!(results.iter().all(Result::is_ok));
+    assert!(count_proofs() < initial_count + 20, "{}", count_proofs());
 }
 
 #[tokio::test]

@@ -177,6 +177,7 @@ async fn a_revocation_ends_the_pending_reads_of_its_credential() {
         };
         let read = rpc_client.get_head(GetHeadRequest {
             minimum_height: u64::MAX,
+            ..GetHeadRequest::default()
         });
         match tokio::join!(biased; read, revoke_credential).0 {
             Err(status) if status.code() == Code::Unauthenticated => return,

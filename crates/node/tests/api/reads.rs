@@ -86,7 +86,7 @@ async fn a_read_is_one_record_each_way_and_repeats_no_signatures() {
         settled.expect("the payment has settled").receipt
     };
     // These wait until the node has the payment, and open the connection.
-    create_client().get_account(alice).await.unwrap();
+    create_client().get_recent_account(alice).await.unwrap();
     let first_receipt = look_up().await;
     for traffic in [&requests, &responses] {
         traffic.record_count.store(0, Relaxed);
@@ -102,7 +102,11 @@ async fn a_read_is_one_record_each_way_and_repeats_no_signatures() {
         "{response_bytes} bytes for a receipt of {receipt_bytes}"
     );
     for _ in 0..READ_COUNT {
-        let proof = create_client().get_account(alice).await.unwrap().unwrap();
+        let proof = create_client()
+            .get_recent_account(alice)
+            .await
+            .unwrap()
+            .unwrap();
         proof
             .certificate
             .verify_quorum(group.get_committee())

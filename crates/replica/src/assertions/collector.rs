@@ -1,15 +1,15 @@
 //! Collects the certificates that this node's clients and followers ask for.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use vatrena_types::{
-    Assertion, AssertionCertificate, Committee, Digest, PeerIndex, Signature, SignatureCollector,
-    ValidatorIndex,
+    AbsenceNonce, Assertion, AssertionCertificate, Committee, Digest, PeerIndex, Signature,
+    SignatureCollector, ValidatorIndex,
 };
 
 use super::{
@@ -53,6 +53,8 @@ pub struct Collector<R> {
     /// The validators, or a follower's upstreams.
     recipients: Vec<PeerIndex>,
     rounds: BTreeMap<Digest, Round<R>>,
+    /// The uncertified rounds that confirm a head. The first certificate for a nonce answers all of its rounds.
+    head_attempts: BTreeSet<(AbsenceNonce, Digest)>,
     /// The rounds in order of expiry. Those that have ended remain until then.
     expiries: VecDeque<(Duration, Digest)>,
     /// For each peer, the uncertified rounds in which it is a follower.
@@ -77,6 +79,7 @@ impl<R> Collector<R> {
             is_validator: role.is_validator(),
             recipients: (PeerIndex::iter_below(peers.len()).filter(is_recipient)).collect(),
             rounds: BTreeMap::new(),
+            head_attempts: BTreeSet::new(),
             expiries: VecDeque::new(),
             quotas: Vec::from_iter(
                 peers
@@ -178,6 +181,7 @@ impl<R> Collector<R> {
             let (query, expires_at) = (request.query.clone(), now + REQUEST_TIMEOUT);
             self.expiries.push_back((expires_at, digest));
             self.unsent_requests.push(request);
+            (self.head_attempts).extend(query.get_head_attempt().map(|(nonce, _)| (nonce, digest)));
             Round {
                 expires_at,
                 state: match &query {
@@ -264,6 +268,16 @@ impl<R> Collector<R> {
         }
         let replies = round.replies.drain(..);
         (self.actions).extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
+        if let Some((nonce, _)) = round.query.get_head_attempt() {
+            while let Some(&(other_nonce, digest)) =
+                self.head_attempts.range((nonce, Digest::ZERO)..).next()
+                && other_nonce == nonce
+            {
+                let replies = self.remove_round(digest).replies.into_iter();
+                (self.actions)
+                    .extend(replies.map(|reply| Action::Reply(reply, certificate.clone())));
+            }
+        }
         let is_relayed = !self.is_validator && !round.followers.is_empty();
         if is_relayed || matches!(round.query, Query::Block { .. }) {
             round.state = RoundState::Certified(certificate);
@@ -273,6 +287,9 @@ impl<R> Collector<R> {
 
     fn remove_round(&mut self, digest: Digest) -> Round<R> {
         let round = self.rounds.remove(&digest).expect("the round is open");
+        if let Some((nonce, _)) = round.query.get_head_attempt() {
+            self.head_attempts.remove(&(nonce, digest));
+        }
         if !matches!(round.state, RoundState::Certified(_)) {
             for &(peer, requester) in &round.followers {
                 self.quotas[peer].release_slot(requester);

@@ -373,3 +373,45 @@ fn message_with_too_many_items_is_not_decoded() {
         }
     }
 }
+
+fn create_head_request(height: u64, nonce: u8) -> (Request, Assertion) {
+    let assertion = Assertion {
+        height: Height(height),
+        timestamp_ms: 1,
+        predicate: Predicate::NoLaterBlock { nonce: [nonce; 16] },
+    };
+    let request = Request {
+        requester: ValidatorIndex(0),
+        query: Query::Check(assertion.clone()),
+    };
+    (request, assertion)
+}
+
+#[test]
+fn head_is_signed_only_from_the_height_at_which_its_nonce_arrived() {
+    let mut queue = WitnessQueue::new(VALIDATOR_COUNT);
+    for (height, nonce, finalized_height) in [(4, 1, 5), (5, 1, 7), (6, 2, 7), (8, 2, 9)] {
+        let request = create_head_request(height, nonce).0;
+        push_request(&mut queue, 0, request, finalized_height);
+    }
+    queue.release_requests(START, create_progress(8));
+    assert_eq!(drain_heights(&mut queue, START), [5, 8]);
+    assert!(queue.is_empty());
+}
+
+#[test]
+fn certificate_of_a_head_answers_the_other_attempts_with_its_nonce() {
+    let network = TestNetwork::new(VALIDATOR_COUNT);
+    let mut collector = create_collector(&network, Role::Follower);
+    for (height, nonce, reply) in [(4, 1, "earlier"), (5, 1, "certified"), (5, 2, "other")] {
+        collector.handle_request(START, create_head_request(height, nonce).0, Some(reply));
+    }
+    let (request, assertion) = create_head_request(5, 1);
+    let certificate = network.certify_statement(assertion);
+    let message = Message::Certificate(request.query.compute_digest(), certificate);
+    collector.handle_message(START, PeerIndex(0), message);
+    assert_eq!(
+        drain_actions(&mut collector, START).1,
+        ["certified", "earlier"]
+    );
+}

@@ -251,18 +251,22 @@ class FeedRange(_message.Message):
     def __init__(self, end: _Optional[_Union[Cursor, _Mapping]] = ..., height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., signatures: _Optional[bytes] = ..., remaining_signatures: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadRequest(_message.Message):
-    __slots__ = ("minimum_height",)
+    __slots__ = ("minimum_height", "nonce")
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
     minimum_height: int
-    def __init__(self, minimum_height: _Optional[int] = ...) -> None: ...
+    nonce: bytes
+    def __init__(self, minimum_height: _Optional[int] = ..., nonce: _Optional[bytes] = ...) -> None: ...
 
 class GetHeadResponse(_message.Message):
-    __slots__ = ("certificate", "block")
+    __slots__ = ("certificate", "block", "later_blocks")
     CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
     BLOCK_FIELD_NUMBER: _ClassVar[int]
+    LATER_BLOCKS_FIELD_NUMBER: _ClassVar[int]
     certificate: bytes
     block: bytes
-    def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ...) -> None: ...
+    later_blocks: Absence
+    def __init__(self, certificate: _Optional[bytes] = ..., block: _Optional[bytes] = ..., later_blocks: _Optional[_Union[Absence, _Mapping]] = ...) -> None: ...
 
 class ReadLogRequest(_message.Message):
     __slots__ = ("from_height", "content", "stripe_count", "stripe_index", "with_headers")

@@ -63,6 +63,8 @@ pub enum Behavior {
     DenyLookups,
     /// Answers everything with valid proofs about the first block.
     ServeFirstBlock,
+    /// Proves the current height, and then serves the account of the first block.
+    ServeFirstBalance,
     /// Answers reads truthfully as of the first block, like a validator that has been cut off since.
     CutOff,
     /// Answers with the settlement of the sequence, and orders nothing.

@@ -39,6 +39,7 @@ pub struct Pipeline {
     /// The sequences of all transactions that any validator has received.
     pub received_sequences: Mutex<HashSet<u64>>,
     pub refused_read_count: AtomicUsize,
+    pub head_count: AtomicUsize,
     /// With the validator that received each.
     pub log_requests: Mutex<Vec<(NodeIndex, ReadLogRequest)>>,
 }
@@ -52,6 +53,7 @@ impl Pipeline {
             capacity: Mutex::new((Duration::ZERO, Instant::now())),
             received_sequences: Mutex::default(),
             refused_read_count: AtomicUsize::new(0),
+            head_count: AtomicUsize::new(0),
             log_requests: Mutex::default(),
         }
     }

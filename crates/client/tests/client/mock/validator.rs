@@ -309,7 +309,10 @@ impl Ledger for MockValidator {
         &self,
         request: Request<GetAccountRequest>,
     ) -> Result<Response<GetAccountResponse>, Status> {
-        let height = self.get_served_height().await;
+        let height = match self.get_behavior() {
+            Behavior::ServeFirstBalance => 1,
+            _ => self.get_served_height().await,
+        };
         let result = if request.get_ref().name != ACCOUNT_NAME
             || self.get_behavior() == Behavior::ClaimAbsence
         {
@@ -341,7 +344,7 @@ impl Ledger for MockValidator {
 
     async fn get_head(
         &self,
-        _request: Request<GetHeadRequest>,
+        request: Request<GetHeadRequest>,
     ) -> Result<Response<GetHeadResponse>, Status> {
         if self.get_behavior() == Behavior::Refuse(RefusalCause::Overloaded) {
             self.pipeline
@@ -349,6 +352,7 @@ impl Ledger for MockValidator {
                 .fetch_add(1, Ordering::Relaxed);
             return Err(Status::resource_exhausted("mock refusal"));
         }
+        self.pipeline.head_count.fetch_add(1, Ordering::Relaxed);
         let height = self.get_served_height().await;
         let block = match self.get_behavior() {
             Behavior::ServePadding => self.ledger.lock().create_padding(height + 1),
@@ -356,7 +360,26 @@ impl Ledger for MockValidator {
         };
         let mut certificate = encode(&block.certificate.unwrap()).into();
         self.corrupt_bytes(&mut certificate);
+        let ledger = self.ledger.lock();
+        // A quorum signs a superseded block only for an earlier nonce.
+        let nonce = match height < ledger.blocks.len() as u64 {
+            true => [0; 16],
+            false => request.get_ref().nonce[..].try_into().unwrap(),
+        };
+        let confirmation = ledger.network.certify_statement(Assertion {
+            height: block.header.height,
+            timestamp_ms: block.header.timestamp_ms,
+            predicate: Predicate::NoLaterBlock { nonce },
+        });
+        let (signatures, remaining_signatures) =
+            encode_signatures(&confirmation, &ledger.network.committee);
         Ok(Response::new(GetHeadResponse {
+            later_blocks: Some(Absence {
+                height: block.header.height.0,
+                timestamp_ms: block.header.timestamp_ms,
+                signatures,
+                remaining_signatures,
+            }),
             certificate,
             block: encode(&block.header.get_summary()).into(),
         }))

@@ -1,0 +1,93 @@
+//! `GetHead`, with the signatures of q validators that they had finalized no later block.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::sleep;
+use tonic::Status;
+use vatrena_client::proto::{Absence, GetHeadRequest, GetHeadResponse, encode_signatures};
+use vatrena_types::{AbsenceNonce, Assertion, FinalizedBlock, Height, Predicate, encode};
+
+use crate::{
+    absence::{create_quorum_error, parse_nonce, run_with_permit},
+    reads::Read,
+};
+
+/// The least time between the first two attempts of a call. It doubles with each further one.
+const INITIAL_ATTEMPT_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) async fn read_head(
+    read: &Read<'_>,
+    request: GetHeadRequest,
+) -> Result<GetHeadResponse, Status> {
+    let (nonce, recent_blocks) = (parse_nonce(&request.nonce)?, &read.api.recent_blocks);
+    let heights = recent_blocks.subscribe_head_height();
+    (read.wait_for_height(heights, Height(request.minimum_height.max(1)), "finalized")).await?;
+    let (head, later_blocks) = match nonce {
+        Some(nonce) => {
+            let (head, absence) = certify_head(read, nonce).await?;
+            (head, Some(absence))
+        }
+        None => (get_head(read), None),
+    };
+    (read.api.freshness).check_timestamp(head.header.timestamp_ms)?;
+    Ok(GetHeadResponse {
+        certificate: encode(&head.certificate.expect("a head is certified")).into(),
+        block: encode(&head.header.get_summary()).into(),
+        later_blocks,
+    })
+}
+
+fn get_head(read: &Read<'_>) -> FinalizedBlock {
+    (read.api.recent_blocks.get_head()).expect("the height is at least 1")
+}
+
+/// A validator that was ahead when it first saw `nonce` does not sign, so later heads are tried too. It
+/// remembers that height, so the attempts end once this node has reached it.
+async fn certify_head(
+    read: &Read<'_>,
+    nonce: AbsenceNonce,
+) -> Result<(FinalizedBlock, Absence), Status> {
+    let (api, requester) = (read.api, read.principal.member.index);
+    let permit = read.principal.member.head_permits.acquire_permit().await;
+    let (settlements, recent_blocks) = (api.settlements.clone(), api.recent_blocks.clone());
+    let run_attempts = async move {
+        let (mut attempts, mut interval) = (FuturesUnordered::new(), INITIAL_ATTEMPT_INTERVAL);
+        let mut heads = Vec::new();
+        let certificate = loop {
+            let head = recent_blocks.get_head()?;
+            let (height, mut heights) = (head.header.height, recent_blocks.subscribe_head_height());
+            let assertion = Assertion {
+                height,
+                timestamp_ms: head.header.timestamp_ms,
+                predicate: Predicate::NoLaterBlock { nonce },
+            };
+            heads.push(head);
+            attempts.push(settlements.certify_assertion(requester, assertion));
+            let wait_for_later_head = async {
+                sleep(interval).await;
+                heights.wait_for(|later| *later > height).await.is_ok()
+            };
+            tokio::select! {
+                Some(certificate) = attempts.next() => break certificate?,
+                true = wait_for_later_head => interval *= 2,
+            }
+        };
+        // The certificate of one attempt also answers the others.
+        let is_certified =
+            |head: &FinalizedBlock| head.header.height == certificate.statement.height;
+        Some((heads.into_iter().find(is_certified)?, certificate))
+    };
+    let result = run_with_permit(permit, run_attempts).await;
+    let (head, certificate) =
+        result.ok_or_else(|| create_quorum_error(api, api.recent_blocks.get_head_height()))?;
+    let (signatures, remaining_signatures) =
+        encode_signatures(&certificate, &api.context.committee);
+    let absence = Absence {
+        height: head.header.height.0,
+        timestamp_ms: head.header.timestamp_ms,
+        signatures,
+        remaining_signatures,
+    };
+    Ok((head, absence))
+}
