@@ -8,7 +8,7 @@
 
 **Fix.** `crates/lanes/src/disk_share.rs` measures against the space above `min_free_disk_mib`. A lane beyond an equal part is not held once it has recently stored 1.5 times what remains of that space, or once the log has taken nine tenths of it. One lane thus takes three fifths at once, and never the last tenth. Archiving reduces the totals. The ratio exceeds a member's, so one member's clients cannot stop an honest lane.
 
-The flood can be signed by an honest member's customer, which exhausts that member's share at every API. So a member's approvals of changes, freezes and key replacements are exempt from the quotas, up to 1 KiB/s.
+The flood can be signed by an honest member's customer, which exhausts that member's share at every API. So a member's approvals of changes, freezes and key replacements are exempt from the quotas, up to [a small allowance](bug-exempt-transactions-fill-disks.md).
 
 A fixed rate per lane was rejected: any rate that serves a hot lane still fills the disk, and a lower one caps honest lanes while there is space.
 

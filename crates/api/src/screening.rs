@@ -28,7 +28,8 @@ const LOCKED_GROUP_SIZE: usize = 256;
 const REVOCATION_LIMIT: RateLimit = RateLimit::per_second(10, 100);
 /// Bytes of approvals of changes, freezes and key replacements that a member may send beyond its quotas.
 /// A customer can exhaust those through a Byzantine lane, and the member must be able to stop both.
-const ADMINISTRATION_LIMIT: RateLimit = RateLimit::per_second(1 << 10, 128 << 10);
+/// The member can use this at every validator, also on a full disk, so the sustained rate is low.
+const ADMINISTRATION_LIMIT: RateLimit = RateLimit::per_second(16, 128 << 10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Forecast {
@@ -276,8 +277,51 @@ fn is_likely_to_settle(ledger: &Ledger, payer: &AccountState, transaction: &Tran
                 && ledger.find_account(&payee).is_some()
         }
         Operation::RevokeCredential { serial } => {
-            matches!(payer.role, Role::Member { member } if !ledger.is_credential_revoked(member, serial))
+            matches!(payer.role, Role::Member { member } if ledger.can_add_revocation(member, serial))
         }
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatrena_ledger::MAX_REVOKED_CREDENTIALS;
+    use vatrena_types::{
+        ValidatorIndex,
+        testing::{TestNetwork, parse_account},
+    };
+
+    use super::*;
+
+    #[test]
+    fn exempt_administration_stores_less_than_2_mib_a_day() {
+        const FREEZE_BYTES: u64 = 170;
+        let mut screener = Screener::new(1);
+        let limiter = &mut screener.administration_limiters[ValidatorIndex(0)];
+        let mut stored_bytes = 0;
+        for now in (0..24 * 3_600).map(Duration::from_secs) {
+            while limiter.try_consume_tokens(now, FREEZE_BYTES) {
+                stored_bytes += FREEZE_BYTES;
+            }
+        }
+        assert!(stored_bytes < 2 << 20, "{stored_bytes} bytes are exempt");
+    }
+
+    #[test]
+    fn revocation_beyond_the_limit_is_expected_to_fail() {
+        let network = TestNetwork::new(1);
+        let mut ledger = Ledger::create_genesis(&network.genesis, None).unwrap();
+        for serial in 0..=MAX_REVOKED_CREDENTIALS as u64 {
+            let operation = Operation::RevokeCredential { serial };
+            let revocation = network.sign_operation("member-0", serial, operation);
+            let (_, member) = ledger.find_account(&parse_account("member-0")).unwrap();
+            let is_expected = is_likely_to_settle(&ledger, member, &revocation);
+            let execution = ledger.execute_transaction(&revocation, 1, &mut UsedIds::default());
+            assert_eq!(
+                is_expected,
+                execution.outcome == Outcome::Settled,
+                "serial {serial}"
+            );
+        }
     }
 }

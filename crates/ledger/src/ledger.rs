@@ -162,6 +162,14 @@ impl Ledger {
             .is_some_and(|record| record.revoked_credentials.contains(&serial))
     }
 
+    /// Returns whether `serial` is not revoked yet, and `member` is below its limit of revocations.
+    pub fn can_add_revocation(&self, member: ValidatorIndex, serial: u64) -> bool {
+        members::find_record(self, member).is_none_or(|record| {
+            let revoked = &record.revoked_credentials;
+            revoked.len() < members::MAX_REVOKED_CREDENTIALS && !revoked.contains(&serial)
+        })
+    }
+
     /// Executes a transaction, whose signature and network were verified, in a block with `timestamp_ms`.
     /// The ids that it consumes are added to `used_ids`.
     pub fn execute_transaction(

@@ -210,10 +210,8 @@ pub(crate) fn revoke_credential(
     member: ValidatorIndex,
     serial: u64,
 ) -> OperationResult {
-    let has_capacity = find_record(ledger, member).is_none_or(|record| {
-        let revoked = &record.revoked_credentials;
-        revoked.len() < MAX_REVOKED_CREDENTIALS || revoked.contains(&serial)
-    });
+    let has_capacity =
+        ledger.can_add_revocation(member, serial) || ledger.is_credential_revoked(member, serial);
     check_condition(has_capacity, Outcome::MemberLimit)?;
     (edit_record(ledger, member).revoked_credentials).insert(serial);
     Ok(())

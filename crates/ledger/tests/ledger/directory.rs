@@ -369,3 +369,27 @@ fn a_network_without_a_directory_reports_what_exceeds_the_default_limits() {
     network.adopt_profiles(Vec::new());
     assert!(!exceeds_limits(&network, "member-0", 9, opening));
 }
+
+/// Open bug: see `journal/access-limits-review.md`.
+#[test]
+#[should_panic(expected = "another customer has taken all ranges of the pool")]
+fn one_customer_leaves_a_part_of_the_pool_to_the_others() {
+    let mut network = OldNetwork::new();
+    network.adopt_profiles(vec![MemberProfile {
+        max_accounts: 2,
+        ..create_profile("member-0", &[], &[])
+    }]);
+    for name in ["alice", "bob"] {
+        assert_eq!(network.open_account("member-0", name), Settled);
+        for index in 1..100 {
+            network.use_sequence(name, 3 * index);
+        }
+    }
+    let range_count = get_account(&network.ledger, "bob")
+        .sequences
+        .get_range_count();
+    assert!(
+        range_count > RANGES_PER_ACCOUNT,
+        "another customer has taken all ranges of the pool"
+    );
+}

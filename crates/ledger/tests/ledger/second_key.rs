@@ -219,3 +219,39 @@ fn block_verifies_a_bounded_number_of_approvals_of_each_issuer() {
     assert_eq!(execute_change("issuer-jpy", 1), Outcome::Settled);
     assert_eq!(execute_change(ISSUER, 2), Outcome::Settled);
 }
+
+/// Executes `stolen` without a valid approval, and then an approved issue with sequence 1, in one block.
+fn assert_issue_settles_after(stolen: impl Iterator<Item = TransactionBody>) {
+    let mut ledger = create_ledger();
+    let setup = create_body(ISSUER, 0, create_key_change(Some("first")));
+    let outcome = execute_body(&mut ledger, setup, &sign_approval(&setup, "first"));
+    assert_eq!(outcome, Outcome::Settled);
+    for body in stolen {
+        let outcome = execute_in_block(&mut ledger, body, &sign_approval(&body, "thief"), 1);
+        assert_ne!(outcome, Outcome::Settled);
+    }
+    let issue = create_body(ISSUER, 1, create_issue(5));
+    let outcome = execute_in_block(&mut ledger, issue, &sign_approval(&issue, "first"), 1);
+    assert_eq!(
+        outcome,
+        Outcome::Settled,
+        "the first key alone has blocked an approved issue"
+    );
+}
+
+/// Open bug: see `journal/access-limits-review.md`.
+#[test]
+#[should_panic(expected = "the first key alone has blocked an approved issue")]
+fn forged_approvals_do_not_exhaust_the_limit_of_a_block() {
+    let sequences = 2..2 + u64::from(vatrena_ledger::MAX_APPROVALS_PER_BLOCK);
+    assert_issue_settles_after(
+        sequences.map(|sequence| create_body(ISSUER, sequence, create_issue(5))),
+    );
+}
+
+/// Open bug: see `journal/access-limits-review.md`.
+#[test]
+#[should_panic(expected = "the first key alone has blocked an approved issue")]
+fn forged_approval_does_not_consume_the_sequence_of_a_valid_one() {
+    assert_issue_settles_after(std::iter::once(create_body(ISSUER, 1, create_issue(6))));
+}
