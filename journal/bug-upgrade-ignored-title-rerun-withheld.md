@@ -6,6 +6,10 @@
 
 **Cause.** Version 0.4.0 recorded no title under that option.
 
-**Open.** The ledger cannot tell such a payment from one of an untitled file of another month, so accepting it would restore [a false settlement](bug-ignore-title-false-settled.md). Remove the title to see the rows as settled.
+**No client can report it as settled.** Version 0.4.0 signs the same details for November's and December's file if their rows and ids are equal. So after it has paid one, the ledger is the same whichever that was, and a run of December's file cannot tell a rerun from an unpaid file. Reporting `settled` would be [false](bug-ignore-title-false-settled.md) in one of the two histories.
 
-**Test.** None is expected to fail: `a_row_with_an_id_stays_settled_when_its_title_is_ignored` in `crates/cli/tests/payment_cases` requires that a titled row is withheld after a payment without a title.
+**Fix of the attainable part.** The reason called it another file, and only advised new ids, which pay again. It names the missing title, and the rerun without the title that reports the rows as settled.
+
+**Test.** `a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it` in `crates/cli/tests/payment_cases`.
+
+**Cost.** None.

@@ -26,6 +26,8 @@ use crate::session::{Instruction, Resolution, Session};
 
 /// The 128 bits of a digest that a derived reference or source has.
 const DIGEST_DIGITS: usize = 32;
+/// The prefix of the reference that is derived for a row without ids.
+const ROW_KIND: &str = "row";
 
 pub enum Scheme<'a> {
     /// pacs.008: the `UETR` and the `TxId`.
@@ -171,7 +173,7 @@ impl<'a> Scheme<'a> {
         for payment in iter_payments(entries) {
             add_source(&mut payment.details, format!("{untitled_source}{title}"));
             // Without a batch id, only the title tells this file from an equal one of another month.
-            payment.accepts_untitled_source = file.ignores_title && batch_id.is_some();
+            payment.accepts_any_title = file.ignores_title && batch_id.is_some();
         }
         Some(Reservation {
             batch_id: batch_id?,
@@ -224,10 +226,16 @@ fn assign_references(entries: &mut [Entry], batch_id: &str) {
         let row_count: &mut u64 = row_counts.entry(digest).or_default();
         *row_count += 1;
         payment.details.reference = Some(derive_reference(
-            "row",
+            ROW_KIND,
             &encode(&(batch_id, digest, *row_count)),
         ));
     }
+}
+
+/// Returns whether `reference` has the form of one that is derived for a row without ids.
+pub fn is_row_reference(reference: &Reference) -> bool {
+    (reference.as_str().split_once('-'))
+        .is_some_and(|(kind, digits)| kind == ROW_KIND && digits.len() == DIGEST_DIGITS)
 }
 
 fn derive_batch_reference(batch_id: &str) -> Reference {

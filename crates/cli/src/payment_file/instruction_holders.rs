@@ -3,6 +3,9 @@
 //! The reservation of an `InstrId` within a payee and an amount names the ids of its holder, and only a
 //! transaction with the first of them is sent. So the ledger executes at most one. If that id can never pay
 //! the transfer, or if the holder has another payer, a successor reservation decides in the same way.
+//!
+//! On a network that forgets ids, another payer can take a lapsed reservation, which hides it from lookups.
+//! So every payer there also has the successor that is derived from its name.
 
 use anyhow::{Result, bail};
 use vatrena_keys::SigningKey;
@@ -56,7 +59,10 @@ impl Holder {
         Self {
             payer: payment.payer,
             is_sole_id: has_sole_id(&payment.details),
-            ids: payment.details.iter_ids().collect(),
+            ids: match &payment.original_id {
+                Some(id) => vec![PaymentId::clone(id)],
+                None => payment.details.iter_ids().collect(),
+            },
         }
     }
 
@@ -177,15 +183,23 @@ pub struct TransferReservation<'a> {
 }
 
 impl TransferReservation<'_> {
-    /// Withholds the payment if the reservation has lapsed for its date. A new one would hide that.
+    /// Withholds the payment if its payer's reservation has lapsed for its date. A new one would hide that.
     pub async fn find_lapsed_holder(&self, session: &Session) -> Result<Option<Status>> {
-        let id = PaymentId::Reference(self.reference.clone());
-        let used = find_use(session, &self.payment.details, id).await?;
-        let subject =
-            "an equal transaction with an earlier date has its InstrId, and may be this one";
-        Ok(used
-            .filter(|used| used.is_lapsed)
-            .map(|used| create_withheld_status(&session.genesis, self.payment, &used, subject)))
+        let (payment, genesis) = (self.payment, &session.genesis);
+        let successor = derive_payer_successor(self.reference, payment.payer);
+        for reference in [self.reference.clone(), successor] {
+            let id = PaymentId::Reference(reference);
+            if let Some(used) = find_use(session, &payment.details, id).await?
+                && used.is_lapsed
+                && Holder::from_reservation(&used.receipt.transaction).binds_payer(payment.payer)
+            {
+                let subject = "an equal transaction with an earlier date has its InstrId, and may be this one";
+                return Ok(Some(create_withheld_status(
+                    genesis, payment, &used, subject,
+                )));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the payment's status if the reservation withholds it. It reserves nothing.
@@ -194,12 +208,12 @@ impl TransferReservation<'_> {
         session: &Session,
         is_unpaid_before_upgrade: bool,
     ) -> Result<Option<Status>> {
-        let id = PaymentId::Reference(self.reference.clone());
-        let Some(used) = find_use(session, &self.payment.details, id).await? else {
-            return Ok(None);
-        };
-        let holder = Holder::from_reservation(&used.receipt.transaction);
-        (self.follow_holders(session, holder, None, is_unpaid_before_upgrade)).await
+        match self.resolve_holder(session, self.reference, None).await? {
+            Some(holder) => {
+                (self.follow_holders(session, holder, None, is_unpaid_before_upgrade)).await
+            }
+            None => (self.follow_payer_successor(session, None, is_unpaid_before_upgrade)).await,
+        }
     }
 
     /// Withholds the payment if an equal one, settled or withheld, has the `InstrId` as its reference, or
@@ -245,12 +259,70 @@ impl TransferReservation<'_> {
     pub async fn follow_holders(
         &self,
         session: &Session,
+        holder: Holder,
+        key: Option<&SigningKey>,
+        is_unpaid_before_upgrade: bool,
+    ) -> Result<Option<Status>> {
+        let (has_own_payer, reference) =
+            (holder.payer == self.payment.payer, self.reference.clone());
+        let chain = self.follow_chain(session, reference, holder, key, is_unpaid_before_upgrade);
+        match chain.await? {
+            None if has_own_payer => {
+                (self.follow_payer_successor(session, key, is_unpaid_before_upgrade)).await
+            }
+            status => Ok(status),
+        }
+    }
+
+    /// Like [`Self::follow_holders`], from the successor that every payer has on a network that forgets ids.
+    async fn follow_payer_successor(
+        &self,
+        session: &Session,
+        key: Option<&SigningKey>,
+        is_unpaid_before_upgrade: bool,
+    ) -> Result<Option<Status>> {
+        let reference = derive_payer_successor(self.reference, self.payment.payer);
+        if !session.genesis.parameters.id_retention_days.is_unlimited()
+            && let Some(holder) = self.resolve_holder(session, &reference, key).await?
+        {
+            return (self.follow_chain(session, reference, holder, key, is_unpaid_before_upgrade))
+                .await;
+        }
+        Ok(None)
+    }
+
+    /// Returns the earlier holder of `reference`. If there is none, the payment reserves it with `key`.
+    async fn resolve_holder(
+        &self,
+        session: &Session,
+        reference: &Reference,
+        key: Option<&SigningKey>,
+    ) -> Result<Option<Holder>> {
+        let details = PaymentDetails {
+            member: self.payment.details.member,
+            reference: Some(reference.clone()),
+            business_date: session.get_business_date(&self.payment.details),
+            ..PaymentDetails::default()
+        };
+        if key.is_some() {
+            return (Holder::from_payment(self.payment).reserve_reference(session, details, key))
+                .await;
+        }
+        // A reservation that has lapsed for the payment's date still withholds it.
+        let used = find_use(session, &details, PaymentId::Reference(reference.clone())).await?;
+        Ok(used.map(|used| Holder::from_reservation(&used.receipt.transaction)))
+    }
+
+    /// Follows the successors of `reference`, which `holder` has.
+    async fn follow_chain(
+        &self,
+        session: &Session,
+        mut reference: Reference,
         mut holder: Holder,
         key: Option<&SigningKey>,
         is_unpaid_before_upgrade: bool,
     ) -> Result<Option<Status>> {
         let (payment, instruction) = (self.payment, self.payment.get_instruction());
-        let mut reference = self.reference.clone();
         for _ in 0..MAX_HOLDER_COUNT {
             reference = match holder.get_required_id(self.instruction_id) {
                 Some(id) if holder.payer == payment.payer => {
@@ -284,24 +356,7 @@ impl TransferReservation<'_> {
                 }
                 _ => derive_payer_successor(&reference, payment.payer),
             };
-            let details = PaymentDetails {
-                member: payment.details.member,
-                reference: Some(reference.clone()),
-                business_date: session.get_business_date(&payment.details),
-                ..PaymentDetails::default()
-            };
-            let successor = match key {
-                Some(_) => {
-                    Holder::from_payment(payment)
-                        .reserve_reference(session, details, key)
-                        .await?
-                }
-                // A successor that has lapsed for the payment's date still withholds it.
-                None => find_use(session, &details, PaymentId::Reference(reference.clone()))
-                    .await?
-                    .map(|used| Holder::from_reservation(&used.receipt.transaction)),
-            };
-            match successor {
+            match self.resolve_holder(session, &reference, key).await? {
                 Some(successor) => holder = successor,
                 None => return Ok(None),
             }

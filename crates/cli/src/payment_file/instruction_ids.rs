@@ -27,7 +27,9 @@ use super::instruction_holders::{
     Holder, TransferReservation, derive_transfer_reference, has_sole_id,
 };
 use super::lookups::{look_up_payment, redate_withheld_rows};
-use super::moved_ids::{mark_instruction_id_payers, withhold_moved_ids};
+use super::moved_ids::{
+    mark_instruction_id_payers, withhold_ids_moved_within_file, withhold_moved_ids,
+};
 use super::payment::{Duplication, Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::send::MAX_PAYMENTS_IN_FLIGHT;
@@ -71,6 +73,7 @@ pub async fn reserve_instruction_ids(
     if !session.genesis.parameters.id_retention_days.is_unlimited() {
         withhold_lapsed_rows(session, plan, messages).await?;
     }
+    withhold_ids_moved_within_file(session, &mut plan.entries, messages).await?;
     if !options.is_dry_run {
         mark_instruction_id_payers(session, plan, messages).await?;
     }

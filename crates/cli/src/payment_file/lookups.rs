@@ -377,7 +377,8 @@ fn classify_transfer(
         }),
         has_derived_payer: false,
         has_derived_payee: false,
-        accepts_untitled_source: false,
+        accepts_any_title: false,
+        original_id: None,
     };
     if !payment.has_same_transfer(first.transaction) {
         return None;

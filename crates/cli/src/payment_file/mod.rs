@@ -123,7 +123,7 @@ pub async fn pay_rows(
         first_outcomes::find_in_log(session, &mut plan.entries).await?;
     }
     if is_csv && batch_id.is_none() {
-        withholding::withhold_batch_payers(session, &mut plan.entries).await?;
+        withholding::withhold_batch_payers(session, &mut plan, options).await?;
     }
     withholding::withhold_forgettable_rows(session, &mut plan.entries, &file.messages);
     let repeated_rows = plan.entries.iter_mut().zip(&repeats_row);

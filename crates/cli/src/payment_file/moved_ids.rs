@@ -3,20 +3,21 @@
 //! That takes a read for each row. So a payer's first `InstrId` that is not also its transaction's reference
 //! marks the payer on the ledger, and only the rows of marked payers are checked.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_payment_file::Message;
-use vatrena_types::Reference;
+use vatrena_types::{Digest, Reference};
 
 use super::RunOptions;
 use super::instruction_holders::{TransferReservation, derive_transfer_reference};
 use super::instruction_ids::is_refused;
-use super::lookups::look_up_payment;
+use super::lookups::{find_by_id, look_up_payment};
 use super::payment::{Entry, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use super::withholding::{PayerMarker, find_marked_payers, mark_payers};
+use crate::added_ids::AddedIds;
 use crate::session::Session;
 
 const INSTRUCTION_ID_MARKER: PayerMarker = PayerMarker {
@@ -42,6 +43,100 @@ fn get_unchecked_reference<'a>(
         && session.can_read_ids(payment.details.member)
         && instruction_id.as_ref() != Some(reference);
     is_checked.then_some((payment, reference))
+}
+
+/// Returns each unsent row whose reference is the `InstrId` of an equal unsent row, with the first such row.
+fn list_moved_ids(entries: &[Entry], messages: &[Message]) -> Vec<(usize, usize)> {
+    let iter_rows = || {
+        let rows = entries
+            .iter()
+            .zip(iter_instruction_ids(messages))
+            .enumerate();
+        rows.filter_map(|(index, (entry, instruction_id))| {
+            let payment = entry.payment.as_ref().filter(|_| entry.is_unsent())?;
+            (instruction_id != payment.details.reference).then_some((
+                index,
+                payment,
+                instruction_id,
+            ))
+        })
+    };
+    // A digest takes less memory than the accounts and the id.
+    let hash_transfer = |payment: &Payment, id: &Reference| {
+        let content = (payment.payer, payment.get_instruction().operation, id);
+        Digest::hash_value("vatrena/5/payment-file/moved-id", &content)
+    };
+    let mut holder_indexes = HashMap::new();
+    for (index, payment, instruction_id) in iter_rows() {
+        if let Some(id) = instruction_id {
+            (holder_indexes.entry(hash_transfer(payment, &id))).or_insert(index);
+        }
+    }
+    let rows = iter_rows().take_while(|_| !holder_indexes.is_empty());
+    Vec::from_iter(rows.filter_map(|(index, payment, _)| {
+        let digest = hash_transfer(payment, payment.details.reference.as_ref()?);
+        Some((index, *holder_indexes.get(&digest)?))
+    }))
+}
+
+/// Follows `original_indexes` from `index` to a row that is not withheld, and halves that path.
+fn find_original_index(original_indexes: &mut HashMap<usize, usize>, mut index: usize) -> usize {
+    while let Some(&parent) = original_indexes.get(&index) {
+        let next = original_indexes.get(&parent).copied().unwrap_or(parent);
+        original_indexes.insert(index, next);
+        index = next;
+    }
+    index
+}
+
+/// Withholds each row whose reference is the `InstrId` of an equal row of its file. Of rows that are linked in
+/// a cycle, the first stays. The others reserve their `InstrId`s for it, so the ledger still decides a race.
+pub async fn withhold_ids_moved_within_file(
+    session: &Session,
+    entries: &mut [Entry],
+    messages: &[Message],
+) -> Result<()> {
+    // A row with an outcome is not withheld, and its reservation on the ledger decides for the other.
+    let links = list_moved_ids(entries, messages);
+    let linked_indexes: HashSet<_> = links
+        .iter()
+        .flat_map(|&link| <[usize; 2]>::from(link))
+        .collect();
+    let linked_entries = (entries.iter_mut().enumerate())
+        .filter_map(|(index, entry)| linked_indexes.contains(&index).then_some(entry));
+    find_by_id(session, linked_entries).await?;
+
+    let mut original_indexes = HashMap::new();
+    for &(index, holder_index) in links.iter().rev() {
+        if entries[index].is_unsent()
+            && entries[holder_index].is_unsent()
+            && find_original_index(&mut original_indexes, holder_index) != index
+        {
+            original_indexes.insert(index, holder_index);
+        }
+    }
+    for (index, holder_index) in links {
+        let original = &entries[find_original_index(&mut original_indexes, index)];
+        let original_id =
+            (original.payment.iter()).find_map(|payment| payment.details.iter_ids().next());
+        let line = entries[holder_index].line;
+        if original_indexes.contains_key(&index)
+            && let Some(original_id) = original_id
+            && let Entry {
+                payment: Some(payment),
+                status,
+                ..
+            } = &mut entries[index]
+        {
+            payment.original_id = Some(original_id.clone().into());
+            let ids = payment.details.iter_ids().collect();
+            *status = Status::from_version(
+                Some(AddedIds { original_id, ids }),
+                format_args!("its TxId is the InstrId of an equal transaction on line {line}"),
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Marks the payers whose `InstrId`s this run reserves. A network that forgets ids would forget the marker

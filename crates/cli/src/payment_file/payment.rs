@@ -147,8 +147,10 @@ pub struct Payment {
     /// Whether each account is the agent's settlement account by today's directory, since the row names none.
     pub has_derived_payer: bool,
     pub has_derived_payee: bool,
-    /// Whether a payment with this one's source, but without its title, is from the same file.
-    pub accepts_untitled_source: bool,
+    /// Whether a payment with this one's source, but with another title or none, is from the same file.
+    pub accepts_any_title: bool,
+    /// The id of another row of the file, for which this withheld row reserves its `InstrId`.
+    pub original_id: Option<Box<PaymentId>>,
 }
 
 /// The transaction that consumed an identity, with its verified outcome.
@@ -238,6 +240,10 @@ impl Payment {
         });
         let subject = match instruction.may_be_version(first.transaction, first.outcome) {
             true if is_reservation => "a version of a payment, which may be this one",
+            true if other.is_some_and(|other| self.has_unrecorded_title(other)) => {
+                "a payment of a file with these rows, whose title is not recorded, as by version 0.4.0 \
+                 with --ignore-title (if that was this file, rerun it without its title)"
+            }
             true => {
                 "an equal payment from another file, or with other details, which may be this one"
             }
@@ -281,6 +287,13 @@ impl Payment {
         )
     }
 
+    /// Returns whether `other` has the source of this payment, except that it lacks the title.
+    fn has_unrecorded_title(&self, other: &PaymentDetails) -> bool {
+        let [own, other] =
+            [&*self.details, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
+        own != other && own.map(strip_title) == other
+    }
+
     /// Returns whether an equal transfer with the details `other`, and with one of this payment's ids, is
     /// this very payment. A UETR is unique by itself. Any other id may be a counter that starts again in
     /// each file, so it needs the same source, or an `EndToEndId` and the same settlement date.
@@ -289,8 +302,8 @@ impl Payment {
         let [own_source, other_source] =
             [own, other].map(|details| get_attribute(details, SOURCE_ATTRIBUTE));
         let has_same_source = own_source == other_source
-            || self.accepts_untitled_source
-                && own_source.and_then(|source| source.split(TITLE_PREFIX).next()) == other_source;
+            || self.accepts_any_title
+                && own_source.map(strip_title) == other_source.map(strip_title);
         let [own_date, other_date] =
             [own, other].map(|details| get_attribute(details, SETTLEMENT_DATE_ATTRIBUTE));
         let is_identified = match (own.uetr.zip(other.uetr), own_date.zip(other_date)) {
@@ -315,6 +328,12 @@ impl Payment {
         let content = encode(&(self.details.reference.as_ref()?, scope));
         Some(PaymentId::Reference(derive_reference("txid", &content)))
     }
+}
+
+fn strip_title(source: &str) -> &str {
+    source
+        .split_once(TITLE_PREFIX)
+        .map_or(source, |(file, _)| file)
 }
 
 pub fn get_attribute<'a>(details: &'a PaymentDetails, name: &str) -> Option<&'a str> {

@@ -370,7 +370,8 @@ impl Accounts {
             details,
             has_derived_payer,
             has_derived_payee,
-            accepts_untitled_source: false,
+            accepts_any_title: false,
+            original_id: None,
         })
     }
 }

@@ -5,18 +5,21 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vatrena_client::ReadError;
 use vatrena_payment_file::Message;
 use vatrena_types::{
-    AccountId, Claim, Day, Operation, PaymentDetails, PaymentId, Reference, ValidatorIndex, encode,
+    AccountId, Claim, Day, FeedCursor, FeedSubject, Operation, PaymentDetails, PaymentId,
+    Reference, SettlementReceipt, ValidatorIndex, encode,
 };
 
-use super::identity::{convert_reservation, derive_reference};
+use super::RunOptions;
+use super::identity::{convert_reservation, derive_reference, is_row_reference};
 use super::instruction_holders::has_sole_id;
 use super::payment::{Entry, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan};
+use crate::output::create_progress_bar;
 use crate::session::{Instruction, Resolution, Session};
 
 /// A reservation that records a fact about a payer. Both fields are stored on the ledger.
@@ -30,6 +33,16 @@ const BATCH_MARKER: PayerMarker = PayerMarker {
     reference_kind: "payer",
     remittance: b"a payer of rows without ids",
 };
+
+/// The payer's feed had no row without ids when a run read it.
+const CHECKED_FEED_MARKER: PayerMarker = PayerMarker {
+    reference_kind: "payer-checked",
+    remittance: b"a payer for which no earlier version paid rows without ids",
+};
+/// No version before 0.4.0, which began to mark payers, can use a network with this genesis version.
+const MARKED_PAYERS_GENESIS_VERSION: u32 = 4;
+/// A node serves few feed pages at a time to one member.
+const MAX_FEEDS_IN_FLIGHT: usize = 8;
 
 fn derive_marker(marker: PayerMarker, payer: AccountId) -> Reference {
     derive_reference(marker.reference_kind, &encode(&payer))
@@ -59,9 +72,12 @@ pub async fn mark_payers(
     payers: HashMap<AccountId, ValidatorIndex>,
     marker: PayerMarker,
 ) -> Result<()> {
+    let forgets_ids = !session.genesis.parameters.id_retention_days.is_unlimited();
+    let today = Day::from_timestamp_ms(jiff::Timestamp::now().as_millisecond().unsigned_abs());
     let mark_payer = async |(payer, member)| {
         let details = PaymentDetails {
             member,
+            business_date: forgets_ids.then(|| session.business_date.unwrap_or(today)),
             reference: Some(derive_marker(marker, payer)),
             ..PaymentDetails::default()
         };
@@ -105,15 +121,76 @@ pub async fn find_marked_payers(
         .await
 }
 
-/// Withholds the unsent rows of each marked payer. It is for a CSV file with ids and without a batch id,
-/// which shares nothing with its earlier version without ids.
+/// Returns whether the feed of `payer` has a row without ids that it has paid.
+async fn has_paid_rows_without_ids(session: &Session, payer: AccountId) -> Result<bool, ReadError> {
+    let mut feed =
+        (session.get_reader()).read_feed(FeedSubject::Account(payer), FeedCursor::default());
+    loop {
+        let page = feed.read_page().await?;
+        let has_row =
+            page.iter_settled_payments()
+                .any(|SettlementReceipt { transaction, .. }| {
+                    transaction.get_body().payer == payer
+                        && (transaction.get_details().iter())
+                            .any(|details| details.reference.as_ref().is_some_and(is_row_reference))
+                });
+        if has_row || page.is_at_head() {
+            return Ok(has_row);
+        }
+    }
+}
+
+/// Returns those of `payers` for which a version before 0.4.0, which marked no payer, has paid rows without
+/// ids. Unless `is_dry_run`, each result is recorded on the ledger, so that no feed is read twice.
+async fn find_unmarked_batch_payers(
+    session: &Session,
+    plan: &Plan,
+    mut payers: HashMap<AccountId, ValidatorIndex>,
+    is_dry_run: bool,
+) -> Result<HashSet<AccountId>> {
+    let checked_payers = find_marked_payers(session, payers.clone(), CHECKED_FEED_MARKER).await?;
+    payers.retain(|payer, _| !checked_payers.contains(payer));
+    let progress_bar = create_progress_bar(payers.len() as u64, "feeds");
+    let check_payer = async |&payer: &AccountId| {
+        let has_rows = (has_paid_rows_without_ids(session, payer).await).with_context(|| {
+            format!(
+                "cannot read whether an earlier version paid rows of {payer} without ids; \
+                 a file with --batch-id needs no such read"
+            )
+        })?;
+        progress_bar.inc(1);
+        anyhow::Ok(has_rows.then_some(payer))
+    };
+    let batch_payers: HashSet<_> = (stream::iter(payers.keys()).map(check_payer))
+        .buffer_unordered(MAX_FEEDS_IN_FLIGHT)
+        .try_filter_map(async |payer| Ok(payer))
+        .try_collect()
+        .await?;
+    if !is_dry_run {
+        let (found, others) =
+            (payers.into_iter()).partition(|(payer, _)| batch_payers.contains(payer));
+        mark_payers(session, plan, found, BATCH_MARKER).await?;
+        mark_payers(session, plan, others, CHECKED_FEED_MARKER).await?;
+    }
+    Ok(batch_payers)
+}
+
+/// Withholds the unsent rows of each payer that has paid rows without ids. It is for a CSV file with ids and
+/// without a batch id, which shares nothing with its earlier version without ids.
 pub async fn withhold_batch_payers(
     session: &Session,
-    entries: &mut [Entry],
-) -> Result<(), ReadError> {
-    let marked_payers =
-        find_marked_payers(session, list_unsent_payers(entries), BATCH_MARKER).await?;
-    for entry in entries.iter_mut().filter(|entry| entry.is_unsent()) {
+    plan: &mut Plan,
+    options: RunOptions<'_>,
+) -> Result<()> {
+    let mut payers = list_unsent_payers(&plan.entries);
+    let mut marked_payers = find_marked_payers(session, payers.clone(), BATCH_MARKER).await?;
+    if session.genesis.version < MARKED_PAYERS_GENESIS_VERSION && !options.is_unpaid_before_upgrade
+    {
+        payers.retain(|payer, _| !marked_payers.contains(payer));
+        marked_payers
+            .extend(find_unmarked_batch_payers(session, plan, payers, options.is_dry_run).await?);
+    }
+    for entry in plan.entries.iter_mut().filter(|entry| entry.is_unsent()) {
         if let Some(payer) = entry.payment.as_ref().map(|payment| payment.payer)
             && marked_payers.contains(&payer)
         {

@@ -115,7 +115,6 @@ fn an_instruction_id_that_is_resent_as_the_reference_of_pay_is_not_paid_again() 
 }
 
 #[test]
-#[should_panic(expected = "the balance of emma")]
 fn a_lapsed_instruction_id_does_not_withhold_another_payer() {
     let mut network = Network::start_with_retention();
     let first = "<InstrId>1</InstrId><TxId>T-1</TxId>";
@@ -125,6 +124,30 @@ fn a_lapsed_instruction_id_does_not_withhold_another_payer() {
         .replace("2024-01-08", &network.devnet.get_today().to_string())
         .replace(">acme<", ">acme2<");
     network.pay_text(&message, "");
+    network.assert_credits(&[("emma", 2)]);
+
+    // The second payer's reservation does not hide that of the first.
+    for ids in ["<TxId>1</TxId>", &first.replace("T-1", "T-3")] {
+        network.assert_current_message(&[(ids, 1)], &["PDNG"]);
+    }
+    network
+        .pay_text(&message.replace("T-2", "T-4"), "")
+        .assert_exit(3);
+    network.assert_credits(&[]);
+}
+
+#[test]
+fn another_payer_does_not_hide_a_lapsed_instruction_id_from_a_resending() {
+    let mut network = Network::start_with_retention();
+    let [first, other, resent] =
+        [1, 2, 3].map(|number| format!("<InstrId>1</InstrId><TxId>T-{number}</TxId>"));
+    network.assert_current_message(&[(&first, 1)], &["ACSC"]);
+    network.devnet.advance_days(RETENTION_DAYS + 2);
+    let message = create_message(&[(&other, 1)])
+        .replace("2024-01-08", &network.devnet.get_today().to_string())
+        .replace(">acme<", ">acme2<");
+    network.pay_text(&message, "").assert_exit(0);
+    network.assert_current_message(&[(&resent, 1)], &["PDNG"]);
     network.assert_credits(&[("emma", 2)]);
 }
 
@@ -146,9 +169,7 @@ fn a_lapsed_instruction_id_of_a_second_payer_is_not_paid_again_as_a_transaction_
     network.assert_credits(&[("emma", 2)]);
 }
 
-/// Open bug: see `journal/bug-moved-instrid-in-one-file.md`.
 #[test]
-#[should_panic(expected = "the exit code of the dry run")]
 fn a_dry_run_reports_an_instruction_id_that_moves_within_its_file() {
     let network = Network::start();
     let first = format_instruction_id_and_uetr(1);

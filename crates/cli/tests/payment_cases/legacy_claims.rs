@@ -224,12 +224,22 @@ fn an_id_that_a_program_adds_in_its_own_transaction_is_not_paid_again() {
 }
 
 #[test]
-#[should_panic(expected = "the balance of emma")]
 fn a_file_that_version_0_2_0_paid_without_ids_is_not_paid_again_with_ids_and_without_its_batch_id()
 {
     let mut network = start_fixture("0.2.0", 2);
     let rows =
         "payment_id,payer,payee,amount,remittance\nA,acme,emma,100,Salary\nB,acme,finn,200,Salary";
-    network.pay_text(rows, "");
+    for options in ["--dry-run", "", ""] {
+        (network.pay_text(rows, options).assert_exit(3)).assert_contains("a file without ids");
+    }
+    network.pay_text(rows, "--batch-id paid").assert_exit(1);
     network.assert_credits(&[]);
+
+    // A payer without such rows needs no batch id, although it has received one of them.
+    for id in ["C", "D"] {
+        let rows = format!("payment_id,payer,payee,amount\n{id},emma,zoe,1");
+        network.pay_text(&rows, "").assert_exit(0);
+    }
+    network.pay_text(rows, "--batch-id new").assert_exit(0);
+    network.assert_credits(&[("emma", 98), ("finn", 200), ("zoe", 2)]);
 }

@@ -41,9 +41,7 @@ fn a_row_with_an_id_stays_settled_when_its_title_is_ignored() {
     network.assert_credits(&[("emma", 3)]);
 }
 
-/// Open bug: see `journal/bug-growing-file-ignored-title-withheld.md`.
 #[test]
-#[should_panic(expected = "the exit code of the file with the title 12:00")]
 fn a_growing_file_stays_settled_when_its_ignored_title_changes() {
     let network = Network::start();
     for (time, new_row) in [("11:00", ""), ("12:00", "2,acme,emma,2")] {
@@ -54,5 +52,19 @@ fn a_growing_file_stays_settled_when_its_ignored_title_changes() {
             Some(0),
             "the exit code of the file with the title {time}"
         );
+    }
+}
+
+/// Version 0.4.0 recorded no title under `--ignore-title`, as this version does for a file without one.
+#[test]
+fn a_row_whose_title_was_not_recorded_names_the_rerun_that_settles_it() {
+    let mut network = Network::start();
+    for rows in [ROWS_WITH_IDS, "sequence,payer,payee,amount\n1,acme,emma,1"] {
+        network.pay_text(rows, "").assert_exit(0);
+        let titled = format!("Monthly allowances\n{rows}");
+        (network.pay_text(&titled, "--ignore-title").assert_exit(3))
+            .assert_contains("if that was this file, rerun it without its title");
+        network.pay_text(rows, "--ignore-title").assert_exit(0);
+        network.assert_credits(&[("emma", 1)]);
     }
 }
