@@ -6,8 +6,8 @@
 
 **Cause.** The reader looked for a list of harmful words, and ignored what it could not parse.
 
-**Fix.** Each part of a title must be known to be harmless, or the file is refused by that word. A name cannot be listed, so a capitalized word is taken for one only directly before a word such as `payroll` or `Ltd`, or after `by`, and not if it starts like a unit. That position is the remaining assumption. With `--ignore-title`, a batch that was begun with its title can be finished.
+**Fix.** Each part of a title must be known to be harmless, or the file is refused by that word. A name cannot be listed, so a capitalized word is taken for one only directly before a legal form such as `Ltd`, or after a label such as `by`, and not if it starts like a unit. A first version also took the word before `payroll` or `supplier` for a name, and accepted "Kopeck supplier payments". With `--ignore-title`, a batch that was begun with its title can be finished.
 
 **Tests.** `a_title_applies_or_refuses_the_file` in `crates/payment-file/tests`.
 
-**Cost.** An unusual harmless title needs `--ignore-title`.
+**Cost.** An unusual harmless title, or one with a bare name such as "Acme payroll", needs `--ignore-title`.

@@ -141,7 +141,7 @@ impl Session {
         }
         let _permit = ORIGINAL_LOOKUP_PERMITS.acquire().await;
         let member = details.member;
-        let lookup = (self.get_reader()).get_settlement_by_claim(Claim::Payment { member, id });
+        let lookup = self.look_up_claim(Claim::Payment { member, id }, None);
         let settled = match lookup.await {
             Err(error) if error.is_access_denied() => None,
             result => result?,

@@ -19,6 +19,7 @@ use crate::client_config::{CLIENT_CONFIG_NAME, ClientConfig, KeyDirectory, MAX_T
 use crate::client_state::StateFile;
 use crate::known_changes::{CurrentGenesis, read_current_genesis};
 use crate::output::{UsageError, format_timestamp, warn_on_error};
+use crate::payment_file::UnreadablePayers;
 
 /// A transaction stays valid for this long after its timeout, which allows for clock differences.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
@@ -143,6 +144,7 @@ pub struct Session {
     pub state_file: StateFile,
     /// The date of the payments that state none themselves.
     pub business_date: Option<Day>,
+    pub unreadable_payers: UnreadablePayers,
     client: Client,
     directory: OnceCell<Option<Directory>>,
     stored_high_water_mark: u64,
@@ -194,6 +196,7 @@ impl Session {
             chain_id,
             state_file,
             business_date: None,
+            unreadable_payers: UnreadablePayers::default(),
             client,
             directory: OnceCell::new(),
             timeout,
@@ -365,7 +368,7 @@ impl Session {
         details: &PaymentDetails,
     ) -> Result<Option<SettlementReceipt>, ReadError> {
         let date = self.get_business_date(details);
-        match self.get_reader().get_dated_settlement(claim, date).await? {
+        match self.look_up_claim(claim, date).await? {
             Some(settled) => self.resolve_added_id(settled.receipt).await.map(Some),
             None => Ok(None),
         }

@@ -11,6 +11,7 @@ use vatrena_types::{
     Account, AccountId, CurrencyCode, Operation, PaymentDetails, Role, Transaction, ValidatorIndex,
 };
 
+use crate::payment_versions::generate_unused_id;
 use crate::session::{Instruction, Session};
 
 /// How long a payment waits for a current block. Without one it is sent all the same, since the
@@ -69,13 +70,39 @@ impl Session {
             (Some(code), _) => code,
             (None, [currency]) => currency.code,
             (None, _) => bail!(
-                "the network has several currencies, and the credential lacks the scope read-own to find \
-                 that of {name}; pass --currency to `vatrena pay`"
+                "the network has several currencies, and the credential cannot read \
+                 that of {name}; pass --currency to `vatrena pay`, or state it in the payment file"
             ),
         };
         let role = Role::Customer { member, currency };
         let account = AccountState::new(name, role, key.get_public_key()).summarize_account();
         Ok(Some((account, key.clone())))
+    }
+
+    /// Corrects the member and the `key` of `payer` if they are only assumed, and the nodes deny them.
+    /// Payment details name the member, which may be another than that of the credential.
+    pub async fn correct_member(&self, payer: &mut Account, key: &mut SigningKey) -> Result<()> {
+        let grant = self.get_reader().get_group().get_grant();
+        let is_assumed = grant.is_some_and(|grant| !grant.has_scope(Scope::ReadOwn));
+        let (Role::Customer { member, .. }, true) = (&mut payer.role, is_assumed) else {
+            return Ok(());
+        };
+        let proof = self.sign_id_proof(payer.id, *member, generate_unused_id(), key)?;
+        let lookup = (self.get_reader()).get_settlement_as_payer(proof.get_claim(), None, &proof);
+        let timeout = MAX_EPOCH_WAIT.min(self.get_timeout() / 4);
+        if let Ok(Err(error)) = tokio::time::timeout(timeout, lookup).await
+            && error.is_access_denied()
+        {
+            let keys = self.keys.load_candidate_keys(payer.id)?;
+            let members = ValidatorIndex::iter_below(self.genesis.validators.len());
+            let candidates = Vec::from_iter(
+                members.flat_map(|member| keys.iter().map(move |key| (member, key))),
+            );
+            if let Some(confirmed) = self.find_confirmed_signer(payer.id, &candidates).await? {
+                (*member, *key) = (confirmed.0, confirmed.1.clone());
+            }
+        }
+        Ok(())
     }
 
     /// Returns the member and the key of `payer`, if they are among `candidates`. A correct node proves

@@ -219,12 +219,14 @@ fn log_reader_outlasts_an_outage_after_a_suspension() {
     });
 }
 
-/// Returns a network that has suspended the member of the account dora.
+/// Returns a network that has suspended the member of the accounts dora and erik.
 fn start_with_suspended_member() -> Devnet {
     let mut devnet = Devnet::start(4);
     devnet.require_credentials();
-    run_checked(&devnet, "account open dora --member member-3");
-    run_checked(&devnet, "issue dora --amount 100");
+    for name in ["dora", "erik"] {
+        run_checked(&devnet, &format!("account open {name} --member member-3"));
+        run_checked(&devnet, &format!("issue {name} --amount 100"));
+    }
     apply_change(devnet.get_directory(), "--suspend member-3", 3);
     devnet
 }
@@ -246,7 +248,6 @@ fn customer_of_a_suspended_member_pays_through_another_member() {
 }
 
 #[test]
-#[should_panic(expected = "pay-file needs the scope read-all for this payer")]
 fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
     let devnet = start_with_suspended_member();
     let config = issue_credential(&devnet, "reader", "submit,read-own");
@@ -255,5 +256,26 @@ fn customer_of_a_suspended_member_pays_a_file_through_another_member() {
     assert!(
         output.exit_code == Some(0),
         "pay-file needs the scope read-all for this payer: {output:?}"
+    );
+    let pay_rows = |rows: &str, options: &str| {
+        devnet.write_file("rows.csv", rows);
+        run_uninformed(&devnet, &config, &format!("pay-file rows.csv {options}"))
+    };
+    for options in ["--batch-id first --dry-run", "--batch-id first"] {
+        (pay_rows("payer,payee,amount\ndora,alice,1", options).assert_exit(0))
+            .assert_contains("1 settled");
+    }
+    (pay_rows("payer,payee,amount\ndora,alice,2", "--batch-id first").assert_exit(1))
+        .assert_contains("already used for a file with other rows");
+    (pay_rows("payment_id,payer,payee,amount\nA,dora,alice,1", "").assert_exit(3))
+        .assert_contains("a file without ids");
+    pay_rows("sequence,payer,payee,amount\n1,dora,alice,1", "").assert_exit(1);
+    // Either payer can hold the batch id.
+    for rows in ["dora,alice,3\nerik,alice,4", "erik,alice,4\ndora,alice,3"] {
+        pay_rows(&format!("payer,payee,amount\n{rows}"), "--batch-id second").assert_exit(0);
+    }
+    assert_eq!(
+        ["dora", "erik"].map(|name| devnet.read_balance(name)),
+        ["96.00"; 2]
     );
 }

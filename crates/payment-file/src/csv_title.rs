@@ -23,13 +23,15 @@ const CURRENCY_NAMES: [(&str, &str); 8] = [
     ("yuan", "CNY"),
     ("zloty", "PLN"),
 ];
-/// Words, in the singular, that a name may precede: kinds of documents, and legal forms.
-const NAMED_WORDS: &str = "payroll salary salaries wage bonus bonuses pension expense \
+/// The only words that a name may precede. A unit may precede any other, as in `Kopeck payroll`.
+const LEGAL_FORMS: &str =
+    "ltd limited inc corp corporation co llc llp plc gmbh ag kg sa sarl spa srl bv nv";
+/// Kinds of documents and of their owners, in the singular.
+const DOCUMENT_WORDS: &str = "payroll salary salaries wage bonus bonuses pension expense \
     invoice refund reimbursement dividend rent supplier vendor creditor staff employee contractor \
     report export list file sheet statement batch run schedule summary overview department team branch office \
-    bank company group holding ltd limited inc corp corporation co llc llp plc gmbh ag kg sa sarl spa srl bv nv \
+    bank company group holding \
     gehalt gehälter lohn löhne gehaltsliste lohnliste zahlungsliste paie salaire nómina stipendi";
-/// Words that a currency or a unit may precede, as in `Forint payments`, so the word before one is no name.
 const PAYMENT_WORDS: &str = "payment payout transfer zahlung zahlungen überweisung überweisungen paiement \
     virement pago pagamenti betalingen";
 /// Words that a name may follow.
@@ -47,6 +49,10 @@ const PLAIN_WORDS: &str = "a an the and for of on at as to from in with are is a
 const UNIT_STEMS: &str = "cent penn pence minor dollar pound franc frank peso rupee kron rouble ruble dinar \
     dirham lira rappen hundred hundert thousand tausend tsd mill billion mio mrd lakh crore next tomorrow";
 const PUNCTUATION: &str = ",;:|\"'’“”()[]-–—./_&#*=!\u{feff}";
+/// What ends a name, as in `by Bob (Kopeck)`.
+const NAME_DELIMITERS: [char; 13] = [
+    ',', ';', ':', '|', '\t', '(', ')', '[', ']', '/', '=', '–', '—',
+];
 const MAX_NAME_WORDS: usize = 3;
 const MIN_NAME_LETTERS: usize = 3;
 
@@ -132,7 +138,8 @@ fn has_word(list: &str, word: &str) -> bool {
 fn is_plain_word(word: &str) -> bool {
     let lists = [
         PLAIN_WORDS,
-        NAMED_WORDS,
+        LEGAL_FORMS,
+        DOCUMENT_WORDS,
         PAYMENT_WORDS,
         NAME_LABELS,
         NUMBER_LABELS,
@@ -307,11 +314,17 @@ impl<'a> Tokens<'a> {
                 (0..=MAX_NAME_WORDS as isize).map(|count| index.wrapping_add_signed(count * step));
             let mut others = indexes
                 .skip_while(|&other| may_be_name(other) && !has_word(list, self.get_text(other)));
-            others
-                .next()
-                .is_some_and(|other| other != index && has_word(list, self.get_text(other)))
+            others.next().is_some_and(|other| {
+                let last_index = other.wrapping_add_signed(-step);
+                other != index
+                    && has_word(list, self.get_text(other))
+                    && (self.get_span(index.min(last_index), index.abs_diff(last_index) + 1))
+                        .is_some_and(|name| {
+                            !name.contains(NAME_DELIMITERS) && !name.contains(" - ")
+                        })
+            })
         };
         !has_word("in", self.get_text(index.wrapping_sub(1)))
-            && (has_anchor(NAMED_WORDS, 1) || has_anchor(NAME_LABELS, -1))
+            && (has_anchor(LEGAL_FORMS, 1) || has_anchor(NAME_LABELS, -1))
     }
 }

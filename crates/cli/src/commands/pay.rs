@@ -166,7 +166,8 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
     arguments.transaction.check_deadline(has_ids)?;
     let mut session = Session::open_config(&arguments.transaction.connection)?;
     session.business_date = arguments.date.business_date;
-    let (account, key) = match session.load_payer(arguments.from, arguments.currency).await {
+    let (mut account, mut key) = match session.load_payer(arguments.from, arguments.currency).await
+    {
         Err(error)
             if error
                 .downcast_ref()
@@ -203,6 +204,9 @@ pub async fn run_command(mut arguments: Arguments) -> Result<Exit> {
         arguments.details.creditor_agent.is_some(),
     )
     .await?;
+    if arguments.details != DetailArguments::default() {
+        session.correct_member(&mut account, &mut key).await?;
+    }
     let details = arguments.details.create_details(&session, &account).await?;
     let instruction = Instruction {
         details: details.as_ref(),

@@ -92,7 +92,7 @@ pub async fn find_in_log(session: &Session, entries: &mut [Entry]) -> Result<(),
     let Some(claim) = first_claim.filter(|_| entries.len() > MAX_READS_IN_FLIGHT) else {
         return Ok(());
     };
-    let Some(settled) = client.get_settlement_by_claim(claim).await? else {
+    let Some(settled) = session.look_up_claim(claim, None).await? else {
         return Ok(());
     };
     let mut indexes = HashMap::new();

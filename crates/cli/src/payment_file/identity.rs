@@ -401,6 +401,16 @@ pub async fn submit_reservation(
     let resolution = session
         .submit_instruction(instruction, sequence, key)
         .await?;
+    // A node withholds the receipt of another unreadable payer, whose key may be here too.
+    if let (Resolution::IdUsed, Some(details)) = (&resolution, instruction.details)
+        && let Some(id) = details.iter_ids().next()
+        && let member = details.member
+        && let Ok(receipt @ Some(_)) = session
+            .find_settlement(Claim::Payment { member, id }, details)
+            .await
+    {
+        return Ok(receipt);
+    }
     convert_reservation(resolution, id_name)
 }
 

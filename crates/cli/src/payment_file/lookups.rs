@@ -34,7 +34,7 @@ pub async fn find_use(
     let member = details.member;
     let (claim, mut newest) = (Claim::Payment { member, id }, None);
     if session.get_business_date(details).is_some() {
-        let lookup = session.get_reader().get_settlement_by_claim(claim.clone());
+        let lookup = session.look_up_claim(claim.clone(), None);
         let Some(settled) = lookup.await? else {
             return Ok(None);
         };

@@ -28,6 +28,7 @@ pub use identity::{UnknownReservation, derive_reference};
 pub use payment::Entry;
 pub use plan::MAX_READS_IN_FLIGHT;
 pub use report::{Summary, write_report};
+pub use scopes::UnreadablePayers;
 
 use crate::output::warn_on_error;
 use crate::session::{Session, explain_date_error};

@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use vatrena_client::Scope;
 use vatrena_keys::SigningKey;
 use vatrena_payment_file::{Problems, ReasonCode, Refusal, ResolvedAgents, Row, Transfer};
 use vatrena_types::{
-    AccountId, AccountProof, Currency, Directory, Genesis, MAX_TRANSACTION_BYTES, Role, RoutingId,
-    SequenceSet, ValidatorIndex, encode,
+    AccountId, AccountProof, Currency, CurrencyCode, Directory, Genesis, MAX_TRANSACTION_BYTES,
+    Role, RoutingId, SequenceSet, ValidatorIndex, encode,
 };
 
 use super::payment::{Entry, Payment, Status, UnresolvedTransfer};
@@ -66,7 +67,8 @@ impl Plan {
         let names = (payments.filter(|payment| session.can_read_ids(payment.details.member)))
             .map(|payment| payment.payer)
             .filter(|name| !self.payers.contains_key(name));
-        let accounts = read_accounts(session, &names.collect(), &BTreeSet::new()).await?;
+        let accounts =
+            read_accounts(session, &names.collect(), &BTreeSet::new(), &HashMap::new()).await?;
         self.payers.extend(accounts.payers);
         Ok(())
     }
@@ -128,7 +130,8 @@ pub async fn create_plan(
         payer_names.extend(transfer.payer);
         payee_names.extend(transfer.payee.filter(|_| checks_payees));
     }
-    let accounts = read_accounts(session, &payer_names, &payee_names).await?;
+    let assumable_payers = list_assumable_payers(session, &rows);
+    let accounts = read_accounts(session, &payer_names, &payee_names, &assumable_payers).await?;
 
     let resolve_row = |(row, lacks_accounts): (Row, [bool; 2])| {
         let mut refusals = row.refusals;
@@ -206,6 +209,7 @@ async fn read_accounts(
     session: &Session,
     payer_names: &BTreeSet<AccountId>,
     payee_names: &BTreeSet<AccountId>,
+    assumable_payers: &HashMap<AccountId, Option<CurrencyCode>>,
 ) -> Result<Accounts> {
     let client = session.get_reader();
     let account_count = payer_names.union(payee_names).count();
@@ -233,6 +237,14 @@ async fn read_accounts(
                     .insert(name, ReasonCode::InvalidDebtorAccount.with_message(message));
                 continue;
             }
+            Err(error)
+                if error.is_access_denied()
+                    && let Some(&currency) = assumable_payers.get(&name)
+                    && let Some(payer) = assume_payer(session, name, currency).await? =>
+            {
+                accounts.payers.insert(name, payer);
+                continue;
+            }
             result => result.with_context(|| format!("cannot read account {name}"))?,
         };
         if payee_names.contains(&name) {
@@ -249,6 +261,47 @@ async fn read_accounts(
         }
     }
     Ok(accounts)
+}
+
+/// Returns the payers whose used sequences no check needs, each with the first currency that its rows state.
+fn list_assumable_payers(
+    session: &Session,
+    rows: &[Row],
+) -> HashMap<AccountId, Option<CurrencyCode>> {
+    let transfers = rows.iter().flat_map(|row| &row.transfer);
+    let mut payers = HashMap::<_, Option<_>>::new();
+    if session.genesis.has_only_checked_ids() && transfers.clone().all(|own| own.sequence.is_none())
+    {
+        for (payer, stated) in transfers.filter_map(|own| Some((own.payer?, own.currency))) {
+            let currency = payers.entry(payer).or_default();
+            *currency = currency.or(stated);
+        }
+    }
+    payers
+}
+
+/// Returns the payer `name`, whose account is unreadable, if it is a customer of a member that is not active.
+async fn assume_payer(
+    session: &Session,
+    name: AccountId,
+    currency: Option<CurrencyCode>,
+) -> Result<Option<Payer>> {
+    let grant = session.get_reader().get_group().get_grant();
+    if let Some(grant) = grant.filter(|grant| grant.has_scope(Scope::ReadOwn))
+        && let Some((account, key)) = session.assume_signer(name, grant, currency).await?
+        && let Role::Customer { member, .. } = account.role
+    {
+        session
+            .unreadable_payers
+            .add_payer(member, name, key.clone());
+        return Ok(Some(Payer {
+            key: Ok(key),
+            used_sequences: SequenceSet::default(),
+            member,
+            currency: session.get_currency(&account)?.clone(),
+        }));
+    }
+    Ok(None)
 }
 
 fn load_payer(session: &Session, name: AccountId, proof: Option<AccountProof>) -> Result<Payer> {

@@ -109,8 +109,8 @@ pub async fn find_marked_payers(
     let find_marker = async |(payer, member)| {
         let id = PaymentId::Reference(derive_marker(marker, payer));
         // Without a business date, the marker is found for as long as any batch id that relied on it.
-        let settled = (session.get_reader())
-            .get_settlement_by_claim(Claim::Payment { member, id })
+        let settled = session
+            .look_up_claim(Claim::Payment { member, id }, None)
             .await?;
         Ok(settled.map(|_| payer))
     };

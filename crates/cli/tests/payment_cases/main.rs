@@ -6,6 +6,7 @@ mod harness;
 mod identity;
 mod instruction_ids;
 mod legacy_claims;
+mod other_members;
 mod reports;
 mod resending;
 mod retention;
