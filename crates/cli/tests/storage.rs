@@ -213,8 +213,43 @@ fn segments_become_archivable_before_a_small_disk_is_full() {
     });
 }
 
-/// Starts one validator whose scan is blocked in a read of its archive.
-fn start_with_blocked_scan() -> Cluster {
+#[test]
+fn lost_archive_is_fetched_only_into_spare_disk_space() {
+    let mut cluster = start_loaded_cluster();
+    cluster.cover_payments(DAMAGED);
+    cluster.archive_segments(DAMAGED, "archive");
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    let segments = cluster.list_files("validator-0/data/batches/segments");
+    for link in segments.iter().filter(|path| path.is_symlink()) {
+        fs::remove_file(link).unwrap();
+    }
+    fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1 << 30));
+    let measure_segments = |cluster: &Cluster| -> u64 {
+        let segments = cluster.list_files("validator-0/data/batches/segments");
+        (segments.iter())
+            .map(|path| path.metadata().unwrap().len())
+            .sum()
+    };
+    let initial_bytes = measure_segments(&cluster);
+    cluster.start_node(DAMAGED);
+    let report = cluster.wait_for_report(DAMAGED, "the scan finds the loss", |report| {
+        (report.scan.damage.values()).any(|counts| counts.found_count > 0)
+    });
+    cluster.wait_for_report(DAMAGED, "blocks follow", |later| {
+        later.finalized.timestamp_ms > report.finalized.timestamp_ms + 3_000
+    });
+    assert_eq!(measure_segments(&cluster), initial_bytes);
+
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    cluster.edit_config(DAMAGED, |config| config.min_free_disk_mib = Some(1));
+    cluster.start_node(DAMAGED);
+    cluster.assert_serves_payments(DAMAGED);
+    cluster.assert_passes_audit(DAMAGED);
+}
+
+/// Starts one validator whose scan is blocked in a read of the first file of `segment_directory`.
+fn start_with_blocked_scan(segment_directory: &str) -> Cluster {
     let mut cluster = Cluster::create_stopped(1);
     cluster.start_validators();
     cluster.send_payments(300);
@@ -222,7 +257,7 @@ fn start_with_blocked_scan() -> Cluster {
     cluster.archive_segments(DAMAGED, "archive");
     cluster.stop_node(DAMAGED, Signal::TERM);
     // The scan blocks when it opens this FIFO, as on a hard mount whose server is down.
-    let path = &cluster.list_files("archive")[0];
+    let path = &cluster.list_files(segment_directory)[0];
     fs::remove_file(path).unwrap();
     rustix::fs::mkfifoat(CWD, path, Mode::RUSR | Mode::WUSR).unwrap();
     fs::remove_dir_all(cluster.get_path("validator-0/data/scan")).unwrap();
@@ -239,15 +274,19 @@ fn start_with_blocked_scan() -> Cluster {
 #[test]
 fn read_of_an_archive_that_never_returns_does_not_prevent_the_exit() {
     // This fails unless the process exits.
-    start_with_blocked_scan().stop_node(DAMAGED, Signal::TERM);
+    start_with_blocked_scan("archive").stop_node(DAMAGED, Signal::TERM);
 }
 
-/// A known limit: the restart at a change joins every thread.
 #[test]
-#[should_panic(expected = "the node does not finalize blocks in epoch 1")]
+fn read_of_a_local_segment_that_never_returns_does_not_prevent_the_exit() {
+    // This fails unless the process exits.
+    start_with_blocked_scan("validator-0/data/batches/segments").stop_node(DAMAGED, Signal::TERM);
+}
+
+#[test]
 fn read_of_an_archive_that_never_returns_does_not_prevent_a_change() {
     const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
-    let cluster = start_with_blocked_scan();
+    let cluster = start_with_blocked_scan("archive");
     let (directory, members) = (cluster.get_path(""), [("member-0", "client.toml".into())]);
     let submit = prepare_change(&directory, "--quota member-0=10", &members);
     let _submitter = Process::spawn_command(&directory, &submit);

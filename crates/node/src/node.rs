@@ -13,7 +13,9 @@ use tokio::{
 };
 use vatrena_api::SocketBudget;
 use vatrena_runtime::Supervisor;
-use vatrena_storage::{BatchStore, BlockStore, FinalizedLog, read_checksummed, write_checksummed};
+use vatrena_storage::{
+    BatchStore, BlockStore, FinalizedLog, read_checksummed, set_archive_timeout, write_checksummed,
+};
 use vatrena_types::{Digest, Genesis};
 
 use crate::{
@@ -37,6 +39,8 @@ use crate::{
 pub(crate) const CHAIN_ID_FILE_VERSION: u32 = 1;
 /// How often a node that needs a change asks the validators for it.
 const CHANGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a thread waits for a system call on an archived segment.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A running validator or follower.
 pub struct Node {
@@ -74,6 +78,7 @@ impl Node {
                 "the key is in use, so delete this file"
             );
         }
+        set_archive_timeout(ARCHIVE_TIMEOUT);
         let stores = open_stores(&identity)?;
         let supervisor = Supervisor::default();
         let node = Self {

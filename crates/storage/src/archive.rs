@@ -12,13 +12,13 @@ use std::time::SystemTime;
 
 use crc_fast::{CrcAlgorithm, Digest};
 
+use crate::bad_sector::check_file_readable;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{
     create_directory, evict_pages, replace_file, replace_shared_file, sync_directory,
 };
 use crate::record_log::RecordReader;
 use crate::restart_set::RestartSet;
-use crate::segment::check_file_readable;
 use crate::{NodeDirectory, SEGMENT_DIRECTORY};
 
 /// A file in each store's directory, whose blocks a link takes if the disk is full.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use crc_fast::crc32_iscsi;
 
+use crate::archive_timeout::call_with_timeout;
 use crate::error::is_bad_sector;
 use crate::files::{evict_file, evict_pages};
 use crate::index::{ENTRY_BYTES, Key, LocationIndex, decode_entry};
@@ -158,7 +159,9 @@ impl DirectReader {
         let window = match cached {
             Some(window) => window,
             None => {
-                let result = read_window(path, offset, window_bytes, is_direct());
+                let (opened_path, is_direct) = (path.to_owned(), is_direct());
+                let read = move || read_window(&opened_path, offset, window_bytes, is_direct);
+                let result = call_with_timeout(path, read).flatten();
                 let read_bytes = result.as_ref().map_or(0, Vec::len);
                 (self.charge_bytes)(read_bytes.max(MIN_CHARGED_BYTES) as u64);
                 self.cached_bytes += read_bytes;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::archive_timeout::call_with_timeout;
 use crate::error::{IoContext, Result, StorageError};
 
 /// Open descriptors per directory, not counting those that reads in progress still hold.
@@ -81,8 +82,13 @@ impl FileCache {
             return Ok(open.file.clone());
         }
         let path = self.get_path(number);
-        let file =
-            File::open(&path).map_err(|cause| StorageError::from_failed_read(&path, cause))?;
+        let opened_path = path.clone();
+        let open_file = move || {
+            File::open(&opened_path)
+                .map_err(|cause| StorageError::from_failed_read(&opened_path, cause))
+        };
+        let file = call_with_timeout(&path, open_file)
+            .map_err(|cause| StorageError::from_failed_read(&path, cause))??;
         let file = Arc::new(file);
         let mut open_files = self.open_files.lock();
         if open_files.len() == MAX_OPEN_FILES {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
+use crate::archive_timeout::call_with_timeout;
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
 use crate::open_syncs::track_sync;
 
@@ -40,9 +41,10 @@ pub(crate) fn discard_cached_pages(file: &File, path: &Path) -> Result<()> {
 
 /// Advises the kernel to drop the clean cached pages of the file at `path`, if it can be opened.
 pub(crate) fn evict_file(path: &Path) {
-    if let Ok(file) = File::open(path) {
-        evict_pages(&file);
-    }
+    let opened_path = path.to_owned();
+    _ = call_with_timeout(path, || {
+        File::open(opened_path).map(|file| evict_pages(&file))
+    });
 }
 
 /// Advises the kernel to drop the clean cached pages of `file`.

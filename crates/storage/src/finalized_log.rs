@@ -1,7 +1,7 @@
 //! Read access to the finalized log: block headers, and the batches that they order.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
@@ -38,7 +38,8 @@ pub struct FinalizedLog {
     blocks: BlockStore,
     batches: BatchReader,
     cache: Mutex<BatchCache>,
-    corrupt_batches: Mutex<BTreeSet<LanePosition>>,
+    /// The value says whether the node cannot proceed without the batch.
+    corrupt_batches: Mutex<BTreeMap<LanePosition, bool>>,
     assembled_height: Mutex<Height>,
     assembled_condition: Condvar,
     assembled_watch: watch::Sender<Height>,
@@ -164,12 +165,17 @@ impl FinalizedLog {
         lane: ValidatorIndex,
         height: u64,
     ) -> Result<Arc<Batch>, LogError> {
-        self.read_batch(lane, height).map_err(|error| match error {
-            LogError::Storage(error) if error.is_archive_unavailable() => {
+        let error = match self.read_batch(lane, height) {
+            Err(LogError::Storage(error)) if error.is_archive_unavailable() => {
                 self.request_repair(lane, height)
             }
-            error => error,
-        })
+            Err(error) => error,
+            batch => return batch,
+        };
+        if let Some(is_required) = self.corrupt_batches.lock().get_mut(&(lane, height)) {
+            *is_required = true;
+        }
+        Err(error)
     }
 
     /// Returns the encoding of [`FinalizedLog::read_batch`], without parsing or hashing it.
@@ -193,13 +199,14 @@ impl FinalizedLog {
     pub fn request_repair(&self, lane: ValidatorIndex, height: u64) -> LogError {
         let mut corrupt_batches = self.corrupt_batches.lock();
         if corrupt_batches.len() < MAX_PENDING_REPAIRS {
-            corrupt_batches.insert((lane, height));
+            corrupt_batches.entry((lane, height)).or_default();
         }
         LogError::Unavailable { lane, height }
     }
 
-    /// Returns the ordered batches that reads found corrupt since the last call.
-    pub fn take_corrupt_batches(&self) -> BTreeSet<LanePosition> {
+    /// Returns the ordered batches that reads found corrupt since the last call, each with whether
+    /// [`Self::read_required_batch`] did.
+    pub fn take_corrupt_batches(&self) -> BTreeMap<LanePosition, bool> {
         std::mem::take(&mut self.corrupt_batches.lock())
     }
 

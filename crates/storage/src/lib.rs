@@ -24,6 +24,8 @@
 //! `docs/storage.md` describes the files and their recovery.
 
 mod archive;
+mod archive_timeout;
+mod bad_sector;
 mod batch_store;
 mod block_store;
 mod bounded_read;
@@ -52,6 +54,7 @@ pub use archive::{
     check_archive_mounted, list_sealed_segments, list_unavailable_archives, plan_archive,
     remove_abandoned_copies,
 };
+pub use archive_timeout::set_archive_timeout;
 pub use batch_store::{BatchReader, BatchStore, BatchWriter, Recovered};
 pub use block_store::BlockStore;
 pub use bounded_read::{MAX_TEXT_FILE_BYTES, read_bounded, read_bounded_text};

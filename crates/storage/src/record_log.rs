@@ -9,13 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::error::{FailureLatch, IoContext, Result, StorageError, is_bad_sector};
+use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
 use crate::open_syncs::track_sync;
-use crate::segment::{
-    Extent, SegmentScan, SegmentWriter, check_file_readable, read_payload, scan_segment,
-};
+use crate::segment::{Extent, SegmentScan, SegmentWriter, read_payload, scan_segment};
 
 /// The size at which a segment is sealed: 1.7 s of batches at 77 MB/s.
 pub const DEFAULT_SEGMENT_BYTES: u32 = 128 << 20;
@@ -296,25 +294,17 @@ impl RecordReader {
             length,
             checksum,
         } = location;
-        let file = self.files.open_file(segment)?;
-        let payload = read_payload(
-            &file,
-            Extent {
-                offset: offset.into(),
-                length,
-                checksum,
-            },
-        );
-        if let Ok(Some(payload)) = payload {
+        let (file, path) = (self.files.open_file(segment)?, self.files.get_path(segment));
+        let extent = Extent {
+            offset: offset.into(),
+            length,
+            checksum,
+        };
+        let payload = read_payload(&file, &path, extent);
+        if let Some(payload) =
+            payload.map_err(|cause| StorageError::from_failed_read(&path, cause))?
+        {
             return Ok(payload);
-        }
-        let path = self.files.get_path(segment);
-        if let Err(cause) = payload {
-            let is_lost = is_bad_sector(&cause)
-                && (!self.is_archived(segment) || check_file_readable(&file).is_ok());
-            if !is_lost {
-                return Err(StorageError::from_failed_read(&path, cause));
-            }
         }
         let reason = format!("the record of {length} bytes at offset {offset} fails its checksum");
         Err(StorageError::new_corrupt(&path, reason))

@@ -21,8 +21,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
+use crate::archive_timeout::call_with_timeout;
+use crate::bad_sector::{PAGE_BYTES, PageReader, ReadExactAt, iter_page_parts};
 use crate::error::{IoContext, Result, StorageError, is_bad_sector};
-use crate::files::{check_version, evict_file, evict_pages, replace_file};
+use crate::files::{check_version, replace_file};
 use crate::open_syncs::track_sync;
 
 /// The largest payload of one record.
@@ -33,8 +35,6 @@ pub(crate) const RECORD_HEADER_BYTES: u64 = 16;
 const MAGIC: [u8; 4] = *b"VTRS";
 const FORMAT_VERSION: u32 = 1;
 const SCAN_BUFFER_BYTES: u64 = 1 << 20;
-/// The unit in which a bad sector makes a file unreadable.
-const PAGE_BYTES: u64 = 4096;
 
 type Marker = [u8; 8];
 
@@ -156,32 +156,59 @@ fn write_slices(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> io::Result<(
     Ok(())
 }
 
-/// Reads the payload at `extent`. Returns `None` if it is truncated or altered.
-pub(crate) fn read_payload(file: &File, extent: Extent) -> io::Result<Option<Bytes>> {
+/// Reads the payload at `extent` of the segment at `path`. Returns `None` if it is truncated or altered, or has
+/// a bad sector.
+pub(crate) fn read_payload(
+    file: &Arc<File>,
+    path: &Path,
+    extent: Extent,
+) -> io::Result<Option<Bytes>> {
     if extent.length as usize > MAX_RECORD_BYTES {
         return Ok(None);
     }
-    let mut payload = vec![0; extent.length as usize];
-    match file.read_exact_at(&mut payload, extent.offset + RECORD_HEADER_BYTES) {
-        Ok(()) => Ok((crc32_iscsi(&payload) == extent.checksum).then(|| payload.into())),
+    let (offset, length) = (extent.offset + RECORD_HEADER_BYTES, extent.length as usize);
+    let payload = match read_range(file, path, offset, length) {
+        Err(cause) if is_bad_sector(&cause) => read_range_by_page(file, path, offset, length),
+        result => result.map(Some),
+    };
+    match payload {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-        Err(error) => Err(error),
+        result => Ok(result?
+            .filter(|payload| crc32_iscsi(payload) == extent.checksum)
+            .map(Bytes::from)),
     }
 }
 
-/// Fails if no probed page of `file` can be read. A network file system reports a timeout as `EIO`, so
-/// that error is a bad sector of an archived segment only if this check passes.
-pub(crate) fn check_file_readable(file: &File) -> io::Result<()> {
-    evict_pages(file);
-    let [first, middle, last] = list_probe_offsets(file.metadata()?.len());
-    let read_byte = |offset| file.read_at(&mut [0], offset).map(drop);
-    read_byte(first)
-        .or_else(|_| read_byte(middle))
-        .or_else(|_| read_byte(last))
+fn read_range(file: &Arc<File>, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let file = file.clone();
+    call_with_timeout(path, move || {
+        let mut bytes = vec![0; length];
+        file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    })?
 }
 
-fn list_probe_offsets(file_bytes: u64) -> [u64; 3] {
-    [0, file_bytes / 2, file_bytes.saturating_sub(1)]
+/// Returns `None` if the range has a bad sector.
+fn read_range_by_page(
+    file: &Arc<File>,
+    path: &Path,
+    offset: u64,
+    length: usize,
+) -> io::Result<Option<Vec<u8>>> {
+    let measured_file = file.clone();
+    let pages = PageReader {
+        read_exact_at: &|part, offset| {
+            read_range(file, path, offset, part.len()).map(|bytes| part.copy_from_slice(&bytes))
+        },
+        path,
+        file_bytes: call_with_timeout(path, move || measured_file.metadata())??.len(),
+    };
+    let mut bytes = vec![0; length];
+    for (part, offset) in iter_page_parts(&mut bytes, offset) {
+        if !pages.read_page_part(part, offset)? {
+            return Ok(None);
+        }
+    }
+    Ok(Some(bytes))
 }
 
 /// What a scan found in one segment, besides the records.
@@ -211,8 +238,6 @@ pub(crate) fn scan_segment(
     let read_exact_at = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
     scan_contents(&read_exact_at, metadata.len(), path, start_offset, visit)
 }
-
-type ReadExactAt<'a> = dyn Fn(&mut [u8], u64) -> io::Result<()> + 'a;
 
 fn scan_contents(
     read_exact_at: &ReadExactAt<'_>,
@@ -295,41 +320,22 @@ impl Scanner<'_> {
     }
 
     fn fill_buffer_by_page(&mut self) -> Result<()> {
-        let (mut offset, end_offset) = (
-            self.buffer_offset,
-            self.buffer_offset + self.buffer.len() as u64,
-        );
-        while offset < end_offset {
+        let pages = PageReader {
+            read_exact_at: self.read_exact_at,
+            path: self.path,
+            file_bytes: self.file_bytes,
+        };
+        for (part, offset) in iter_page_parts(&mut self.buffer, self.buffer_offset) {
             let page_index = offset / PAGE_BYTES;
-            let length = ((page_index + 1) * PAGE_BYTES).min(end_offset) - offset;
-            let part =
-                &mut self.buffer[(offset - self.buffer_offset) as usize..][..length as usize];
-            if self.unreadable_pages.contains(&page_index) {
-                part.fill(0);
-            } else if let Err(cause) = (self.read_exact_at)(part, offset) {
-                if !is_bad_sector(&cause) || !self.is_file_system_responding(page_index) {
-                    return Err(StorageError::from_failed_read(self.path, cause));
-                }
+            if self.unreadable_pages.contains(&page_index)
+                || !(pages.read_page_part(part, offset))
+                    .map_err(|cause| StorageError::from_failed_read(self.path, cause))?
+            {
                 self.unreadable_pages.insert(page_index);
-                continue;
+                part.fill(0);
             }
-            offset += length;
         }
         Ok(())
-    }
-
-    /// A network file system also reports a timeout as `EIO`. So a page of an archived segment is a bad
-    /// sector only if another page can be read.
-    fn is_file_system_responding(&self, failed_page_index: u64) -> bool {
-        if !self.path.is_symlink() {
-            return true;
-        }
-        evict_file(self.path);
-        let mut offsets = list_probe_offsets(self.file_bytes).into_iter();
-        offsets.any(|offset| {
-            offset / PAGE_BYTES != failed_page_index
-                && (self.read_exact_at)(&mut [0], offset).is_ok()
-        })
     }
 
     /// Returns whether the bytes from `offset` on are a proper prefix of a record.
@@ -467,6 +473,30 @@ mod tests {
         assert!(error.is_archive_unavailable(), "{error}");
         let (numbers, _) = scan_with_bad_range(&link, PAGE_BYTES..2 * PAGE_BYTES).unwrap();
         assert_eq!(numbers.len(), 15);
+    }
+
+    #[test]
+    fn random_timeouts_of_an_archive_cost_no_record() {
+        let directory = tempfile::tempdir().unwrap();
+        let link = directory.path().join("link");
+        std::os::unix::fs::symlink(create_segment(directory.path()), &link).unwrap();
+        let (file, random) = (
+            File::open(&link).unwrap(),
+            std::cell::RefCell::new(<rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0)),
+        );
+        let read_exact_at = |buffer: &mut [u8], offset: u64| {
+            if rand::RngExt::random_bool(&mut *random.borrow_mut(), 0.3) {
+                return Err(io::Error::from_raw_os_error(libc::EIO));
+            }
+            file.read_exact_at(buffer, offset)
+        };
+        let file_bytes = file.metadata().unwrap().len();
+        for _ in 0..1_000 {
+            match scan_contents(&read_exact_at, file_bytes, &link, 0, |_, _| Ok(())) {
+                Ok(scan) => assert!(!scan.has_unreadable_page, "{scan:?}"),
+                Err(error) => assert!(error.is_archive_unavailable(), "{error}"),
+            }
+        }
     }
 
     #[test]

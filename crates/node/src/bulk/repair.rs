@@ -2,7 +2,8 @@
 //!
 //! Damage rarely ends at one record. From each batch that a reader reports, the thread examines
 //! the following blocks, so that a lost segment is fetched in parallel and not one read at a time.
-//! Of an unavailable archive, it requests only the blocks around one that execution needs.
+//! Of an unavailable archive, it requests only the blocks around one that execution needs. Without spare
+//! disk space, it requests nothing else either.
 
 use std::{
     collections::BTreeMap,
@@ -13,9 +14,10 @@ use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_runtime::{QueueSender, STOP_CHECK_INTERVAL};
 use vatrena_storage::{FinalizedLog, LanePosition, LogGap};
-use vatrena_types::{Height, LaneEntry, ValidatorIndex};
+use vatrena_types::{Height, LaneEntry, MAX_BATCH_BYTES, ValidatorIndex};
 
 use super::BulkContext;
+use crate::disk_space::measure_spare_bytes;
 
 /// The scan pauses while this many batches are being fetched.
 const MAX_REQUESTED_BATCHES: usize = 512;
@@ -58,10 +60,20 @@ pub(super) fn run_repairer(context: &BulkContext, bulk: QueueSender<BulkInput>) 
 }
 
 impl Repairer<'_> {
+    /// Returns whether there is spare space beyond what the requested batches may take.
+    fn has_disk_space(&self) -> bool {
+        let BulkContext {
+            directory, config, ..
+        } = self.context;
+        measure_spare_bytes(directory, config.min_free_disk_mib)
+            > (self.requested.len() * MAX_BATCH_BYTES) as u64
+    }
+
     fn request_reported(&mut self) {
         let log = &self.context.log;
-        for (lane, lane_height) in log.take_corrupt_batches() {
+        for ((lane, lane_height), is_required) in log.take_corrupt_batches() {
             if !self.requested.contains_key(&(lane, lane_height))
+                && (is_required || self.has_disk_space())
                 && let Some((next_height, entry)) = find_ordering_block(log, (lane, lane_height))
             {
                 if is_corrupt(log, (lane, lane_height)) {
@@ -93,7 +105,9 @@ impl Repairer<'_> {
     fn advance_scan(&mut self) {
         let log = &self.context.log;
         for _ in 0..MAX_BLOCKS_PER_STEP {
-            let has_room = self.requested.len() < MAX_REQUESTED_BATCHES;
+            let has_room = self.scan.is_some()
+                && self.requested.len() < MAX_REQUESTED_BATCHES
+                && self.has_disk_space();
             let Some(mut scan) = self.scan.take_if(|_| has_room) else {
                 return;
             };

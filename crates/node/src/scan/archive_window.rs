@@ -3,10 +3,10 @@
 //! `archive` keeps what a restart reads: the log above the older snapshot and the last run of the sequence
 //! index. Both are due after a number of blocks or entries, which a small disk may not hold.
 
-use vatrena_api::compute_min_free_bytes;
 use vatrena_storage::LocalSegmentMeter;
 
 use super::ScanContext;
+use crate::disk_space::DiskSpace;
 
 /// A run and new snapshots are due once the log has grown by this fraction of the usable space.
 const GROWTH_DIVISOR: u64 = 16;
@@ -56,20 +56,12 @@ impl ArchiveWindow {
             return false;
         };
         let growth_bytes = size_bytes.saturating_sub(self.base_bytes);
-        let has_grown = measure_usable_bytes(context)
-            .is_some_and(|bytes| growth_bytes > bytes / GROWTH_DIVISOR);
+        let has_grown =
+            DiskSpace::measure_disk(&context.directory, context.config.min_free_disk_mib)
+                .is_some_and(|space| growth_bytes > space.get_usable_bytes() / GROWTH_DIVISOR);
         if has_grown || size_bytes < self.base_bytes {
             self.base_bytes = size_bytes;
         }
         has_grown
     }
-}
-
-/// Returns the free space above the level at which the node refuses payments.
-fn measure_usable_bytes(context: &ScanContext) -> Option<u64> {
-    let disk = rustix::fs::statvfs(context.directory.get_batches_directory()).ok()?;
-    let [total_bytes, free_bytes] =
-        [disk.f_blocks, disk.f_bavail].map(|count| count.saturating_mul(disk.f_frsize));
-    let min_free_bytes = compute_min_free_bytes(context.config.min_free_disk_mib, total_bytes);
-    Some(free_bytes.saturating_sub(min_free_bytes))
 }

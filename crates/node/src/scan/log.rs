@@ -11,6 +11,7 @@ use vatrena_storage::{DirectReader, LanePosition};
 use vatrena_types::{BlockHeader, Height};
 
 use super::{DataKind, PositionFile, ScanContext};
+use crate::disk_space::measure_spare_bytes;
 
 /// The pass waits while this many records await their repair.
 const MAX_UNREPAIRED_COUNT: usize = 4_096;
@@ -46,6 +47,8 @@ struct LogScan<'a> {
     rechecked_at: Instant,
     /// When a member of `unrepaired` was last added or removed.
     progressed_at: Instant,
+    /// Whether the pass has found damage since it last saw spare disk space.
+    has_new_damage: bool,
 }
 
 pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()> {
@@ -60,6 +63,7 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
         rechecks: VecDeque::new(),
         rechecked_at: Instant::now(),
         progressed_at: Instant::now(),
+        has_new_damage: false,
     };
     while !context.supervisor.is_stopping() {
         let stored_height = context.log.get_block_store().get_contiguous_height();
@@ -82,7 +86,9 @@ pub(super) fn run_scan(context: &ScanContext, reader: DirectReader) -> Result<()
                 file.save_position(&scan.get_resume_height(height));
             }
             scan.recheck_records();
-            if scan.unrepaired.len() >= MAX_UNREPAIRED_COUNT && !scan.is_stalled() {
+            if scan.lacks_disk_space()
+                || (scan.unrepaired.len() >= MAX_UNREPAIRED_COUNT && !scan.is_stalled())
+            {
                 std::thread::sleep(STOP_CHECK_INTERVAL);
             } else {
                 scan.verify_height(height + 1);
@@ -100,6 +106,16 @@ impl LogScan<'_> {
     fn is_stalled(&self) -> bool {
         self.unrepaired.len() >= MAX_UNREPAIRED_COUNT
             && self.progressed_at.elapsed() >= REPAIR_TIMEOUT
+    }
+
+    /// Finding a damaged header or result record has it fetched, so the pass itself must wait.
+    fn lacks_disk_space(&mut self) -> bool {
+        let ScanContext {
+            directory, config, ..
+        } = self.context;
+        self.has_new_damage =
+            self.has_new_damage && measure_spare_bytes(directory, config.min_free_disk_mib) == 0;
+        self.has_new_damage
     }
 
     /// A restart forgets the unrepaired records, so the pass resumes below them.
@@ -157,6 +173,7 @@ impl LogScan<'_> {
     }
 
     fn report_damage(&mut self, height: Height, record: Record) {
+        self.has_new_damage = true;
         if self.unrepaired.is_empty() {
             tracing::warn!(
                 height = height.0,

@@ -10,13 +10,13 @@ use std::{
 };
 
 use anyhow::Result;
-use vatrena_api::compute_min_free_bytes;
 use vatrena_lanes::BatchRange;
 use vatrena_replica::routing::BulkInput;
 use vatrena_storage::{FinalizedLog, LogCursor, LogGap, ResultStore};
 use vatrena_types::{BlockHeader, Height};
 
 use super::TransferContext;
+use crate::disk_space::measure_spare_bytes;
 
 /// The look-ahead: at most this many blocks, and this many of their batches. The lanes pace the requests.
 const MAX_WINDOW_BLOCKS: usize = 2_048;
@@ -96,20 +96,10 @@ impl<'a> Backfill<'a> {
                 .iter()
                 .for_each(|header| self.request_batches(header));
         }
-        if self.has_disk_space() {
+        if measure_spare_bytes(&self.context.directory, self.context.min_free_disk_mib) > 0 {
             self.extend_window()?;
         }
         self.save_progress()
-    }
-
-    /// The old log must not be what makes this node refuse payments.
-    fn has_disk_space(&self) -> bool {
-        rustix::fs::statvfs(self.context.directory.get_batches_directory()).is_ok_and(|disk| {
-            let total_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
-            let min_free_bytes =
-                compute_min_free_bytes(self.context.min_free_disk_mib, total_bytes);
-            disk.f_bavail.saturating_mul(disk.f_frsize) / 2 > min_free_bytes
-        })
     }
 
     fn extend_window(&mut self) -> Result<()> {

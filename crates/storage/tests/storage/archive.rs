@@ -210,7 +210,6 @@ ssize_t pread64(int descriptor, void *data, size_t length, off64_t offset) {
 /// The test runs itself in a child process that preloads the library.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "an intact record is reported as corrupt")]
 fn one_failed_read_of_an_intact_archive_is_not_damage() {
     use std::process::Command;
 
