@@ -133,7 +133,7 @@ impl PeerScores {
         self.peers[peer].round_trip.unwrap_or(INITIAL_ROUND_TRIP)
     }
 
-    /// Iterates over the connected sources. On a validator, those are the other validators.
+    /// Iterates over the connected sources.
     pub fn iter_sources(&self) -> impl Iterator<Item = PeerIndex> {
         PeerIndex::iter_below(self.peers.len())
             .filter(|&peer| self.peers[peer].is_source && self.peers[peer].is_connected)

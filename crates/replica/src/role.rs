@@ -37,7 +37,7 @@ pub struct Peer {
     pub key: PublicKey,
     /// Where this node can dial the peer.
     pub bulk_address: Option<String>,
-    /// Whether this node asks the peer for data: a validator asks the other validators, and a
-    /// follower its upstreams.
+    /// Whether this node asks the peer for data: a validator asks the other validators and the nodes
+    /// that hand the previous epoch over, and a follower its upstreams.
     pub is_source: bool,
 }

@@ -155,6 +155,14 @@ impl<L: Copy> Lanes<L> {
         !self.removed_rules.contains(&rule)
     }
 
+    /// Returns whether `peer` is a source that votes. Another source only hands an earlier epoch over: it has no
+    /// lane of this epoch, and must get no batch that it has not been allowed to request.
+    fn is_voter(&self, peer: PeerIndex) -> bool {
+        self.peers.is_source(peer)
+            && (peer.to_validator(self.lanes.len()))
+                .is_some_and(|member| self.committee.get_key(member).is_some())
+    }
+
     pub fn handle_input(&mut self, now: Duration, input: Input<L>) {
         match input {
             Input::Connected(peer) => self.handle_connection(now, peer),
@@ -286,7 +294,7 @@ impl<L: Copy> Lanes<L> {
         }
         match message {
             Message::Fetch { ranges, is_urgent } => {
-                if is_urgent && self.peers.is_source(peer) {
+                if is_urgent && self.is_voter(peer) {
                     for (_, range) in &ranges {
                         self.windows.starvation.record_request(now, range.tip);
                     }
@@ -304,7 +312,8 @@ impl<L: Copy> Lanes<L> {
             }
             Message::Status(status) => self.handle_status(now, peer, &status),
             Message::Tip(tip) => {
-                if let Some(validator) = peer.to_validator(self.lanes.len()) {
+                if self.is_voter(peer) {
+                    let validator = ValidatorIndex::from_usize(peer.into());
                     self.handle_own_tip(now, validator, tip.as_deref());
                 }
             }

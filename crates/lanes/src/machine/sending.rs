@@ -88,7 +88,9 @@ impl<L: Copy> Lanes<L> {
         peer: PeerIndex,
         lane: ValidatorIndex,
     ) -> bool {
-        !self.statuses.refuses_lane(peer, lane) && !self.uplink.is_backlogged(now, peer)
+        self.is_voter(peer)
+            && !self.statuses.refuses_lane(peer, lane)
+            && !self.uplink.is_backlogged(now, peer)
     }
 
     /// Returns the responsive validators that accept the own lane. If they are no quorum, the silence
@@ -99,7 +101,9 @@ impl<L: Copy> Lanes<L> {
             peers.retain(|&peer| self.accepts_push(now, peer, own_lane));
         }
         if peers.len() + 1 < self.committee.get_quorum() {
-            peers = self.peers.iter_sources().collect();
+            peers = (self.peers.iter_sources())
+                .filter(|&peer| self.is_voter(peer))
+                .collect();
         }
         let max_pause = self.peers.get_median_round_trip() + MAX_QUEUE_TIME;
         let create_target = |peer| Target {
@@ -156,7 +160,7 @@ impl<L: Copy> Lanes<L> {
     pub(super) fn handle_connection(&mut self, now: Duration, peer: PeerIndex) {
         self.peers.set_connected(peer, true);
         self.statuses.set_connected(now, peer, true);
-        if self.config.get_own_lane().is_some() && self.peers.is_source(peer) {
+        if self.config.get_own_lane().is_some() && self.is_voter(peer) {
             // The peer may have restarted, and acknowledges again.
             self.acknowledged_heights[peer] = 0;
             self.send_held_tip(peer);

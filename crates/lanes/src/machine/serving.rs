@@ -29,7 +29,7 @@ impl<L: Copy> Lanes<L> {
         let targets: Vec<_> = (routes.iter_targets(own_lane.into()))
             .filter(|&target| usize::from(target) < self.lanes.len() && target != id.lane)
             .map(PeerIndex::from)
-            .filter(|&peer| self.peers.is_source(peer) && self.accepts_push(now, peer, id.lane))
+            .filter(|&peer| self.accepts_push(now, peer, id.lane))
             .collect();
         if targets.is_empty() || !self.lanes[id.lane].mark_relayed(&id) {
             return;

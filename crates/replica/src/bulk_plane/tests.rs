@@ -1,10 +1,10 @@
 use vatrena_types::{
-    Batch, FinalizedBlock, Height, PeerIndex,
-    testing::{TestNetwork, extend_block},
+    Batch, FinalizedBlock, Height, PeerIndex, Signer,
+    testing::{TestNetwork, derive_key, extend_block},
 };
 
 use super::*;
-use crate::header_sync::tests::MemoryStore;
+use crate::{header_sync::tests::MemoryStore, state_transfer::tests::certify_empty_change};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -431,4 +431,36 @@ fn only_answers_are_accepted_from_a_removed_member() {
     };
     assert!(!is_answer(Channel::Lanes, &vatrena_types::encode(&fetch)));
     assert!(!is_answer(Channel::Assertions, &[]));
+}
+
+/// Peer 2 is a removed member, and peer 3 a node with a replaced transport key.
+#[test]
+fn sources_that_only_hand_over_an_earlier_epoch_get_no_batch() {
+    let mut fixture = Fixture::new();
+    let (network, removed) = (&fixture.network, ValidatorIndex(2));
+    let boundary = extend_block(&BlockHeader::create_genesis(&network.committee), &[]);
+    let keys = ValidatorIndex::iter_below(3)
+        .map(|member| (network.committee.get_key(member).copied()).filter(|_| member != removed));
+    let change = certify_empty_change(network, boundary).into();
+    let committee = Arc::new(network.committee.create_successor(change, keys.collect()));
+    let config = Config {
+        signer: Signer::new(committee.clone(), derive_key("validator-0")),
+        sources: vec![false, true, true, true],
+        link_bytes_per_second: 1e9,
+    };
+    let recovered = Recovered {
+        assembled_height: Height(0),
+        lane_heights: vec![0; 3],
+        pending: Vec::new(),
+    };
+    fixture.plane = BulkPlane::new(config, committee, recovered, &fixture.store, |_| true);
+    let connections = PeerIndex::iter_below(4).skip(1).map(PeerEvent::Connected);
+    let inputs = (connections.map(Input::Peer)).chain([Input::OwnBatch(seal_batch(0, 1).into())]);
+    let receivers = inputs
+        .flat_map(|input| fixture.apply_input(input))
+        .filter_map(|action| match action {
+            Action::Send { peer, body, .. } if !body.is_empty() => Some(peer),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(receivers), [PeerIndex(1)]);
 }

@@ -8,7 +8,7 @@ pub mod message;
 mod records;
 mod requests;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use self::{
     download::{Download, DownloadAction},

@@ -58,6 +58,23 @@ struct State {
     offers: [Offer; 2],
 }
 
+pub(crate) fn certify_empty_change(
+    network: &TestNetwork,
+    boundary: BlockHeader,
+) -> CertifiedChange {
+    let results = create_result_header(&boundary, Digest::ZERO);
+    CertifiedChange {
+        change: Change {
+            chain_id: network.committee.get_chain_id(),
+            epoch: 1,
+            expires_at_ms: u64::MAX,
+            actions: Vec::new(),
+        },
+        certificate: Arc::new(network.certify_statement(results)),
+        boundary,
+    }
+}
+
 impl State {
     fn new() -> Self {
         Self::create_with_approvals(0)
@@ -100,17 +117,7 @@ impl State {
 
     /// Lets the downloading node know of a change, with `boundary`, that has replaced every key.
     fn retire_keys(&mut self, boundary: BlockHeader) {
-        let results = create_result_header(&boundary, Digest::ZERO);
-        let change = CertifiedChange {
-            change: Change {
-                chain_id: self.committee.get_chain_id(),
-                epoch: 1,
-                expires_at_ms: u64::MAX,
-                actions: Vec::new(),
-            },
-            certificate: Arc::new(self.network.certify_statement(results)),
-            boundary,
-        };
+        let change = certify_empty_change(&self.network, boundary);
         let keys = ["a", "b", "c"].map(|label| Some(derive_key(label).get_public_key()));
         self.committee = Arc::new(self.committee.create_successor(change.into(), keys.into()));
     }
