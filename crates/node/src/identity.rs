@@ -254,7 +254,7 @@ fn read_own_keys(
 }
 
 /// Returns the key that has voted last, and its member; or else the key in `node.key`.
-fn read_node_key(
+pub(crate) fn read_node_key(
     directory: &NodeDirectory,
     genesis: &Genesis,
 ) -> Result<(Option<ValidatorIndex>, SecretKey)> {

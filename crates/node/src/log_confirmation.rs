@@ -17,6 +17,7 @@ use crate::{
     control::open_wal,
     epochs::{read_known_genesis, store_changes},
     fork::resolve_fork,
+    identity::read_node_key,
 };
 
 /// The end of a stopped node's own chain.
@@ -91,6 +92,12 @@ impl LogEnd {
             assembled_height,
             blocks,
         })
+    }
+
+    /// Returns whether the node is that of an active member, from which validators fetch the log.
+    pub fn is_voter(&self) -> Result<bool> {
+        let (member, _) = read_node_key(&self.directory, &self.genesis)?;
+        Ok(member.is_some_and(|member| self.genesis.is_active_member(member)))
     }
 
     /// Makes the block with `hash` the end of the log, and lets the validator vote on its children

@@ -28,6 +28,13 @@ pub fn confirm_log(arguments: Arguments) -> Result<()> {
         switch_to_node_user(&directory, &directory.get_data_directory())?;
     }
     let log_end = LogEnd::read_directory(&directory)?;
+    // A copy of a directory may have no key.
+    if log_end.is_voter().is_ok_and(|is_voter| !is_voter) {
+        print_line(
+            "no validator fetches from this node; if only it has the agreed block, copy its data/ to a \
+             validator (\"A fork\" in docs/monitoring.md, step 4)",
+        )?;
+    }
     if let Some(hash) = arguments.block_hash {
         let height = log_end.confirm_block(hash, arguments.discard_changes)?;
         return print_line(format_args!(

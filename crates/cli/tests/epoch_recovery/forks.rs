@@ -8,7 +8,7 @@ use vatrena_node::setup::PortBlock;
 use vatrena_storage::BlockStore;
 use vatrena_types::{Batch, Digest, testing::TestNetwork};
 
-use super::harness::{run_command, wait_until};
+use super::harness::{PORTS_PER_NODE, reserve_ports, run_command, wait_until};
 use super::*;
 
 const RESTORED: [&str; 2] = ["validator-0", "validator-1"];
@@ -260,6 +260,38 @@ fn nodes_that_are_behind_keep_their_change_and_continue_from_the_agreed_block() 
     wait_for_voter(&cluster, RESTORED[0], 1);
     assert_eq!(read_balance(&cluster), balance);
     cluster.run_command(PAY).assert_exit(0);
+}
+
+#[test]
+fn log_that_only_a_follower_has_continues_after_a_majority_has_lost_its_disks() {
+    const FOLLOWER: &str = "follower";
+    let mut cluster = start_cluster(3);
+    let port = reserve_ports(PORTS_PER_NODE);
+    let init = format!("follower init --dir {FOLLOWER} --genesis genesis.toml --base-port {port}");
+    (cluster.run_command(&format!("{init} --upstream member-0"))).assert_exit(0);
+    cluster.edit_config(RESTORED[0], |config| {
+        config.followers.push(cluster.read_key(FOLLOWER))
+    });
+    stop_nodes(&mut cluster);
+    for name in RESTORED.into_iter().chain([FOLLOWER]) {
+        cluster.start_node(name);
+    }
+    cluster.run_command(PAY).assert_exit(0);
+    let balance = read_balance(&cluster);
+    let report = cluster.wait_for_report(RESTORED[0], "its height", |_| true);
+    cluster.wait_for_report(FOLLOWER, "the payment", |own| {
+        own.certified_height > report.finalized.height && own.missing_heights.is_none()
+    });
+    stop_nodes(&mut cluster);
+
+    (confirm_log(&cluster, FOLLOWER, &read_last_hash(&cluster, FOLLOWER)).assert_exit(0))
+        .assert_contains("no validator fetches from this node");
+    // The first copy replaces a lost disk with an old one.
+    for (source, destination) in [(SURVIVOR, RESTORED[0]), (FOLLOWER, SURVIVOR)] {
+        let get_data_path = |name| cluster.get_path(name).join("data");
+        copy_directory(&get_data_path(source), &get_data_path(destination));
+    }
+    recover_network(&mut cluster, 0, &balance);
 }
 
 /// Only root can give the node to another user; for any other caller the owner is the caller.
