@@ -13,6 +13,7 @@ use harness::{Process, Signal};
 use rustix::fs::{CWD, Mode};
 use vatrena_node::config::read_genesis;
 use vatrena_node::key_file::read_secret_key;
+use vatrena_node::operator::FindingCode;
 use vatrena_storage::BatchStore;
 use vatrena_types::{Batch, Digest, Signer, Transaction, testing::TestNetwork};
 
@@ -144,6 +145,29 @@ fn wiped_validator_gets_the_whole_log_from_archived_segments() {
         .run_command("audit --genesis genesis.toml validator-1")
         .assert_exit(1)
         .assert_contains("mount the archive");
+}
+
+#[test]
+fn lost_disk_counts_after_a_restart_until_the_log_is_complete() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.start_validators();
+    cluster.send_payments(1);
+    cluster.stop_node(DAMAGED, Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("validator-0/data")).unwrap();
+    let wait_for_finding = |cluster: &Cluster, expected: bool| {
+        cluster.wait_for_report(DAMAGED, "the state of its log", |report| {
+            let mut codes = report.findings.iter().map(|finding| finding.code);
+            report.has_finalized && codes.any(|code| code == FindingCode::IncompleteLog) == expected
+        })
+    };
+    cluster.start_node(DAMAGED);
+    wait_for_finding(&cluster, true);
+    cluster.stop_node(DAMAGED, Signal::TERM);
+    cluster.start_node(DAMAGED);
+    wait_for_finding(&cluster, true);
+    wait_for_finding(&cluster, false);
+    let mark_path = cluster.get_path("validator-0/data/lost-disk");
+    harness::wait_until("the mark is deleted", || !mark_path.exists());
 }
 
 #[test]

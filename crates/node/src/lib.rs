@@ -17,6 +17,7 @@ pub mod fork;
 mod hooks;
 mod identity;
 pub mod log_confirmation;
+mod lost_disk;
 mod node;
 pub mod operator;
 mod readiness;

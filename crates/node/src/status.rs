@@ -72,7 +72,7 @@ pub struct Status {
     pub finalized_height: Gauge,
     pub finalized_timestamp_ms: Gauge,
     pub finalized_view: Gauge,
-    /// Whether consensus started without a write-ahead log.
+    /// Whether the validator had not recovered from a lost disk when the node started.
     pub has_lost_data: AtomicBool,
     /// `None` on a follower. The control thread never waits for this lock.
     pub control: Mutex<Option<Arc<ControlReport>>>,

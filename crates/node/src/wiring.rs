@@ -22,6 +22,7 @@ use crate::{
     finality::FinalityPublisher,
     first_start::mark_inactive_member,
     identity::Identity,
+    lost_disk::track_lost_disk,
     operator::{self, OperatorContext},
     readiness::create_readiness_reader,
     scan::{self, ScanContext},
@@ -103,6 +104,7 @@ pub(crate) fn start_subsystems(
     let (control, follower_finality) = match role {
         Role::Follower => (None, Some(finality)),
         Role::Validator(signer) => {
+            track_lost_disk(supervisor, directory, status.clone())?;
             let context = ControlContext {
                 supervisor: supervisor.clone(),
                 directory: directory.clone(),

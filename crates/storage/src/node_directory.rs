@@ -46,6 +46,11 @@ impl NodeDirectory {
         self.0.join("known-changes")
     }
 
+    /// Exists from a start without a write-ahead log until the validator counts as correct again.
+    pub fn get_lost_disk_path(&self) -> PathBuf {
+        self.get_data_directory().join("lost-disk")
+    }
+
     pub fn get_batches_directory(&self) -> PathBuf {
         self.get_data_directory().join("batches")
     }

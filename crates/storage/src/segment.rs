@@ -66,8 +66,9 @@ impl SegmentWriter {
         let mut header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &marker].concat();
         header.extend(crc32_iscsi(&header).to_le_bytes());
         replace_file(path, |temporary_path| {
-            let mut file = File::create(temporary_path).with_path("create", path)?;
-            file.write_all(&header).with_path("write", path)?;
+            let mut file =
+                track_sync(path, || File::create(temporary_path)).with_path("create", path)?;
+            track_sync(path, || file.write_all(&header)).with_path("write", path)?;
             let mut segment = Self {
                 file: Arc::new(file),
                 path: path.to_owned(),
@@ -129,7 +130,8 @@ impl SegmentWriter {
         .concat();
         let mut slices = vec![IoSlice::new(&header)];
         slices.extend(parts.iter().map(|part| IoSlice::new(part)));
-        write_slices(&self.file, &mut slices).with_path("write", &self.path)?;
+        track_sync(&self.path, || write_slices(&self.file, &mut slices))
+            .with_path("write", &self.path)?;
         self.end_offset += u64::from(record_bytes);
         Ok(extent)
     }
@@ -497,6 +499,22 @@ mod tests {
                 Err(error) => assert!(error.is_archive_unavailable(), "{error}"),
             }
         }
+    }
+
+    /// A full pipe blocks a write, as a frozen file system does.
+    #[test]
+    fn a_write_that_blocks_is_listed_as_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("segment");
+        let mut segment = SegmentWriter::create_file(&path, [[0]]).unwrap();
+        let (mut reader, writer) = io::pipe().unwrap();
+        segment.file = Arc::new(std::os::fd::OwnedFd::from(writer).into());
+        let writer = std::thread::spawn(move || segment.append_record(&[&vec![0; 4 << 20]]));
+        io::Read::read_exact(&mut reader, &mut [0]).unwrap();
+        let open_path = crate::find_oldest_sync(directory.path()).map(|(path, _)| path);
+        drop(reader);
+        writer.join().unwrap().unwrap_err();
+        assert_eq!(open_path, Some(path));
     }
 
     #[test]

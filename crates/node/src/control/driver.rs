@@ -235,9 +235,6 @@ impl Host {
 
     fn log_event(&mut self, event: Event) {
         self.startup_wait = StartupWait::apply_event(self.startup_wait, event);
-        if self.startup_wait == Some(StartupWait::DataLost) {
-            (self.context.status.has_lost_data).store(true, Ordering::Relaxed);
-        }
         match event {
             Event::DataLost => warn!(
                 required_peer_count = self.context.committee.get_fault_limit() + 1,

@@ -62,7 +62,7 @@ pub struct StorageFaults {
     pub is_wal_blocked: bool,
     /// The validator started without data, and lacks blocks.
     pub is_log_incomplete: bool,
-    /// A sync of blocks, batches or results has been open for the progress timeout.
+    /// A write or sync of blocks, batches or results has been open for the progress timeout.
     #[serde(default)]
     pub is_store_blocked: bool,
 }

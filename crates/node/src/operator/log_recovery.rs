@@ -58,16 +58,4 @@ mod tests {
             report.unix_time_ms += 60_000;
         }
     }
-
-    #[test]
-    #[should_panic(expected = "the loss is forgotten at a restart")]
-    fn lost_disk_counts_after_a_restart_during_the_fetch() {
-        let report = create_lagging_report();
-        assert!(LogRecovery::default().is_log_incomplete(&report, true, TTL_MS));
-        // The second start finds the write-ahead log of the first.
-        assert!(
-            LogRecovery::default().is_log_incomplete(&report, false, TTL_MS),
-            "the loss is forgotten at a restart"
-        );
-    }
 }

@@ -233,7 +233,10 @@ impl Diagnosis<'_> {
             let duration = format_milliseconds(sync.wait_ms);
             self.add_finding(Finding::new_degraded(
                 Code::SlowDisk,
-                format!("A sync of {} has not returned for {duration}.", sync.path),
+                format!(
+                    "A write or sync of {} has not returned for {duration}.",
+                    sync.path
+                ),
                 "Check that volume, and the kernel's log.",
             ));
         } else if let Some(sync) = sync {

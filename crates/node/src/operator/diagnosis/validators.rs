@@ -117,7 +117,7 @@ impl Diagnosis<'_> {
                 ),
                 _ if faults.is_store_blocked => (
                     1,
-                    "a sync of its blocks, batches or results has not returned",
+                    "a write or sync of its blocks, batches or results has not returned",
                 ),
                 (false, true) => (0, "it started without data, and may still lack blocks"),
                 (false, false) => return None,

@@ -1,0 +1,39 @@
+//! The mark by which a validator still counts as faulty after a lost disk and a restart.
+
+use std::{fs, sync::Arc, sync::atomic::Ordering::Relaxed};
+
+use anyhow::Result;
+use vatrena_consensus::WalRecord;
+use vatrena_runtime::{STOP_CHECK_INTERVAL, Supervisor};
+use vatrena_storage::write_atomically;
+
+use crate::{config::NodeDirectory, identity::read_wal_records, status::Status};
+
+/// Writes the mark if the write-ahead log is lost, so it must precede consensus. If there is a mark, it starts a
+/// thread that deletes it once the log is complete.
+pub(crate) fn track_lost_disk(
+    supervisor: &Supervisor,
+    directory: &NodeDirectory,
+    status: Arc<Status>,
+) -> Result<()> {
+    let path = directory.get_lost_disk_path();
+    if WalRecord::shows_lost_data(&read_wal_records(directory)?) {
+        write_atomically(&path, &[])?;
+    } else if !path.try_exists()? {
+        return Ok(());
+    }
+    status.has_lost_data.store(true, Relaxed);
+    status.is_log_incomplete.store(true, Relaxed);
+    supervisor.spawn_thread("lost-disk", move |supervisor| {
+        while status.is_log_incomplete.load(Relaxed) {
+            if supervisor.is_stopping() {
+                return Ok(());
+            }
+            std::thread::sleep(STOP_CHECK_INTERVAL);
+        }
+        if let Err(error) = fs::remove_file(&path) {
+            tracing::warn!(%error, "cannot delete {}", path.display());
+        }
+        Ok(())
+    })
+}
