@@ -6,8 +6,8 @@
 
 **Cause.** The record of attempts was added to the state file, whose readers refuse unknown fields.
 
-**Fix.** It is in `client.toml.attempts`, under the same lock.
+**Fix.** [A cancellation](bug-retry-expired-then-settles.md) replaces that record.
 
 **Tests.** `state_file_has_only_the_fields_of_version_0_4_0`.
 
-**Cost.** One more file.
+**Cost.** None.

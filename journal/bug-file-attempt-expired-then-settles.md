@@ -6,8 +6,4 @@
 
 **Cause.** Only single commands recorded their attempts.
 
-**Fix.** Before `pay-file` sends, it records an upper bound on its expiries that applies to every claim; a record per row would rewrite the file for each. At its end, it restricts the bound to the claims of the unknown rows, if they are at most 256.
-
-**Tests.** `deadline_is_not_final_while_a_row_of_a_payment_file_may_be_valid`.
-
-**Cost.** Two writes per 10 s of a run. Until the bound has passed, an unrelated payment that misses its deadline can end as unknown.
+**Fix, tests and cost.** No record of attempts is kept. An expiry is reported only after [a cancellation](bug-retry-expired-then-settles.md).

@@ -6,9 +6,4 @@
 
 **Cause.** The latest expiry was the result of an update, and was discarded when the write failed.
 
-**Fix.** [The read after the expiry](bug-overlapping-attempt-expired-then-settles.md) needs neither the lock nor a write.
-One part is open: an attempt that cannot be recorded is sent with a warning, so a later deadline knows as little of it as of another client's attempt. Refusing it would stop every client with a read-only configuration directory.
-
-**Test.** `deadline_is_not_final_after_a_recorded_attempt_if_the_state_is_unwritable` in `crates/cli/tests/attempts.rs`. The open part has no test of its own.
-
-**Cost.** None.
+**Fix, tests and cost.** No record of attempts is kept. An expiry is reported only after [a cancellation](bug-retry-expired-then-settles.md).

@@ -6,8 +6,4 @@
 
 **Cause.** `client.toml.attempts` was read only before sending.
 
-**Fix.** The file is read again once the expiry is proven. If that read fails, the outcome is unknown.
-
-**Test.** `deadline_is_not_final_after_an_attempt_that_starts_during_its_wait` in `crates/cli/tests/attempts.rs`.
-
-**Cost.** One file read for each expired deadline.
+**Fix, tests and cost.** No record of attempts is kept. An expiry is reported only after [a cancellation](bug-retry-expired-then-settles.md).

@@ -6,10 +6,12 @@
 
 **Cause.** A sequence that is proven unused was taken to be free. One that is handed out and not yet consumed is unused too.
 
-**Fix.** `client.toml.attempts` holds the creation and modification times of the state file. A copy has others, and abandons its runs.
+**Fix.** The next sequence of a run has a token, an empty file in `/dev/shm`. Only the command that deletes it continues the run, and no copy or snapshot of a disk has it.
+An earlier fix compared the file's timestamps, which a snapshot keeps.
 
-A snapshot of the disk keeps those times, and remains open: it is identical to the original, so only a random sequence per payment would tell them apart, and each of those costs the account a range.
+**Still open.** A snapshot of the machine's memory has the token too. The retries of the two payments are then the same command, so no comparison of receipts can tell them apart; only distinct sequences can.
+Two identical machines get those from randomness, which costs the account one of its 65,536 ranges per payment, or from a reservation on the ledger, which doubles the transactions.
 
-**Tests.** `copied_state_files_never_repeat_an_unconsumed_sequence`. `disk_snapshot_never_repeats_an_unconsumed_sequence` is expected to fail.
+**Tests.** `copied_state_files_never_repeat_an_unconsumed_sequence` and `disk_snapshot_never_repeats_an_unconsumed_sequence`. `memory_snapshot_never_repeats_an_unconsumed_sequence` is expected to fail.
 
-**Cost.** A second write per update of the state file. A new range per payer after each copy, and after a command of 0.4.0 has written the file.
+**Cost.** A new range per payer after each reboot or copy, in each container with its own `/dev/shm`, and after a command of 0.4.0 has drawn a sequence.

@@ -8,6 +8,6 @@
 
 **Fix.** The client reports a forgotten receipt at once. That row is withheld, and the others are paid.
 
-**Tests.** `a_file_that_grows_is_paid_although_its_first_sequence_is_forgotten` in `crates/cli/tests/payment_cases`.
+**Tests.** `a_file_that_grows_is_paid_although_its_first_sequence_is_older_than_the_retention` in `crates/cli/tests/payment_cases`. Only [an index of an earlier version](bug-forgotten-sequence-never-final.md) still forgets a sequence.
 
 **Cost.** The file exits with 3 until its old rows are removed.

@@ -209,23 +209,25 @@ def test_payment_is_not_sent_while_no_validator_is_reachable(client: Client, dev
 
 
 def test_outcome_is_final_after_the_deadline(client: Client, devnet: Path) -> None:
-    def pay_by_deadline(signer: str, validity_s: float) -> Settlement:
+    def pay_by_deadline(signer: str, sequence: int, validity_s: float) -> Settlement:
         return client.send_payment(
             load_key(devnet, signer),
             payer="alice",
             payee="bob",
             amount="1",
             currency="EUR",
-            sequence=1,
+            sequence=sequence,
             deadline=datetime.now(UTC) + timedelta(seconds=validity_s),
         )
 
-    with pytest.raises(ExpiredError):
-        pay_by_deadline("bob", 1)
-    with pytest.raises(ExpiredError):
-        pay_by_deadline("alice", -1)
-    assert pay_by_deadline("alice", 60).is_settled
-    assert pay_by_deadline("alice", -1).is_repeated
+    # Another key cannot cancel the attempts of the right one.
+    with pytest.raises(OutcomeUnknownError, match="wrong_key"):
+        pay_by_deadline("bob", 1, 1)
+    for validity_s in (-1, 60):
+        with pytest.raises(ExpiredError):
+            pay_by_deadline("alice", 1, validity_s)
+    assert pay_by_deadline("alice", 2, 60).is_settled
+    assert pay_by_deadline("alice", 2, -1).is_repeated
 
 
 def test_old_balances_and_absences_are_refused(

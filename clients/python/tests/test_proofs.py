@@ -117,7 +117,7 @@ def test_deadline_is_not_final_while_an_earlier_attempt_is_valid(devnet: Path) -
     with Client(devnet / "genesis.toml") as client:
         with pytest.raises(OutcomeUnknownError, match="wrong_key"):
             pay_bob(client, devnet, sequence=1)
-        with pytest.raises(OutcomeUnknownError, match="an earlier attempt is valid"):
+        with pytest.raises(OutcomeUnknownError, match="cancellation is not confirmed"):
             pay_bob(client, devnet, sequence=1, deadline=datetime.now(UTC))
 
 
@@ -194,7 +194,7 @@ def test_lookups_after_the_retention(
         monkeypatch.undo()
     old_answers[:-1] = []
 
-    # Four days later, the ids are remembered and can be used again, and the sequence is forgotten.
+    # Four days later, the ids are remembered and can be used again.
     offset_s, get_time = int(timedelta(days=4).total_seconds()), time.time
     shift_child_clocks(monkeypatch, offset_s)
     monkeypatch.setattr(time, "time", lambda: get_time() + offset_s)
@@ -221,8 +221,7 @@ def test_lookups_after_the_retention(
                 payee.find_receipt("alice", sequence)
         assert payee.find_payment("member-0", "SINGLE")
         result = run_command("lookup --payer alice --sequence 1 --timeout 100")
-        assert "older than id_retention_days" in result.stderr
-        assert "no verified answer within" not in result.stderr
+        assert result.stdout.startswith("settled"), result.stderr
         monkeypatch.setattr(Connection, "call_method", replay_answer)
         assert client.find_payment("member-0", "REUSED") == newest.receipt
 
@@ -302,7 +301,26 @@ def test_signed_payment_to_another_members_account_is_rejected(
         assert client.get_balance("member-1.EUR") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=ExpiredError, reason="a client knows only its own attempts")
+def test_expiry_ends_the_valid_attempt_of_another_client(binary: str, devnet: Path) -> None:
+    key, operation = SecretKey.load_file(devnet / "keys/alice.key"), Pay("bob", "EUR", 100)
+    with Client(devnet / "genesis.toml") as client, Client(devnet / "genesis.toml") as other:
+        opening_balance = client.get_balance("bob")
+        for sequence, details in [(1, None), (None, PaymentDetails(0, reference="A"))]:
+            delayed = other.sign_operation(key, "alice", sequence or 0, operation, details=details)
+            for deadline in (datetime.now(UTC), None):
+                with pytest.raises(ExpiredError):
+                    pay_bob(client, devnet, sequence=sequence, details=details, deadline=deadline)
+            assert not other.submit_until_final(delayed).is_settled
+        assert client.get_balance("bob") == opening_balance
+        # An attempt that comes first is the outcome.
+        first = other.sign_operation(key, "alice", 2, operation)
+        assert other.submit_until_final(first).is_settled
+        assert client.cancel_transaction(key, first).is_settled
+    command = [binary, "lookup", "--reference=A", "--json"]
+    result = subprocess.run(command, cwd=devnet, stdout=subprocess.PIPE, check=False)
+    assert (result.returncode, json.loads(result.stdout)["reason"]) == (3, "expired")
+
+
 def test_deadline_is_not_final_while_another_clients_attempt_is_valid(devnet: Path) -> None:
     (devnet / "keys/alice.key").write_bytes((devnet / "keys/bob.key").read_bytes())
     for deadline in (None, datetime.now(UTC)):
@@ -348,7 +366,6 @@ def test_new_client_refuses_a_superseded_balance(
         assert client.get_balance("bob") == opening_balance + 1
 
 
-@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="the nodes forget the receipt")
 def test_forgotten_sequence_has_a_final_outcome(
     binary: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

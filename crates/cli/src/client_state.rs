@@ -1,28 +1,25 @@
-//! What a client remembers between commands, in two files beside `client.toml`.
+//! What a client remembers between commands, in a file beside `client.toml`.
 //!
-//! Losing them lets one read be older than an earlier one, and hides the attempts that outlast the
-//! deadline of a repetition.
+//! Losing it lets one read be older than an earlier one, and starts new runs of sequences.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use vatrena_types::{AccountId, Digest};
 
 use crate::client_config::write_file;
+use crate::output::warn_on_error;
 
 const STATE_VERSION: u32 = 1;
 /// Enough for the next sequences of 300,000 payers.
 const MAX_STATE_BYTES: u64 = 16 << 20;
-/// An attempt is remembered for this long after its expiry, which allows for a wrong clock.
-const ATTEMPT_RETENTION_MS: u64 = 86_400_000;
-/// The claim of an attempt that stands for rows of a payment file, which are too many to record.
-pub const ANY_CLAIM: &str = "*";
+/// Its files are in memory only, so no copy or snapshot of a disk has them.
+const TOKEN_DIRECTORY: &str = "/dev/shm";
 /// A sequence is taken to belong to a run if it is at most this far below the run's next one.
 const MAX_SEQUENCES_IN_FLIGHT: u64 = 1 << 20;
 
@@ -44,38 +41,9 @@ struct State {
     next_sequences: BTreeMap<AccountId, u64>,
 }
 
-/// The content of `client.toml.attempts`. Versions up to 0.4.0 refuse further fields in [`State`].
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Attempts {
-    version: u32,
-    chain_id: Digest,
-    /// Those of the state file after its last update, if it has a run. A copy of it has others.
-    state_timestamps: Option<FileTimestamps>,
-    /// By sequence or id, the expiries of the attempts that have no final outcome.
-    expiries_ms: BTreeMap<String, Vec<u64>>,
-}
-
-impl Attempts {
-    fn find_latest_expiry_ms(&self, claims: &[String]) -> u64 {
-        (claims.iter().map(String::as_str).chain([ANY_CLAIM]))
-            .filter_map(|claim| self.expiries_ms.get(claim))
-            .flatten()
-            .copied()
-            .fold(0, u64::max)
-    }
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct FileTimestamps {
-    created_at: Option<SystemTime>,
-    modified_at: Option<SystemTime>,
-}
-
-/// The state file and the attempts file. Concurrent commands serialize their updates on a lock file.
+/// Concurrent commands serialize their updates on a lock file.
 pub struct StateFile {
     path: PathBuf,
-    attempts_path: PathBuf,
     chain_id: Digest,
 }
 
@@ -91,7 +59,6 @@ impl StateFile {
     pub fn new(config_path: &Path, chain_id: Digest) -> Self {
         Self {
             path: config_path.with_added_extension("state"),
-            attempts_path: config_path.with_added_extension("attempts"),
             chain_id,
         }
     }
@@ -102,67 +69,68 @@ impl StateFile {
     }
 
     pub fn raise_high_water_mark(&self, height: u64) -> Result<()> {
-        self.update_state(|state, _| state.high_water_mark = state.high_water_mark.max(height))
+        self.update_state(|state| state.high_water_mark = state.high_water_mark.max(height))
     }
 
     /// Returns a sequence that no other command of this client gets.
     ///
     /// Each client counts up from its own random start, so clients that share an account need no
     /// coordination, and each adds one range to the account's state.
+    ///
+    /// The state file may be a copy, whose original has handed out the next sequence. The ledger cannot show
+    /// that while it is unconsumed. So a run continues only for the command that deletes that sequence's token.
     pub fn reserve_sequence(&self, payer: AccountId) -> Result<u64> {
-        self.update_state(|state, _| {
-            let next_sequence = (state.next_sequences.entry(payer))
-                .or_insert_with(|| derive_first_sequence(rand::random()));
-            std::mem::replace(next_sequence, *next_sequence + 1)
+        self.update_state(|state| {
+            let sequence = (state.next_sequences.get(&payer).copied())
+                .filter(|&sequence| std::fs::remove_file(self.get_token_path(sequence)).is_ok())
+                .unwrap_or_else(|| derive_first_sequence(rand::random()));
+            state.next_sequences.insert(payer, sequence + 1);
+            let path = self.get_token_path(sequence + 1);
+            warn_on_error(File::create_new(&path).map(drop).with_context(|| {
+                format!(
+                    "cannot create {}, so the next generated sequence of {payer} starts a new range",
+                    path.display()
+                )
+            }));
+            sequence
         })
     }
 
-    /// Records an attempt with `claims` that expires at `expires_at_ms`. Returns the latest expiry of all
-    /// attempts that may have one of them.
-    pub fn record_attempt(&self, claims: &[String], expires_at_ms: u64) -> Result<u64> {
-        self.update_state(|_, attempts| {
-            for claim in claims {
-                (attempts.expiries_ms.entry(claim.clone()).or_default()).push(expires_at_ms);
-            }
-            attempts.find_latest_expiry_ms(claims).max(expires_at_ms)
-        })
-    }
-
-    /// Returns the latest expiry of the attempts that may have one of `claims`, or 0. It writes nothing.
-    pub fn read_latest_expiry_ms(&self, claims: &[String]) -> Result<u64> {
-        Ok(self.read_attempts()?.find_latest_expiry_ms(claims))
-    }
-
-    /// Forgets one attempt of [`Self::record_attempt`], whose outcome is final, and all that are long expired.
-    pub fn remove_attempt(&self, claims: &[String], expires_at_ms: u64) -> Result<()> {
-        let cutoff_ms = vatrena_node::get_unix_time_ms().saturating_sub(ATTEMPT_RETENTION_MS);
-        self.update_state(|_, attempts| {
-            attempts.expiries_ms.retain(|claim, expiries_ms| {
-                if claims.contains(claim)
-                    && let Some(index) = expiries_ms
-                        .iter()
-                        .position(|&time_ms| time_ms == expires_at_ms)
-                {
-                    expiries_ms.swap_remove(index);
-                }
-                expiries_ms.retain(|&time_ms| time_ms > cutoff_ms);
-                !expiries_ms.is_empty()
-            })
-        })
+    /// The token is an empty file, which exists while `sequence` is the next one of a run on this machine.
+    fn get_token_path(&self, sequence: u64) -> PathBuf {
+        Path::new(TOKEN_DIRECTORY).join(format!("vatrena-{}-{sequence}", self.chain_id))
     }
 
     /// Abandons the run that has yielded `sequence`, unless a concurrent command has replaced it. The run
     /// may be retired, or in use by a snapshot of this state file.
     pub fn reset_sequences(&self, payer: AccountId, sequence: u64) -> Result<()> {
         let next_range = sequence..=sequence.saturating_add(MAX_SEQUENCES_IN_FLIGHT);
-        self.update_state(|state, _| {
+        self.update_state(|state| {
             (state.next_sequences)
                 .retain(|&account, next| account != payer || !next_range.contains(next))
         })
     }
 
+    /// The file of another network counts as none.
     fn read_state(&self) -> Result<State> {
-        let state = self.read_file(&self.path, |state: &State| (state.version, state.chain_id))?;
+        let parse_file = || -> Result<Option<State>> {
+            let state: State = match read_state_text(&self.path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                text => toml::from_str(&text?)?,
+            };
+            ensure!(
+                state.version == STATE_VERSION,
+                "version is {}, expected {STATE_VERSION}",
+                state.version
+            );
+            Ok((state.chain_id == self.chain_id).then_some(state))
+        };
+        let state = parse_file().with_context(|| {
+            format!(
+                "cannot use {}; delete it to reset the client",
+                self.path.display()
+            )
+        })?;
         Ok(state.unwrap_or_else(|| State {
             version: STATE_VERSION,
             chain_id: self.chain_id,
@@ -170,70 +138,13 @@ impl StateFile {
         }))
     }
 
-    fn read_attempts(&self) -> Result<Attempts> {
-        let get_header = |attempts: &Attempts| (attempts.version, attempts.chain_id);
-        let attempts = self.read_file(&self.attempts_path, get_header)?;
-        Ok(attempts.unwrap_or_else(|| Attempts {
-            version: STATE_VERSION,
-            chain_id: self.chain_id,
-            ..Attempts::default()
-        }))
-    }
-
-    /// `get_header` returns the version and the chain id. The file of another network counts as none.
-    fn read_file<T: DeserializeOwned>(
-        &self,
-        path: &Path,
-        get_header: impl Fn(&T) -> (u32, Digest),
-    ) -> Result<Option<T>> {
-        let parse_file = || -> Result<Option<T>> {
-            let content: T = match read_state_text(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                text => toml::from_str(&text?)?,
-            };
-            let (version, chain_id) = get_header(&content);
-            ensure!(
-                version == STATE_VERSION,
-                "version is {version}, expected {STATE_VERSION}"
-            );
-            Ok((chain_id == self.chain_id).then_some(content))
-        };
-        parse_file().with_context(|| {
-            format!(
-                "cannot use {}; delete it to reset the client",
-                path.display()
-            )
-        })
-    }
-
-    fn read_timestamps(&self) -> Option<FileTimestamps> {
-        let metadata = std::fs::metadata(&self.path).ok()?;
-        Some(FileTimestamps {
-            created_at: metadata.created().ok(),
-            modified_at: metadata.modified().ok(),
-        })
-    }
-
-    fn update_state<T>(
-        &self,
-        apply_change: impl FnOnce(&mut State, &mut Attempts) -> T,
-    ) -> Result<T> {
+    fn update_state<T>(&self, apply_change: impl FnOnce(&mut State) -> T) -> Result<T> {
         let _lock = lock_client_files(&self.path)?;
-        let (previous_state, previous_attempts) = (self.read_state()?, self.read_attempts()?);
-        let (mut state, mut attempts) = (previous_state.clone(), previous_attempts.clone());
-        // The original of a restored or cloned file may have handed out its next sequences. The ledger
-        // cannot show that while they are unconsumed.
-        if attempts.state_timestamps != self.read_timestamps() {
-            state.next_sequences.clear();
-        }
-        let result = apply_change(&mut state, &mut attempts);
+        let previous_state = self.read_state()?;
+        let mut state = previous_state.clone();
+        let result = apply_change(&mut state);
         if state != previous_state {
             write_file(&self.path, toml::to_string(&state)?.as_bytes())?;
-        }
-        attempts.state_timestamps =
-            (self.read_timestamps()).filter(|_| !state.next_sequences.is_empty());
-        if attempts != previous_attempts {
-            write_file(&self.attempts_path, toml::to_string(&attempts)?.as_bytes())?;
         }
         Ok(result)
     }

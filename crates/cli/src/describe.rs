@@ -233,9 +233,17 @@ pub fn describe_outcome(outcome: Outcome) -> String {
     }
 }
 
+/// Returns the outcome of the claims that `receipt` has consumed.
+fn get_claim_outcome(receipt: &SettlementReceipt) -> Outcome {
+    match receipt.transaction.is_cancellation() {
+        true => Outcome::Expired,
+        false => receipt.proof.outcome,
+    }
+}
+
 /// Describes a verified settlement receipt in one line.
 pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> String {
-    let status = describe_outcome(receipt.proof.outcome);
+    let status = describe_outcome(get_claim_outcome(receipt));
     format!(
         "{status}: {} ({}, height {}, {})",
         describe_transaction(genesis, &receipt.transaction),
@@ -247,7 +255,7 @@ pub fn describe_settlement(genesis: &Genesis, receipt: &SettlementReceipt) -> St
 
 /// Returns the fields of a verified settlement receipt as a JSON object.
 pub fn convert_settlement_to_json(genesis: &Genesis, receipt: &SettlementReceipt) -> Value {
-    let (outcome, header) = (receipt.proof.outcome, &receipt.proof.header);
+    let (outcome, header) = (get_claim_outcome(receipt), &receipt.proof.header);
     let mut object = convert_transaction_to_json(genesis, &receipt.transaction);
     object["status"] = json!(classify_outcome(outcome).0);
     object["reason"] = json!((outcome != Outcome::Settled).then_some(outcome));

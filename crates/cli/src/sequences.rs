@@ -15,7 +15,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 impl Session {
     /// Returns a sequence that no transaction of the instruction's payer has used.
     ///
-    /// The state file may be that of a disk snapshot, so its next sequence counts only if it is proven unused.
+    /// The state file and its token may be those of a machine's snapshot, so its next sequence counts only if it is proven unused.
     /// Otherwise a repetition with that sequence could report the outcome of an earlier, equal instruction.
     pub async fn generate_sequence(
         &self,

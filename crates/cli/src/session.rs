@@ -83,13 +83,9 @@ impl Instruction<'_> {
             && (own.attributes.is_empty() || own.attributes == other.attributes)
     }
 
-    /// Returns the keys under which the state file records an attempt.
-    pub fn format_claims(&self, sequence: u64) -> Vec<String> {
-        let mut claims = Vec::from_iter(self.iter_ids().map(|id| id.to_string()));
-        if claims.is_empty() {
-            claims.push(format!("sequence {sequence} of {}", self.payer));
-        }
-        claims
+    /// Returns whether `transaction`, which has one of the instruction's claims, is its payer's cancellation.
+    pub fn is_cancelled_by(&self, transaction: &Transaction) -> bool {
+        transaction.is_cancellation() && transaction.get_body().payer == self.payer
     }
 
     pub fn create_body(
@@ -113,9 +109,9 @@ impl Instruction<'_> {
 #[derive(Clone, Copy)]
 pub struct Validity {
     pub expires_at_ms: u64,
-    /// Set if that time is the user's deadline: the latest expiry of any known attempt. The wait then
-    /// lasts until the outcome is final.
-    pub final_after_ms: Option<u64>,
+    /// Whether that time is the user's deadline. The wait then lasts until the outcome is final, and an
+    /// unused claim is cancelled.
+    pub is_deadline: bool,
 }
 
 /// How a submission ended.
@@ -124,10 +120,10 @@ pub enum Resolution {
     Executed(SettlementReceipt),
     /// An earlier transaction with the same instruction consumed the sequence.
     Repeated(SettlementReceipt),
-    /// A transaction with a different instruction consumed the sequence.
+    /// A transaction with a different instruction, or a cancellation, consumed the sequence.
     SequenceUsed(SettlementReceipt),
-    /// No attempt has had an effect or ever will, so there is no receipt. The reason is proven:
-    /// `expired` after a deadline, or `sequence_retired`.
+    /// No attempt has had an effect or ever will, as proven by the receipt of a cancellation
+    /// (`expired`), or by `sequence_retired`.
     Expired(Outcome),
     /// A payment that the credential may not read has the id, so there is no receipt.
     IdUsed,
@@ -389,7 +385,7 @@ impl Session {
     ) -> Result<Resolution> {
         let validity = Validity {
             expires_at_ms: self.compute_default_expiry_ms()?,
-            final_after_ms: None,
+            is_deadline: false,
         };
         self.submit_with_deadline(instruction, sequence, key, validity)
             .await
@@ -428,11 +424,38 @@ impl Session {
             Transaction::sign_with_nonce(body, details, rand::random(), remittance, key)?;
         self.has_submitted.store(true, Ordering::Relaxed);
         let mut submission = self.client.submit(transaction);
-        let result = match validity.final_after_ms {
-            Some(_) => submission.wait_for_final_outcome().await,
-            None => submission.wait_for_settlement().await,
+        let mut result = match validity.is_deadline {
+            true => submission.wait_for_final_outcome().await.cloned(),
+            false => submission.wait_for_settlement().await.cloned(),
+        };
+        let is_cancelling = validity.is_deadline
+            && matches!(
+                result,
+                Err(SubmitError::NoEffect {
+                    is_expired: true,
+                    ..
+                })
+            );
+        if is_cancelling {
+            let expires_at_ms = self.compute_default_expiry_ms()?;
+            let cancellation = (submission.get_transaction()).sign_cancellation(
+                expires_at_ms,
+                rand::random(),
+                key,
+            )?;
+            submission = self.client.submit(cancellation);
+            result = submission.wait_for_settlement().await.cloned();
+        }
+        let describe_error = |error: SubmitError| match is_cancelling {
+            true => format!(
+                "the deadline has passed, but another attempt may be valid, and its cancellation is not confirmed: {error}"
+            ),
+            false => error.to_string(),
         };
         Ok(match result {
+            Ok(settled) if instruction.is_cancelled_by(settled.get_transaction()) => {
+                Resolution::SequenceUsed(settled.receipt)
+            }
             Ok(settled) if !settled.is_other_transaction => {
                 Resolution::Executed(settled.receipt.clone())
             }
@@ -448,7 +471,7 @@ impl Session {
                 Ok(receipt) => Resolution::SequenceUsed(receipt),
                 Err(error) => Resolution::Unknown(error.to_string()),
             },
-            Err(SubmitError::Invalid(error)) => return Err(error.into()),
+            Err(SubmitError::Invalid(error)) if !is_cancelling => return Err(error.into()),
             Err(
                 error @ SubmitError::NoEffect {
                     reported_outcome,
@@ -466,61 +489,28 @@ impl Session {
                     && let Ok(true) = self.is_sequence_retired(instruction.payer, sequence).await
                 {
                     Resolution::Expired(Outcome::SequenceRetired)
-                } else if validity.final_after_ms.is_some()
-                    && !is_expired
-                    && submission.has_wrong_key()
-                {
+                } else if validity.is_deadline && !is_cancelling && submission.has_wrong_key() {
                     bail!(
                         "{} is not the current key of {}, so this attempt had no effect; only that key or the scope read-own shows the outcome of an earlier one",
                         key.get_public_key(),
                         instruction.payer
                     );
                 } else if is_expired {
-                    let claims = instruction.format_claims(sequence);
-                    match self.include_recorded_attempts(validity, &claims) {
-                        Ok(validity) => {
-                            resolve_expiry(validity, submission.get_absence_timestamp_ms())
-                        }
-                        Err(error) => Resolution::Unknown(format!("{error:#}")),
-                    }
+                    Resolution::Unknown(format!(
+                        "this attempt expired at {}, but another may be valid; the log is at {}, so check this machine's clock",
+                        format_timestamp(submission.get_transaction().get_body().expires_at_ms),
+                        format_timestamp(submission.get_absence_timestamp_ms())
+                    ))
                 } else {
-                    Resolution::Unknown(error.to_string())
+                    Resolution::Unknown(describe_error(error))
                 }
             }
             Err(SubmitError::IdUsed) => Resolution::IdUsed,
-            Err(error @ SubmitError::NotSent { .. }) => Resolution::NotSent(error.to_string()),
-            Err(error) => Resolution::Unknown(error.to_string()),
+            Err(error @ SubmitError::NotSent { .. }) if !is_cancelling => {
+                Resolution::NotSent(error.to_string())
+            }
+            Err(error) => Resolution::Unknown(describe_error(error)),
         })
-    }
-
-    /// Raises `final_after_ms` to the latest recorded expiry for `claims`. A concurrent command may have
-    /// recorded an attempt during the wait.
-    fn include_recorded_attempts(
-        &self,
-        mut validity: Validity,
-        claims: &[String],
-    ) -> Result<Validity> {
-        if let Some(time_ms) = &mut validity.final_after_ms {
-            *time_ms = self.state_file.read_latest_expiry_ms(claims)?.max(*time_ms);
-        }
-        Ok(validity)
-    }
-}
-
-/// Returns what the expiry of one signed copy, whose claim was unused at `absence_timestamp_ms`, shows
-/// about its instruction.
-fn resolve_expiry(validity: Validity, absence_timestamp_ms: u64) -> Resolution {
-    match validity.final_after_ms {
-        Some(time_ms) if absence_timestamp_ms > time_ms => Resolution::Expired(Outcome::Expired),
-        Some(time_ms) => Resolution::Unknown(format!(
-            "the deadline has passed, but an earlier attempt is valid until {}",
-            format_timestamp(time_ms)
-        )),
-        None => Resolution::Unknown(format!(
-            "this attempt expired at {}, but another may be valid; the log is at {}, so check this machine's clock",
-            format_timestamp(validity.expires_at_ms),
-            format_timestamp(absence_timestamp_ms)
-        )),
     }
 }
 

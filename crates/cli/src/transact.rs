@@ -229,8 +229,7 @@ pub async fn send_and_report(
     Ok(Report { exit, receipt })
 }
 
-/// Submits `instruction`, and keeps its expiry in the state file until its outcome is final. A deadline
-/// binds only its own signed copy, so it is final only after the earlier attempts have expired too.
+/// Submits `instruction`, unless a version of it may have settled.
 async fn submit_attempt(
     session: &Session,
     instruction: Instruction<'_>,
@@ -254,23 +253,20 @@ async fn submit_attempt(
             Err(error) => return Ok(Resolution::NotSent(format!("{error:#}"))),
         }
     }
-    let claims = instruction.format_claims(sequence);
-    let expires_at_ms =
-        deadline.map_or(session.compute_default_expiry_ms()?, Deadline::get_unix_ms);
-    let mut latest_ms = expires_at_ms;
-    let result = session.state_file.record_attempt(&claims, expires_at_ms);
-    warn_on_error(result.map(|time_ms| latest_ms = time_ms));
     let validity = Validity {
-        expires_at_ms,
-        final_after_ms: deadline.map(|_| latest_ms),
+        expires_at_ms: deadline.map_or(session.compute_default_expiry_ms()?, Deadline::get_unix_ms),
+        is_deadline: deadline.is_some(),
     };
-    let resolution = session
-        .submit_with_deadline(instruction, sequence, key, validity)
-        .await?;
-    if !matches!(resolution, Resolution::Unknown(_) | Resolution::NotSent(_)) {
-        warn_on_error(session.state_file.remove_attempt(&claims, expires_at_ms));
-    }
-    Ok(resolution)
+    Ok(
+        match (session.submit_with_deadline(instruction, sequence, key, validity)).await? {
+            Resolution::SequenceUsed(receipt)
+                if instruction.is_cancelled_by(&receipt.transaction) =>
+            {
+                Resolution::Expired(Outcome::Expired)
+            }
+            resolution => resolution,
+        },
+    )
 }
 
 /// Reserves the ids that `instruction` adds to a settled payment. Returns why another payment may be a
@@ -382,7 +378,7 @@ fn describe_resolution(
                     format!("rejected ({reason}): {description} is unused, and can never be used")
                 }
                 _ => format!(
-                    "rejected ({reason}): the transaction expired without using {description}"
+                    "rejected ({reason}): its deadline has passed, and {description} is cancelled; a new attempt needs another"
                 ),
             },
             json!({ "status": "rejected", "reason": reason, "height": null, "sequence": sequence }),

@@ -8,10 +8,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use harness::{Devnet, Process, Signal, wait_until};
+use vatrena_client::{ClientGroup, ClientOptions};
+use vatrena_node::key_file::read_secret_key;
+use vatrena_types::testing::{get_euro, parse_account};
+use vatrena_types::{Genesis, Operation, PaymentDetails, Transaction, TransactionBody};
 
 const PAYMENT: &str = "pay --from alice --to bob --amount 100 --json --config gateway.toml";
 const PAST_DEADLINE: &str = "--deadline 2020-01-01T00:00:00Z";
-const STATE_FILES: [&str; 2] = ["gateway.toml.state", "gateway.toml.attempts"];
+const STATE_FILE: &str = "gateway.toml.state";
 
 /// Starts a network that requires credentials. That of `gateway.toml` has `options`.
 fn start_with_gateway(validator_count: u16, options: &str) -> Devnet {
@@ -52,62 +56,78 @@ fn other_members_credential_keeps_one_range_and_proves_an_expiry() {
 fn state_file_has_only_the_fields_of_version_0_4_0() {
     let devnet = start_with_gateway(1, "--scope submit");
     send_lost_payment(&devnet);
-    let state: toml::Table = devnet.read_file(STATE_FILES[0]).parse().unwrap();
+    let state: toml::Table = devnet.read_file(STATE_FILE).parse().unwrap();
     assert_eq!(
         BTreeSet::from_iter(state.keys().map(String::as_str)),
         BTreeSet::from(["chain_id", "high_water_mark", "next_sequences", "version"])
     );
 }
 
-/// Keeps the state files with their timestamps, since an update replaces a file. Returns the pairs of
-/// the backup's path and the original's.
-fn link_state_files(devnet: &Devnet) -> Vec<[PathBuf; 2]> {
-    let paths = STATE_FILES.map(|name| devnet.get_directory().join(name));
-    let link_file = |path: PathBuf| {
-        let backup_path = path.with_added_extension("backup");
-        fs::hard_link(&path, &backup_path).unwrap();
-        [backup_path, path]
-    };
-    Vec::from_iter(
-        paths
-            .into_iter()
-            .filter(|path| path.exists())
-            .map(link_file),
-    )
+/// Returns the paths of the state file and, `with_memory`, of the token of `next_sequence`.
+fn list_state_paths(devnet: &Devnet, next_sequence: u64, with_memory: bool) -> Vec<PathBuf> {
+    let state: toml::Table = devnet.read_file(STATE_FILE).parse().unwrap();
+    let chain_id = state["chain_id"].as_str().unwrap();
+    let token_path = format!("/dev/shm/vatrena-{chain_id}-{next_sequence}");
+    let mut paths = vec![devnet.get_directory().join(STATE_FILE)];
+    paths.extend(with_memory.then(|| token_path.into()));
+    paths
 }
 
-fn check_restore_yields_new_sequence(restore_file: fn(&Path, &Path)) {
+/// Pays, takes a snapshot, hands out a sequence, restores the snapshot, and pays again.
+fn check_restore_yields_new_sequence(with_memory: bool, restore_file: fn(&Path, &Path)) {
     let devnet = start_with_gateway(1, "--scope submit");
-    send_payment(&devnet, "").assert_exit(0);
-    let backups = link_state_files(&devnet);
-    // It hands out a sequence, and leaves it unconsumed.
-    let pending_sequence = read_sequence(send_payment(&devnet, PAST_DEADLINE).assert_exit(3));
-    for [backup_path, path] in backups {
-        restore_file(&backup_path, &path);
+    let next_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0)) + 1;
+    let paths = list_state_paths(&devnet, next_sequence, with_memory);
+    // An update replaces a file, so a link keeps it with its timestamps.
+    for path in &paths {
+        fs::hard_link(path, path.with_added_extension("backup")).unwrap();
+    }
+    reserve_sequence(&devnet);
+    for path in &paths {
+        restore_file(&path.with_added_extension("backup"), path);
     }
     let sequence = read_sequence(send_payment(&devnet, "").assert_exit(0));
-    assert_ne!(sequence, pending_sequence, "two payments have one sequence");
+    assert_ne!(sequence, next_sequence, "two payments have one sequence");
+}
+
+fn move_file(source: &Path, target: &Path) {
+    fs::rename(source, target).unwrap();
+}
+
+/// Hands out a sequence and leaves it unconsumed: the command fails on the length of its remittance.
+fn reserve_sequence(devnet: &Devnet) {
+    let previous_state = devnet.read_file(STATE_FILE);
+    send_payment(devnet, &format!("--remittance {}", "x".repeat(70_000))).assert_exit(1);
+    assert_ne!(devnet.read_file(STATE_FILE), previous_state);
 }
 
 #[test]
 fn copied_state_files_never_repeat_an_unconsumed_sequence() {
-    check_restore_yields_new_sequence(|source, target| _ = fs::copy(source, target).unwrap());
+    let copy_file = |source: &Path, target: &Path| _ = fs::copy(source, target).unwrap();
+    check_restore_yields_new_sequence(false, copy_file);
 }
 
+#[test]
+fn disk_snapshot_never_repeats_an_unconsumed_sequence() {
+    check_restore_yields_new_sequence(false, move_file);
+}
+
+/// Open bug: see `journal/bug-restored-state-shares-pending-sequence.md`.
 #[test]
 #[should_panic(expected = "two payments have one sequence")]
-fn disk_snapshot_never_repeats_an_unconsumed_sequence() {
-    check_restore_yields_new_sequence(|source, target| fs::rename(source, target).unwrap());
+fn memory_snapshot_never_repeats_an_unconsumed_sequence() {
+    check_restore_yields_new_sequence(true, move_file);
 }
 
 #[test]
-fn disk_snapshot_never_offers_a_used_sequence_for_a_retry() {
+fn memory_snapshot_never_offers_a_used_sequence_for_a_retry() {
     let devnet = start_with_gateway(1, "--scope submit");
-    send_payment(&devnet, "").assert_exit(0);
-    let backups = link_state_files(&devnet);
+    let next_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0)) + 1;
+    let paths = list_state_paths(&devnet, next_sequence, true);
+    let contents = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
     let used_sequence = read_sequence(send_payment(&devnet, "").assert_exit(0));
-    for [backup_path, path] in backups {
-        fs::rename(backup_path, path).unwrap();
+    for (path, content) in paths.iter().zip(contents) {
+        fs::write(path, content).unwrap();
     }
     assert_ne!(send_lost_payment(&devnet), used_sequence);
 }
@@ -131,70 +151,83 @@ fn scoped_log_of_an_even_committee_ends_with_the_denial_of_a_revoked_credential(
     );
 }
 
-#[test]
-fn deadline_is_not_final_while_a_row_of_a_payment_file_may_be_valid() {
-    let devnet = start_with_gateway(1, "--scope submit,read-all");
-    let command = "pay-file rows.csv --config gateway.toml --timeout 600";
-    let write_rows = |sequences: std::ops::Range<u64>| {
-        let rows = String::from_iter(sequences.map(|index| format!("{index},alice,bob,0.01\n")));
-        devnet.write_file("rows.csv", format!("sequence,payer,payee,amount\n{rows}"));
+/// Signs the payment of `PAYMENT` as another client would, with a validity that outlasts the test.
+fn sign_attempt(
+    devnet: &Devnet,
+    genesis: &Genesis,
+    details: Option<&PaymentDetails>,
+) -> Transaction {
+    let key = read_secret_key(&devnet.get_directory().join("keys/alice.key")).unwrap();
+    let body = TransactionBody {
+        chain_id: genesis.compute_chain_id(),
+        key: key.get_public_key(),
+        payer: parse_account("alice"),
+        sequence: if details.is_some() { 0 } else { 7 },
+        expires_at_ms: u64::MAX,
+        operation: Operation::Pay {
+            payee: parse_account("bob"),
+            currency: get_euro(),
+            amount: 10_000,
+        },
     };
-    let repeat_last_row = || send_payment(&devnet, &format!("--sequence 99999 {PAST_DEADLINE}"));
-    write_rows(0..1);
-    devnet.run_command(command).assert_exit(0);
-    repeat_last_row().assert_exit(3);
-
-    write_rows(1..100_000);
-    let mut run = Process::spawn_command(devnet.get_directory(), command);
-    wait_until("the first row has settled", || {
-        let lookup = "lookup --payer alice --sequence 1 --config gateway.toml";
-        devnet.run_command(lookup).exit_code == Some(0)
-    });
-    run.stop_with(Signal::KILL);
-    (repeat_last_row().assert_exit(4)).assert_contains("an earlier attempt is valid until");
+    Transaction::sign_with_details(body, details, &[], &key).unwrap()
 }
 
-/// Sends sequence 7 without a deadline to a stopped validator, so that the attempt has no final outcome.
-fn send_unresolved_attempt(devnet: &Devnet) {
-    let output = send_payment(devnet, "--sequence 7 --timeout 5");
-    assert!(matches!(output.exit_code, Some(1 | 4)), "{}", output.stdout);
+#[tokio::test(flavor = "multi_thread")]
+async fn no_attempt_of_any_client_settles_after_an_expiry() {
+    let devnet = Devnet::start(1);
+    devnet.write_file("gateway.toml", "");
+    let genesis = Genesis::parse_toml(&devnet.read_file("genesis.toml")).unwrap();
+    let client = ClientGroup::new(&genesis).create_client(ClientOptions::default());
+    let details = PaymentDetails {
+        reference: Some("R-1".parse().unwrap()),
+        ..PaymentDetails::default()
+    };
+    for (claim, details, row) in [
+        ("--sequence 7", None, "sequence\nalice,bob,100,7"),
+        (
+            "--reference R-1",
+            Some(&details),
+            "payment_id\nalice,bob,100,R-1",
+        ),
+    ] {
+        let delayed_attempt = sign_attempt(&devnet, &genesis, details);
+        for command in [
+            format!("{PAYMENT} {claim} {PAST_DEADLINE}"),
+            format!("{PAYMENT} {claim}"),
+            format!("lookup --payer alice {claim} --json"),
+        ] {
+            let output = devnet.run_command(&command).assert_exit(3);
+            assert_eq!(output.parse_json()["reason"], "expired", "{command}");
+        }
+        let mut submission = client.submit(delayed_attempt);
+        assert!(
+            submission
+                .wait_for_settlement()
+                .await
+                .unwrap()
+                .is_other_transaction
+        );
+        devnet.write_file("rows.csv", format!("payer,payee,amount,{row}"));
+        (devnet.run_command("pay-file rows.csv").assert_exit(3)).assert_contains("1 rejected");
+    }
+    assert_eq!(devnet.read_balance("bob"), "1000000.00");
 }
 
-/// Replaces the lock file with a directory, so that every update of the state files fails.
-fn block_state_updates(devnet: &Devnet) {
-    let lock_path = devnet.get_directory().join("gateway.toml.lock");
+#[test]
+fn expiry_of_any_operation_is_final_although_the_state_is_unwritable() {
+    let devnet = Devnet::start(1);
+    let lock_path = devnet.get_directory().join("client.toml.lock");
     _ = fs::remove_file(&lock_path);
     fs::create_dir(&lock_path).unwrap();
-}
-
-#[test]
-fn deadline_is_not_final_after_a_recorded_attempt_if_the_state_is_unwritable() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    devnet.signal_validator(0, Signal::STOP);
-    send_unresolved_attempt(&devnet);
-    devnet.signal_validator(0, Signal::CONT);
-    block_state_updates(&devnet);
-    (send_payment(&devnet, &format!("--sequence 7 {PAST_DEADLINE}")).assert_exit(4))
-        .assert_contains("an earlier attempt is valid until");
-    send_payment(&devnet, &format!("--sequence 8 {PAST_DEADLINE}")).assert_exit(3);
-}
-
-#[test]
-fn deadline_is_not_final_after_an_attempt_that_starts_during_its_wait() {
-    let devnet = start_with_gateway(1, "--scope submit");
-    devnet.signal_validator(0, Signal::STOP);
-    let command = format!("{PAYMENT} --sequence 7 {PAST_DEADLINE} --timeout 100");
-    let mut process = Process::spawn_command(devnet.get_directory(), &command);
-    wait_until("the attempt with the deadline is recorded", || {
-        fs::read_to_string(devnet.get_directory().join(STATE_FILES[1]))
-            .is_ok_and(|text| text.contains("1577836800000"))
-    });
-    send_unresolved_attempt(&devnet);
-    devnet.signal_validator(0, Signal::CONT);
-    let exit_code = process.wait_for_exit().code();
-    let output = process.read_output();
-    assert_eq!(exit_code, Some(4), "{output}");
-    assert!(output.contains("attempt is valid until"), "{output}");
+    for command in ["issue alice --amount 1", "account freeze alice"] {
+        for options in [PAST_DEADLINE, ""] {
+            (devnet
+                .run_command(&format!("{command} --sequence 7 {options}"))
+                .assert_exit(3))
+            .assert_contains("rejected (expired)");
+        }
+    }
 }
 
 #[test]

@@ -69,30 +69,15 @@ fn scoped_log_is_merged_from_a_quorum_of_the_current_committee() {
 }
 
 #[test]
-fn deadline_is_not_final_while_an_earlier_attempt_is_valid() {
+fn deadline_with_a_wrong_key_is_no_rejection() {
     let devnet = Devnet::start(1);
     write_gateway_config(&devnet);
-    let send_payment =
-        |options: &str| devnet.run_command(&format!("{PAYMENT} --config gateway.toml {options}"));
-    devnet.signal_validator(0, Signal::STOP);
-    send_payment("--sequence 1 --timeout 1");
-    devnet.signal_validator(0, Signal::CONT);
-
-    let deadline = "--deadline 2020-01-01T00:00:00Z";
-    (send_payment(&format!("--sequence 1 {deadline}")).assert_exit(4))
-        .assert_contains("an earlier attempt is valid until");
-}
-
-#[test]
-fn reason_of_an_expiry_is_not_the_report_of_one_validator() {
-    let devnet = Devnet::start(1);
-    write_gateway_config(&devnet);
-    // The validator reports `wrong_key`, of which there is no proof.
+    // The validator reports `wrong_key`, of which there is no proof, and that key cancels nothing.
     devnet.write_file("keys/alice.key", devnet.read_file("keys/bob.key"));
     let options = "--config gateway.toml --sequence 1 --deadline";
     let deadline = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(2);
     let output = devnet.run_command(&format!("{PAYMENT} {options} {deadline}"));
-    assert_eq!(output.assert_exit(3).parse_json()["reason"], "expired");
+    assert_eq!(output.assert_exit(4).parse_json()["status"], "unknown");
 }
 
 #[test]

@@ -62,7 +62,7 @@ struct ClientState {
     max_answer_age: Option<Duration>,
     preferred_validator: NodeIndex,
     high_water_mark: Arc<AtomicU64>,
-    /// The latest timestamp of a verified head or account.
+    /// The latest timestamp of a verified head, account or absence.
     latest_timestamp_ms: AtomicU64,
     /// A client of `group.committee_group`, with the same high-water mark.
     committee_client: Option<Client>,
@@ -135,7 +135,7 @@ impl Client {
     }
 
     /// Returns the Unix time from which a transaction's validity should count: this machine's, or that of
-    /// the last verified head or account if the log is dated ahead.
+    /// the last verified head, account or absence if the log is dated ahead.
     pub fn get_ledger_time_ms(&self) -> u64 {
         get_unix_time_ms().max(self.0.latest_timestamp_ms.load(Ordering::Acquire))
     }

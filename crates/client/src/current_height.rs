@@ -135,7 +135,6 @@ impl Client {
                 .commit_certificates
                 .verify_certificate(certificate)?;
             self.raise_high_water_mark(height);
-            self.record_timestamp(block.timestamp_ms);
             Ok(Answer::Proven(height.0))
         };
         let answer = self.ask_nodes(deadline, hedge_delay, Purpose::Query, ask_validator);

@@ -122,6 +122,7 @@ impl<T> Answer<T> {
             signatures: decode_signatures(&absence.signatures, &absence.remaining_signatures)?,
         };
         certificate.verify_quorum(committee)?;
+        freshness.client.record_timestamp(timestamp_ms);
         Ok(Self::Absent { timestamp_ms })
     }
 

@@ -28,10 +28,13 @@ pub enum LookupError {
     /// Another validator can answer now, and this one later.
     #[error("the {0} is being rebuilt or repaired on this node")]
     Unavailable(&'static str),
-    #[error("{0} is used, and its receipt is older than id_retention_days; it is in the statement")]
+    /// Versions up to 0.4.0 let the entries of sequences expire.
+    #[error(
+        "{0} is used, and an earlier version has dropped it from the sequence index; its outcome is in the statement"
+    )]
     Forgotten(Claim),
     #[error(
-        "{0} is retired, or used with a receipt older than id_retention_days; the statement shows which"
+        "{0} is retired, or an earlier version has dropped it from the sequence index; the statement shows which"
     )]
     ForgottenOrRetired(Claim),
     /// The answer follows once the executed blocks are certified.

@@ -12,6 +12,7 @@ mod approval;
 mod assertion;
 mod batch;
 mod block;
+mod cancellation;
 mod certificate;
 mod change;
 mod committee;

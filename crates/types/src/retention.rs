@@ -78,11 +78,13 @@ impl IdRetention {
     }
 
     /// Returns the last day on which nodes know that `transaction` consumed its claims at `timestamp_ms`.
+    /// A sequence has no date that would end its repetitions, so its receipt is never forgotten.
     #[inline]
     pub fn compute_last_day(self, transaction: &Transaction, timestamp_ms: u64) -> Day {
         let day = Day::from_timestamp_ms(timestamp_ms);
         match transaction.get_business_date() {
             Some(date) => self.add_period(self.add_period(date.max(day))),
+            None if transaction.get_id_digests().is_empty() => Day::MAX,
             None => self.add_period(day),
         }
     }

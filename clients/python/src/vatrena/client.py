@@ -38,6 +38,7 @@ from ._added_ids import (
     parse_original_claim,
 )
 from ._borsh import U64, AccountName, Reference, decode_value, encode_text, encode_value
+from ._cancellation import CANCELLATION_REMITTANCE, create_cancellation_fields, is_cancellation_of
 from ._connection import Connection, load_credential, parse_credential_member
 from ._input import (
     check_uetr,
@@ -194,6 +195,13 @@ def _create_settlement(submitted: Transaction, receipt: SettlementReceipt) -> Se
     return Settlement(receipt.proof.outcome, receipt.transaction.id != submitted.id, receipt)
 
 
+def _check_not_cancelled(submitted: Transaction, settlement: Settlement) -> Settlement:
+    if is_cancellation_of(settlement.receipt.transaction, submitted):
+        claim = submitted.list_claims()[0]
+        raise ExpiredError(f"{claim} is cancelled, so a new attempt needs another sequence or id")
+    return settlement
+
+
 def _create_request_batches(
     transactions: dict[int, Transaction],
 ) -> list[ledger_pb2.SubmitBatchesRequest]:
@@ -266,8 +274,6 @@ class Client:
         self._absence_timestamp_ms = 0
         # The latest timestamp of a verified account, for a log that is dated ahead.
         self._account_timestamp_ms = 0
-        # The expiry of each submitted transaction that has no final outcome, by claim and id.
-        self._attempts: dict[Claim, dict[bytes, int]] = {}
         # Whether the current attempt follows a failed one, and has only the rest of the timeout.
         self._is_partial_retry = False
         # Whether the validator of the current attempt has begun to send its answer.
@@ -321,7 +327,8 @@ class Client:
         after an `OutcomeUnknownError`. An id that a repetition adds is reserved for that payment.
 
         With a `deadline`, only a block dated by then can execute the payment. The call waits
-        until its outcome is final either way; see `submit_until_final`.
+        until its outcome is final either way: before it raises `ExpiredError`, it cancels the
+        idempotency key, so that no other attempt can take effect. A new attempt needs a new key.
 
         A network that forgets ids requires a `business_date` with them. A repetition must keep it.
         """
@@ -343,7 +350,9 @@ class Client:
             details=details,
             business_date=business_date,
         )
-        settle = self._settle_transaction if deadline is None else self.submit_until_final
+        settle: Callable[[Transaction], Settlement] = self._settle_transaction
+        if deadline is not None:
+            settle = functools.partial(self._settle_or_cancel, key)
         transaction = sign_payment()
         if self._read_withholding(key, transaction, deadline):
             self._check_no_version_settled(key, transaction, None)
@@ -355,6 +364,7 @@ class Client:
                     raise
                 transaction = sign_payment()
                 settlement = settle(transaction)
+            _check_not_cancelled(transaction, settlement)
         except (IdUsedError, ExpiredError):
             self._check_no_version_settled(key, transaction, None)
             raise
@@ -670,9 +680,9 @@ class Client:
     def submit_until_final(self, transaction: Transaction) -> Settlement:
         """Submit `transaction` and return its outcome, or raise `ExpiredError` after its expiry.
 
-        It raises `OutcomeUnknownError` only if the network finalizes no block within the timeout
-        after the expiry, if it may have forgotten the claim, or if this client has submitted
-        another transaction with the claim that has not expired.
+        The expiry binds this signed copy; `cancel_transaction` ends all others too. It raises
+        `OutcomeUnknownError` only if the network finalizes no block within the timeout after the
+        expiry, or if it may have forgotten the claim.
         """
         body, claim = transaction.body, transaction.list_claims()[0]
         while (started_at_s := time.time()) * 1000 < body.expires_at_ms:
@@ -685,11 +695,9 @@ class Client:
             time.sleep(max(resume_at_s - time.time(), 0))
         try:
             # An earlier attempt may have only one of the ids, so each must be absent.
-            absence_timestamps_ms = []
             for own_claim in transaction.list_claims():
                 if receipt := self._find_claim(own_claim, body.expires_at_ms + 1, transaction):
                     break
-                absence_timestamps_ms.append(self._absence_timestamp_ms)
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
         except AccessDeniedError:
@@ -703,14 +711,6 @@ class Client:
         if receipt is None:
             if date_error := self._find_date_error(transaction):
                 raise OutcomeUnknownError(date_error)
-            self._remove_attempt(transaction)
-            attempts = (self._attempts.get(own, {}) for own in transaction.list_claims())
-            latest_ms = max((value for entry in attempts for value in entry.values()), default=0)
-            if min(absence_timestamps_ms) <= latest_ms:
-                raise OutcomeUnknownError(
-                    f"the transaction for {claim} has expired, but an earlier attempt is valid "
-                    f"until Unix time {latest_ms} ms"
-                )
             raise ExpiredError(f"the transaction for {claim} expired without effect")
         if not is_receipt_final(self.genesis.id_retention_days, transaction, receipt):
             raise OutcomeUnknownError(_FORGOTTEN_ID_MESSAGE)
@@ -718,18 +718,35 @@ class Client:
         self._wait_for_revocations([settlement])
         return settlement
 
-    def _record_attempts(self, transactions: Sequence[Transaction]) -> None:
-        for transaction in transactions:
-            expires_at_ms = transaction.body.expires_at_ms
-            for claim in transaction.list_claims():
-                self._attempts.setdefault(claim, {})[transaction.id] = expires_at_ms
+    def cancel_transaction(self, key: SigningKey, transaction: Transaction) -> Settlement:
+        """End every attempt with the sequence or the ids of `transaction`, whoever has signed it.
 
-    def _remove_attempt(self, transaction: Transaction) -> None:
-        for claim in transaction.list_claims():
-            attempts = self._attempts.pop(claim, {})
-            attempts.pop(transaction.id, None)
-            if attempts:
-                self._attempts[claim] = attempts
+        It consumes them with a payment of zero, which the ledger rejects, and raises
+        `ExpiredError`. If an attempt has come first, it returns that one's outcome.
+        """
+        payment, details = create_cancellation_fields(transaction)
+        now_s = max(time.time(), self._absence_timestamp_ms / 1000)
+        expires_at_ms = int((now_s + self.timeout_s + _EXPIRY_MARGIN_S) * 1000)
+        body = replace(
+            transaction.body, key=key.public_key, expires_at_ms=expires_at_ms, operation=payment
+        )
+        cancellation = Transaction.sign_body(
+            body, CANCELLATION_REMITTANCE, key, details, transaction.business_date
+        )
+        try:
+            receipt = self._settle_transaction(cancellation).receipt
+        except (OutcomeUnknownError, AccessDeniedError) as error:
+            raise OutcomeUnknownError(
+                f"an attempt may be valid, and its cancellation is not confirmed: {error}"
+            ) from error
+        return _check_not_cancelled(transaction, _create_settlement(transaction, receipt))
+
+    def _settle_or_cancel(self, key: SigningKey, transaction: Transaction) -> Settlement:
+        try:
+            return self.submit_until_final(transaction)
+        except ExpiredError:
+            pass
+        return self.cancel_transaction(key, transaction)
 
     def _wait_for_revocations(self, results: Iterable[Settlement | VatrenaError]) -> None:
         """Wait until every correct node refuses the credentials that `results` have ended."""
@@ -1051,7 +1068,6 @@ class Client:
         # By epoch, tag and kind of report. The fault limit holds for each epoch alone.
         reporters: dict[tuple[int, int, type], set[int]] = collections.defaultdict(set)
         error_type: type[OutcomeUnknownError] = NotSentError
-        self._record_attempts(transactions)
         try:
             for index, timeout_s in self._iterate_attempts(self._attempt_timeout_s):
                 with self._absorb_failure(index):
@@ -1075,9 +1091,6 @@ class Client:
             error: VatrenaError = error_type(self._describe_timeout("outcome"))
         except AccessDeniedError as denial:
             error = denial
-        for tag, answer in results.items():
-            if isinstance(answer, Settlement | IdUsedError):
-                self._remove_attempt(transactions[tag])
         self._wait_for_revocations(results.values())
         return [results.get(tag, error) for tag in range(len(transactions))]
 

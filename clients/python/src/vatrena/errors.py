@@ -53,7 +53,10 @@ class NotSentError(OutcomeUnknownError):
 
 
 class ExpiredError(VatrenaError):
-    """The transaction's deadline has passed in the finalized log, and it will never take effect."""
+    """The transaction's deadline has passed in the finalized log, and it will never take effect.
+
+    From `send_payment` and `cancel_transaction`, neither will another with its sequence or ids.
+    """
 
 
 class UnknownAccountError(VatrenaError, LookupError):

@@ -52,7 +52,10 @@ pub async fn find_by_sequence(session: &Session, plan: &mut Plan) -> Result<()> 
             } = &mut entries[indexes[&key]];
             let (sequence, payer) = key;
             match payment.as_ref().zip(first) {
-                Some((payment, first)) if payment.has_same_transfer(first.transaction) => {
+                Some((payment, first))
+                    if payment.has_same_transfer(first.transaction)
+                        || first.transaction.is_cancellation() =>
+                {
                     *status = payment.classify_outcome(&session.genesis, &first);
                 }
                 Some((_, first)) => {

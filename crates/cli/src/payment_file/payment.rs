@@ -218,6 +218,14 @@ impl Payment {
             return payment.classify_outcome(genesis, first);
         }
         let (instruction, other) = (self.get_instruction(), first.transaction.get_details());
+        if instruction.is_cancelled_by(first.transaction) {
+            return Status::Final {
+                outcome: Outcome::Expired,
+                height: first.height,
+                is_repeated: true,
+                added_ids: None,
+            };
+        }
         let added_ids = instruction.list_added_ids(first.transaction);
         if self.has_same_transfer(first.transaction)
             && first.transaction.get_remittance() == self.remittance.as_bytes()

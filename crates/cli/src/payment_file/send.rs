@@ -14,50 +14,13 @@ use super::lookups::find_use;
 use super::payment::{Entry, FirstOutcome, Payment, Status};
 use super::plan::{MAX_READS_IN_FLIGHT, Plan, get_payer_key};
 use crate::added_ids::AddedIds;
-use crate::client_state::ANY_CLAIM;
-use crate::output::{create_progress_bar, print_diagnostic, warn_on_error};
+use crate::output::{create_progress_bar, print_diagnostic};
 use crate::session::{Resolution, Session, Validity};
 
 /// Well below the ledger's limit on an account's sequence ranges, since each payment in flight may
 /// leave a gap.
 pub const MAX_PAYMENTS_IN_FLIGHT: usize = 8_192;
 const MAX_PAYLOAD_BYTES_IN_FLIGHT: usize = 4 << 20;
-/// The recorded expiry of a run's payments is extended in steps of this size.
-const EXPIRY_STEP_MS: u64 = 10_000;
-/// The most claims of unknown rows that the state file records one by one.
-const MAX_RECORDED_CLAIMS: usize = 256;
-
-/// Keeps an upper bound on the expiry of a run's payments in the state file, so that no `--deadline` is
-/// final while one of them is valid. Until the run ends, the bound applies to every claim.
-struct RecordedExpiry<'a> {
-    session: &'a Session,
-    /// 0 before the first payment.
-    bound_ms: u64,
-}
-
-impl RecordedExpiry<'_> {
-    fn raise_bound(&mut self, expires_at_ms: u64) {
-        if expires_at_ms > self.bound_ms {
-            let bound_ms = expires_at_ms.saturating_add(EXPIRY_STEP_MS);
-            warn_on_error(self.replace_record(&[ANY_CLAIM.to_owned()], bound_ms));
-            self.bound_ms = bound_ms;
-        }
-    }
-
-    /// Restricts the bound to `claims`, unless they are too many.
-    fn restrict_bound(self, claims: impl Iterator<Item = String>) {
-        let claims = Vec::from_iter(claims.take(MAX_RECORDED_CLAIMS + 1));
-        if self.bound_ms > 0 && claims.len() <= MAX_RECORDED_CLAIMS {
-            warn_on_error(self.replace_record(&claims, self.bound_ms));
-        }
-    }
-
-    fn replace_record(&self, claims: &[String], bound_ms: u64) -> Result<()> {
-        let state_file = &self.session.state_file;
-        state_file.record_attempt(claims, bound_ms)?;
-        state_file.remove_attempt(&[ANY_CLAIM.to_owned()], self.bound_ms)
-    }
-}
 
 /// Sends every payment that has no status yet, and records what became of it.
 ///
@@ -83,10 +46,6 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
     let mut indexes = 0..queue.len();
     let mut signals = StopSignals::install_handlers()?;
     let (mut tasks, mut bytes_in_flight, mut stop_cause) = (JoinSet::new(), 0, None);
-    let mut recorded_expiry = RecordedExpiry {
-        session,
-        bound_ms: 0,
-    };
     loop {
         while stop_cause.is_none()
             && tasks.len() < MAX_PAYMENTS_IN_FLIGHT
@@ -95,7 +54,6 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
         {
             let (_, payment, key, status) = &mut queue[index];
             let expires_at_ms = session.compute_default_expiry_ms()?;
-            recorded_expiry.raise_bound(expires_at_ms);
             **status = Status::Unknown;
             let payload_bytes = payment.remittance.len() + encode(&payment.details).len();
             bytes_in_flight += payload_bytes;
@@ -124,10 +82,6 @@ pub async fn send_payments(session: &Arc<Session>, plan: &mut Plan) -> Result<()
         progress_bar.inc(1);
     }
     drop(progress_bar);
-    let unknown_rows = (queue.iter()).filter(|(.., status)| **status == Status::Unknown);
-    recorded_expiry.restrict_bound(unknown_rows.flat_map(|(_, payment, ..)| {
-        (payment.get_instruction()).format_claims(payment.sequence.unwrap_or(0))
-    }));
     if let Some(cause) = stop_cause {
         print_diagnostic(format_args!("stopped: {cause}"));
     }
@@ -195,7 +149,7 @@ async fn send_payment(
     let (instruction, sequence) = (payment.get_instruction(), payment.sequence.unwrap_or(0));
     let validity = Validity {
         expires_at_ms,
-        final_after_ms: None,
+        is_deadline: false,
     };
     let resolution = (session.submit_with_deadline(instruction, sequence, &key, validity)).await;
     match resolution.map_err(|error| (Status::Unknown, error.to_string()))? {

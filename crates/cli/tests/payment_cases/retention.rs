@@ -98,26 +98,24 @@ fn a_malformed_or_old_date_concerns_only_its_transaction() {
 }
 
 #[test]
-fn a_file_that_grows_is_paid_although_its_first_sequence_is_forgotten() {
+fn a_file_that_grows_is_paid_although_its_first_sequence_is_older_than_the_retention() {
     let mut network = Network::start_with_retention();
     let rows = "payer,payee,amount,sequence\nacme,emma,1,1";
-    for (text, day_count, exit_code) in [
-        (rows.to_owned(), 0, 0),
-        (format!("{rows}\nacme,emma,2,2"), RETENTION_DAYS + 2, 3),
+    for (text, day_count, expected) in [
+        (rows.to_owned(), 0, "1 settled"),
+        (
+            format!("{rows}\nacme,emma,2,2"),
+            RETENTION_DAYS + 2,
+            "2 settled",
+        ),
     ] {
         network.devnet.advance_days(day_count);
         let options = format!(
             "--batch-id journal --business-date {}",
             network.devnet.get_today()
         );
-        (network.pay_text(&text, &options).assert_exit(exit_code)).assert_contains("1 settled");
+        (network.pay_text(&text, &options).assert_exit(0)).assert_contains(expected);
     }
-    assert!(
-        network
-            .devnet
-            .read_file("report")
-            .contains("has forgotten its receipt")
-    );
     network.assert_credits(&[("emma", 3)]);
 }
 

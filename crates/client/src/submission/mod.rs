@@ -217,7 +217,7 @@ impl Submission {
     /// the claim. A credential with only the scope `submit` cannot prove an expiry without the payer's
     /// current key; it gets [`SubmitError::NoEffect`] with [`Self::has_wrong_key`] after that time.
     ///
-    /// The expiry binds this signed copy. See [`Self::get_absence_timestamp_ms`] if there are others.
+    /// The expiry binds this signed copy. To end all others too, submit [`Transaction::sign_cancellation`].
     pub async fn wait_for_final_outcome(&mut self) -> Result<&Settled, SubmitError> {
         let timeout = self.client.get_timeout();
         if let Some(deadline) = self.expires_at.and_then(|time| time.checked_add(timeout)) {
