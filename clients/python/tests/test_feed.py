@@ -81,6 +81,17 @@ def test_feed_is_complete_resumable_and_live(devnet: Path) -> None:
         assert [entry.transaction.details for entry in next(member_pages).entries] == [details]
 
 
+def test_page_ends_at_the_requested_size(devnet: Path) -> None:
+    with Client(devnet / "genesis.toml") as client:
+        send_payments(client, devnet, [1, 2, 3])
+        genesis, height = client.genesis, client.high_water_mark
+    request = ledger_pb2.GetFeedRequest(account="bob", minimum_height=height, max_bytes=1)
+    connection = Connection(genesis.api_addresses[0], genesis.get_transport_key(0), 30)
+    page = connection.call_method("GetFeed", request, ledger_pb2.GetFeedResponse, 30)
+    connection.close()
+    assert len(page.entries) == 1
+
+
 def test_altered_page_is_refused(devnet: Path) -> None:
     def swap_transaction(page: ledger_pb2.GetFeedResponse) -> None:
         page.entries[2].transaction = page.entries[1].transaction

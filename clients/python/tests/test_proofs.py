@@ -216,9 +216,9 @@ def test_lookups_after_the_retention(
         assert newest.outcome is Outcome.INSUFFICIENT_FUNDS
         # The state is from the new day once it includes that payment.
         client.get_balance("alice")
-        for sequence in (1, 2):
-            with pytest.raises(AccessDeniedError):
-                payee.find_receipt("alice", sequence)
+        assert payee.find_receipt("alice", 1)
+        with pytest.raises(AccessDeniedError):
+            payee.find_receipt("alice", 2)
         assert payee.find_payment("member-0", "SINGLE")
         result = run_command("lookup --payer alice --sequence 1 --timeout 100")
         assert result.stdout.startswith("settled"), result.stderr

@@ -1,8 +1,13 @@
 //! Has q validators sign that an account or a settlement does not exist.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
 use vatrena_client::proto::{
@@ -19,33 +24,81 @@ use crate::{
 
 /// For each member: the absences that await their signatures, and likewise the heads and the small pages of feeds.
 const MEMBER_PERMIT_COUNT: usize = 128;
+/// Those that one credential may hold or wait for.
+const CREDENTIAL_PERMIT_COUNT: usize = 112;
 /// Validators still work for a call that was cancelled, so it keeps its permit until they have signed,
 /// but at most this long.
 const CANCELLED_PERMIT_DELAY: Duration = Duration::from_secs(1);
 
 /// Bounds the work that one member's reads cause at the validators.
-pub(crate) struct AssertionPermits(Arc<Semaphore>);
+pub(crate) struct AssertionPermits {
+    member: Arc<Semaphore>,
+    /// By [`Principal::id`]. Excess calls wait here, and not ahead of the member's other credentials.
+    credentials: Mutex<HashMap<u64, Weak<Semaphore>>>,
+}
+
+pub(crate) struct AssertionPermit {
+    member: OwnedSemaphorePermit,
+    _credential: Option<OwnedSemaphorePermit>,
+}
+
+impl AssertionPermit {
+    pub fn get_count(&self) -> usize {
+        self.member.num_permits()
+    }
+}
 
 impl Default for AssertionPermits {
     fn default() -> Self {
-        Self(Semaphore::new(MEMBER_PERMIT_COUNT).into())
+        Self::new(MEMBER_PERMIT_COUNT)
     }
 }
 
 impl AssertionPermits {
-    pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
-        let permit = self.0.clone().acquire_owned().await;
-        permit.expect("the semaphore is never closed")
+    fn new(permit_count: usize) -> Self {
+        Self {
+            member: Semaphore::new(permit_count).into(),
+            credentials: Mutex::default(),
+        }
     }
 
-    pub fn try_acquire_permits(&self, count: u32) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_many_owned(count).ok()
+    pub async fn acquire_permit(&self, credential_id: u64) -> AssertionPermit {
+        let credential = self
+            .get_credential_semaphore(credential_id)
+            .acquire_owned()
+            .await;
+        let member = self.member.clone().acquire_owned().await;
+        AssertionPermit {
+            member: member.expect("the semaphore is never closed"),
+            _credential: credential.ok(),
+        }
+    }
+
+    /// It delays no call that is waiting, so no credential's share applies.
+    pub fn try_acquire_permits(&self, count: u32) -> Option<AssertionPermit> {
+        Some(AssertionPermit {
+            member: self.member.clone().try_acquire_many_owned(count).ok()?,
+            _credential: None,
+        })
+    }
+
+    fn get_credential_semaphore(&self, credential_id: u64) -> Arc<Semaphore> {
+        let mut credentials = self.credentials.lock();
+        if let Some(semaphore) = credentials.get(&credential_id).and_then(Weak::upgrade) {
+            return semaphore;
+        }
+        if credentials.len() == credentials.capacity() {
+            credentials.retain(|_, semaphore| semaphore.strong_count() > 0);
+        }
+        let semaphore = Arc::new(Semaphore::new(CREDENTIAL_PERMIT_COUNT));
+        credentials.insert(credential_id, Arc::downgrade(&semaphore));
+        semaphore
     }
 }
 
 /// Runs `work` in a task of its own, which holds `permit` even if the caller is cancelled.
 pub(crate) async fn run_with_permit<T: Send + 'static>(
-    permit: OwnedSemaphorePermit,
+    permit: AssertionPermit,
     work: impl Future<Output = Option<T>> + Send + 'static,
 ) -> Option<T> {
     let (mut sender, receiver) = oneshot::channel();
@@ -68,7 +121,7 @@ pub(crate) async fn run_with_permit<T: Send + 'static>(
 pub(crate) async fn collect_signatures(
     api: &ApiState,
     principal: &Principal,
-    permit: OwnedSemaphorePermit,
+    permit: AssertionPermit,
     assertion: Assertion,
 ) -> Result<(Bytes, Bytes), Status> {
     let (settlements, requester) = (api.settlements.clone(), principal.member.index);
@@ -167,7 +220,11 @@ async fn certify_result<T, Call: Future<Output = Result<T, Status>>>(
         predicate,
     };
     let certify_absence = async {
-        let permit = principal.member.absence_permits.acquire_permit().await;
+        let permit = principal
+            .member
+            .absence_permits
+            .acquire_permit(principal.id)
+            .await;
         collect_signatures(api, principal, permit, assertion).await
     };
     // Validators do not sign if a later block has the subject.
@@ -196,6 +253,15 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn the_backlog_of_one_credential_delays_no_other() {
+        let permits = AssertionPermits::default();
+        let mut calls = Vec::from_iter((0..1_000).map(|_| Box::pin(permits.acquire_permit(0))));
+        let held_permits = Vec::from_iter(calls.iter_mut().filter_map(FutureExt::now_or_never));
+        assert!(held_permits.len() > MEMBER_PERMIT_COUNT / 2);
+        assert!(permits.acquire_permit(1).now_or_never().is_some());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_cancelled_call_keeps_its_permit_only_while_validators_work() {
         let (short_duration, long_duration) = (CANCELLED_PERMIT_DELAY / 10, Duration::MAX);
@@ -203,12 +269,11 @@ mod tests {
             (short_duration, short_duration),
             (long_duration, CANCELLED_PERMIT_DELAY),
         ] {
-            let (permits, started_at) =
-                (AssertionPermits(Semaphore::new(1).into()), Instant::now());
+            let (permits, started_at) = (AssertionPermits::new(1), Instant::now());
             let work = tokio::time::sleep(work_duration).map(Some);
-            let call = run_with_permit(permits.acquire_permit().await, work);
+            let call = run_with_permit(permits.acquire_permit(0).await, work);
             assert_eq!(call.now_or_never(), None);
-            drop(permits.acquire_permit().await);
+            drop(permits.acquire_permit(0).await);
             assert_eq!(started_at.elapsed(), expected);
         }
     }

@@ -29,7 +29,9 @@ use tokio::sync::Notify;
 use tonic::Status;
 
 use crate::{
-    connection::MAX_SUBMIT_REQUEST_BYTES, paced_stream::ReadBacklog, retention::TrackedBody,
+    connection::MAX_SUBMIT_REQUEST_BYTES,
+    paced_stream::{HeldAnswer, ReadBacklog},
+    retention::TrackedBody,
 };
 
 /// An estimate of a stream's task, headers and initial codec buffers.
@@ -259,13 +261,19 @@ struct ChargedData {
     data: Bytes,
     _charge: Charge,
     _stream_charge: Arc<Charge>,
+    _answer: Option<HeldAnswer>,
 }
 
 impl ChargedData {
-    fn wrap_bytes(data: Bytes, stream_charge: &Arc<Charge>) -> Bytes {
+    fn wrap_bytes(
+        data: Bytes,
+        stream_charge: &Arc<Charge>,
+        backlog: Option<&ReadBacklog>,
+    ) -> Bytes {
         Bytes::from_owner(Self {
             _charge: Charge::with_table_entry(&stream_charge.connection, data.len()),
             _stream_charge: stream_charge.clone(),
+            _answer: backlog.map(|backlog| backlog.add_answer(data.len())),
             data,
         })
     }
@@ -281,7 +289,8 @@ impl AsRef<[u8]> for ChargedData {
 /// its send buffer's limit to headers.
 fn charge_status_message(headers: &mut HeaderMap, stream_charge: &Arc<Charge>) {
     if let Some(value) = headers.get_mut(Status::GRPC_MESSAGE) {
-        let message = ChargedData::wrap_bytes(truncate_message(value.as_bytes()), stream_charge);
+        let message =
+            ChargedData::wrap_bytes(truncate_message(value.as_bytes()), stream_charge, None);
         *value = HeaderValue::from_maybe_shared(message).expect("a part of a valid value is valid");
         // This keeps the value, and so its charge, out of the HPACK table.
         value.set_sensitive(true);
@@ -331,10 +340,7 @@ impl<B> ChargedBody<B> {
         if self.request_framing.is_some() {
             return data;
         }
-        if let Some(backlog) = &self.read_backlog {
-            backlog.add_bytes(data.len());
-        }
-        ChargedData::wrap_bytes(data, &self.stream_charge)
+        ChargedData::wrap_bytes(data, &self.stream_charge, self.read_backlog.as_ref())
     }
 }
 

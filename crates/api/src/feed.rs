@@ -7,7 +7,6 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 use vatrena_client::{
     Scope,
@@ -21,7 +20,7 @@ use vatrena_types::{
 
 use crate::{
     ApiState,
-    absence::{AssertionPermits, collect_signatures},
+    absence::{AssertionPermit, AssertionPermits, collect_signatures},
     access::Principal,
     reads::{Read, to_unavailable},
 };
@@ -146,8 +145,9 @@ fn list_positions(
 /// entries of one permit and one more, since the positions of a full one take 128 KiB.
 fn reserve_page<'a>(
     permits: &'a AssertionPermits,
+    credential_id: u64,
     positions: &mut Vec<FeedCursor>,
-) -> impl Future<Output = OwnedSemaphorePermit> + use<'a> {
+) -> impl Future<Output = AssertionPermit> + use<'a> {
     let entry_count = positions.len().clamp(1, MAX_FEED_PAGE_ENTRIES);
     let permit = permits.try_acquire_permits(entry_count.div_ceil(PERMIT_ENTRY_COUNT) as u32);
     if permit.is_none() {
@@ -156,7 +156,7 @@ fn reserve_page<'a>(
     async move {
         match permit {
             Some(permit) => permit,
-            None => permits.acquire_permit().await,
+            None => permits.acquire_permit(credential_id).await,
         }
     }
 }
@@ -244,8 +244,8 @@ pub(crate) async fn read_page(
         end,
         timestamp_ms,
     } = listing;
-    let permit = reserve_page(&principal.member.feed_permits, &mut positions).await;
-    let max_entry_count = permit.num_permits() * PERMIT_ENTRY_COUNT;
+    let permit = reserve_page(&principal.member.feed_permits, principal.id, &mut positions).await;
+    let max_entry_count = permit.get_count() * PERMIT_ENTRY_COUNT;
     let first_height = match request.covers_results {
         true => api.context.committee.get_first_height(),
         false => Height(0),
@@ -255,11 +255,15 @@ pub(crate) async fn read_page(
         .map_or(positions.len(), |(index, _)| index);
     let transfer_bytes =
         api.context.link_budget.get_read_rate() * PAGE_TRANSFER_DURATION.as_secs_f64();
+    let max_bytes = match request.max_bytes {
+        0 => transfer_bytes as usize,
+        max_bytes => (max_bytes as usize).min(transfer_bytes as usize),
+    };
     let mut page = PageBuilder {
         positions: positions[..entry_count.min(max_entry_count)].to_vec(),
         results: Vec::new(),
         entries: Vec::new(),
-        remaining_bytes: (transfer_bytes as usize).clamp(1, max_entry_count << 10),
+        remaining_bytes: max_bytes.clamp(1, max_entry_count << 10),
         block: None,
     };
     let read_deadline = Instant::now() + PAGE_TIMEOUT;
@@ -329,17 +333,14 @@ mod tests {
         let mut held_permits = Vec::new();
         loop {
             let mut positions = vec![FeedCursor::default(); MAX_FEED_PAGE_ENTRIES + 1];
-            let mut reservation = Box::pin(reserve_page(&permits, &mut positions));
+            let mut reservation = Box::pin(reserve_page(&permits, 0, &mut positions));
             let Some(permit) = (&mut reservation).now_or_never() else {
                 assert_eq!(positions.capacity(), PERMIT_ENTRY_COUNT + 1);
                 drop(held_permits.pop());
-                assert_eq!(reservation.now_or_never().unwrap().num_permits(), 1);
+                assert_eq!(reservation.now_or_never().unwrap().get_count(), 1);
                 return;
             };
-            assert_eq!(
-                positions.len(),
-                permit.num_permits() * PERMIT_ENTRY_COUNT + 1
-            );
+            assert_eq!(positions.len(), permit.get_count() * PERMIT_ENTRY_COUNT + 1);
             held_permits.push(permit);
         }
     }

@@ -49,7 +49,12 @@ async fn certify_head(
     nonce: AbsenceNonce,
 ) -> Result<(FinalizedBlock, Absence), Status> {
     let (api, requester) = (read.api, read.principal.member.index);
-    let permit = read.principal.member.head_permits.acquire_permit().await;
+    let permit = read
+        .principal
+        .member
+        .head_permits
+        .acquire_permit(read.principal.id)
+        .await;
     let (settlements, recent_blocks) = (api.settlements.clone(), api.recent_blocks.clone());
     let run_attempts = async move {
         let (mut attempts, mut interval) = (FuturesUnordered::new(), INITIAL_ATTEMPT_INTERVAL);

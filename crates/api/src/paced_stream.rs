@@ -30,25 +30,55 @@ const INPUT_SEGMENT_BYTES: usize = 1_400;
 /// The bytes of answers to reads that a connection has yet to send. While there are any, its output is
 /// in [`ClientClass::Reads`].
 #[derive(Clone, Default)]
-pub struct ReadBacklog(Arc<AtomicUsize>);
+pub struct ReadBacklog(Arc<ReadCounters>);
+
+#[derive(Default)]
+struct ReadCounters {
+    unsent_bytes: AtomicUsize,
+    /// Those of the answers that HTTP/2 has neither passed on nor discarded.
+    held_bytes: AtomicUsize,
+}
+
+/// Counts the bytes of an answer as held until it is dropped.
+pub(crate) struct HeldAnswer(ReadBacklog, usize);
+
+impl Drop for HeldAnswer {
+    fn drop(&mut self) {
+        self.0.0.held_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
 
 impl ReadBacklog {
     /// Returns a backlog that never ends.
     pub fn create_permanent() -> Self {
-        Self(Arc::new(AtomicUsize::new(usize::MAX)))
+        Self(Arc::new(ReadCounters {
+            unsent_bytes: usize::MAX.into(),
+            held_bytes: usize::MAX.into(),
+        }))
     }
 
-    pub(crate) fn add_bytes(&self, byte_count: usize) {
-        self.0.fetch_add(byte_count, Relaxed);
+    pub(crate) fn add_answer(&self, byte_count: usize) -> HeldAnswer {
+        self.0.unsent_bytes.fetch_add(byte_count, Relaxed);
+        self.0.held_bytes.fetch_add(byte_count, Relaxed);
+        HeldAnswer(self.clone(), byte_count)
     }
 
     /// Only the connection's thread changes the backlog.
     fn remove_bytes(&self, byte_count: usize) {
-        (self.0).store(self.0.load(Relaxed).saturating_sub(byte_count), Relaxed);
+        let unsent_bytes = &self.0.unsent_bytes;
+        unsent_bytes.store(
+            unsent_bytes.load(Relaxed).saturating_sub(byte_count),
+            Relaxed,
+        );
+    }
+
+    /// Removes the answers of cancelled calls, which are never written. No buffer may have output.
+    fn remove_discarded_answers(&self) {
+        (self.0.unsent_bytes).fetch_min(self.0.held_bytes.load(Relaxed), Relaxed);
     }
 
     fn get_class(&self) -> ClientClass {
-        match self.0.load(Relaxed) {
+        match self.0.unsent_bytes.load(Relaxed) {
             0 => ClientClass::Payments,
             _ => ClientClass::Reads,
         }
@@ -274,6 +304,8 @@ impl AsyncWrite for PacedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // The layers above write all that they have buffered before they flush this one.
+        self.read_backlog.remove_discarded_answers();
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
@@ -378,6 +410,19 @@ mod tests {
                 "the {direction:?} rate is {rate}"
             );
         }
+    }
+
+    #[tokio::test]
+    async fn discarded_answer_does_not_keep_payments_in_the_class_of_reads() {
+        let link = Link::start(BYTES_PER_SECOND);
+        let (mut stream, _client) = link.connect_client().await;
+        let backlog = stream.get_read_backlog();
+        let answer = backlog.add_answer(1 << 20);
+        stream.flush().await.unwrap();
+        assert_eq!(backlog.get_class(), ClientClass::Reads);
+        drop(answer);
+        stream.flush().await.unwrap();
+        assert_eq!(backlog.get_class(), ClientClass::Payments);
     }
 
     #[tokio::test]

@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tokio::time::Instant;
 use vatrena_types::{
     Assertion, AssertionCertificate, Certificate, FeedCursor, FeedSubject, Height,
     MAX_FEED_PAGE_BYTES, MAX_FEED_PAGE_RANGES, Operation, Outcome, Predicate, ResultCertificate,
@@ -23,6 +24,8 @@ use crate::{
 
 /// A correct node answers within this time, even on an idle network, and with a block that is no older.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// Hedges share the reader's link with the calls before them, so each asks for a smaller page, down to this.
+const MIN_PAGE_BYTES: u32 = 8 << 10;
 /// Other tasks run after this many entries have been verified.
 const VERIFICATION_GROUP_COUNT: usize = 128;
 
@@ -77,6 +80,8 @@ pub struct FeedReader {
     subject: FeedSubject,
     cursor: FeedCursor,
     purpose: Purpose<'static>,
+    /// The size of a page that the link is expected to deliver before a hedge.
+    max_page_bytes: u32,
 }
 
 impl Client {
@@ -87,7 +92,8 @@ impl Client {
             client: self.clone(),
             subject,
             cursor,
-            purpose: Purpose::Query,
+            purpose: Purpose::FirstPage,
+            max_page_bytes: MAX_FEED_PAGE_BYTES as u32,
         }
     }
 }
@@ -126,16 +132,28 @@ impl FeedReader {
             ..GetFeedRequest::from_subject(subject)
         };
         let freshness = client.get_freshness(request.get_minimum_height().0);
+        let (started_at, max_page_bytes) = (Instant::now(), self.max_page_bytes);
         let ask_node = |validator_index, rpc_client: RpcClient| async move {
+            let request = GetFeedRequest {
+                max_bytes: reduce_page_bytes(max_page_bytes, started_at.elapsed()),
+                ..request.clone()
+            };
             let mut rpc_client = rpc_client.max_decoding_message_size(MAX_FEED_PAGE_BYTES);
-            let response = rpc_client.get_feed(request.clone()).await?.into_inner();
+            let response = rpc_client.get_feed(request).await?.into_inner();
             let page = verify_page(context, subject, start, response, validator_index).await?;
             let assertion = page.get_last_assertion();
             freshness.check_block(assertion.height, assertion.timestamp_ms)?;
             Ok(Answer::Proven(page))
         };
         let page = client.ask_nodes(deadline, PAGE_HEDGE_DELAY, self.purpose, ask_node);
-        let page = (page.await?.into_option()).expect("the call reports no absence");
+        let page = page.await;
+        self.max_page_bytes = match started_at.elapsed() {
+            elapsed if elapsed < PAGE_HEDGE_DELAY / 2 => {
+                (2 * max_page_bytes).min(MAX_FEED_PAGE_BYTES as u32)
+            }
+            elapsed => reduce_page_bytes(max_page_bytes, elapsed),
+        };
+        let page = (page?.into_option()).expect("the call reports no absence");
         client.raise_high_water_mark(page.get_last_assertion().height);
         self.cursor = page.next_cursor;
         // A node could hold a reader back with short or old pages, so only a current one keeps it.
@@ -155,6 +173,12 @@ impl FeedReader {
         };
         Ok(page)
     }
+}
+
+/// Returns an eighth of `page_bytes` for each hedge delay in `elapsed`.
+fn reduce_page_bytes(page_bytes: u32, elapsed: Duration) -> u32 {
+    let hedge_count = elapsed.div_duration_f32(PAGE_HEDGE_DELAY) as u32;
+    (page_bytes.unbounded_shr(hedge_count.saturating_mul(3))).max(MIN_PAGE_BYTES)
 }
 
 /// Adds `node` to `avoided_nodes`, and starts anew once `witness_count` nodes, of which one is honest,

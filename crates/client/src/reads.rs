@@ -51,6 +51,8 @@ pub(crate) enum Purpose<'a> {
     Query,
     /// Only establishes the client's own connection.
     Connect,
+    /// A query that starts a feed.
+    FirstPage,
     /// A query that continues a feed: at a node that is not avoided, and first at that of the previous page.
     NextPage {
         previous_node: NodeIndex,
@@ -307,7 +309,9 @@ impl Client {
         // A sequence is consumed for every date.
         let business_date = business_date.filter(|_| matches!(claim, Claim::Payment { .. }));
         let submitted = match purpose {
-            Purpose::Query | Purpose::Connect | Purpose::NextPage { .. } => None,
+            Purpose::Query | Purpose::Connect | Purpose::FirstPage | Purpose::NextPage { .. } => {
+                None
+            }
             Purpose::Submission { transaction, .. } => Some(transaction),
         };
         let (group, context) = (self.get_group(), &self.get_group().context);
@@ -504,7 +508,7 @@ impl Client {
                 failed.insert(ValidatorIndex(avoided));
                 None
             }
-            Purpose::Query => self.select_read_connection(started_at),
+            Purpose::Query | Purpose::FirstPage => self.select_read_connection(started_at),
             _ => self.select_connection(started_at),
         };
         if let Some(connection) = first_connection {
@@ -533,7 +537,7 @@ impl Client {
                 call_count += 1;
                 asked.insert(ValidatorIndex(index));
                 calls.push(start_call(match purpose {
-                    Purpose::Query | Purpose::NextPage { .. } => {
+                    Purpose::Query | Purpose::FirstPage | Purpose::NextPage { .. } => {
                         group.get_read_connection(index, now)
                     }
                     _ => group.get_shared_connection(index, now),
@@ -563,7 +567,11 @@ impl Client {
                         return Err(create_error(last_error));
                     }
                     failed = ValidatorSet::default();
-                    hedge_count += (hedge_count + 1).min(MAX_FAN_OUT);
+                    hedge_count += match purpose {
+                        // Pages are large, and share the client's link.
+                        Purpose::FirstPage | Purpose::NextPage { .. } => 1,
+                        _ => (hedge_count + 1).min(MAX_FAN_OUT),
+                    };
                     hedge_at = Instant::now() + hedge_delay;
                 }
             }

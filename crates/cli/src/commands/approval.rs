@@ -72,8 +72,8 @@ pub async fn send_or_approve(
             if arguments.sequence.is_none() {
                 body.sequence = session.generate_sequence(instruction, &key).await?;
             }
-            body.expires_at_ms =
-                deadline_ms.unwrap_or(vatrena_node::get_unix_time_ms() + DEFAULT_VALIDITY_MS);
+            body.expires_at_ms = deadline_ms
+                .unwrap_or(session.get_reader().get_ledger_time_ms() + DEFAULT_VALIDITY_MS);
             let exit = print_approval(session, &body, &key, arguments.json)?;
             return Ok(Report {
                 exit,

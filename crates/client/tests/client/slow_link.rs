@@ -1,4 +1,4 @@
-//! The log reader behind a slow downlink, and timeouts at their extremes, in virtual time.
+//! The log and feed readers behind a slow downlink, and timeouts at their extremes, in virtual time.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,11 +8,11 @@ use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
 };
-use vatrena_client::{ClientGroup, ClientOptions, NodeError};
-use vatrena_types::ValidatorIndex;
+use vatrena_client::{Client, ClientGroup, ClientOptions, NodeError};
+use vatrena_types::{FeedCursor, FeedSubject, ValidatorIndex, testing::parse_account};
 
 use crate::{
-    mock::MockNetwork,
+    mock::{ACCOUNT_NAME, MockNetwork},
     reads::{assert_large_log, start_with_large_blocks},
 };
 
@@ -45,24 +45,47 @@ async fn run_proxy(listener: TcpListener, address: String, link: Arc<Mutex<u32>>
     }
 }
 
+async fn connect_slowly(mock: &MockNetwork, bytes_per_s: u32, timeout: Duration) -> Client {
+    let (mut genesis, link) = (
+        mock.network.genesis.clone(),
+        Arc::new(Mutex::new(bytes_per_s)),
+    );
+    for validator in &mut genesis.validators {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let address = std::mem::replace(&mut validator.api_address, address);
+        tokio::spawn(run_proxy(listener, address, link.clone()));
+    }
+    (ClientGroup::new(&genesis).with_seed(1)).create_client(ClientOptions {
+        timeout,
+        max_answer_age: Some(Duration::MAX),
+        ..ClientOptions::default()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_reader_advances_on_a_slow_link() {
+    for bytes_per_s in [400_000, 100_000] {
+        let mock = start_with_large_blocks(&[]).await;
+        let client = connect_slowly(&mock, bytes_per_s, ClientOptions::default().timeout).await;
+        let subject = FeedSubject::Account(parse_account(ACCOUNT_NAME));
+        let (mut reader, mut entry_count) = (client.read_feed(subject, FeedCursor::default()), 0);
+        loop {
+            let page = reader.read_page().await.unwrap();
+            entry_count += page.entries.len();
+            if page.is_at_head() {
+                break;
+            }
+        }
+        assert_eq!(entry_count, mock.ledger.lock().list_feed_entries().len());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn log_reader_advances_on_a_slow_link() {
     for bytes_per_s in [400_000, 100_000, 25_000] {
         let mock = start_with_large_blocks(&[]).await;
-        let (mut genesis, link) = (
-            mock.network.genesis.clone(),
-            Arc::new(Mutex::new(bytes_per_s)),
-        );
-        for validator in &mut genesis.validators {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let address = listener.local_addr().unwrap().to_string();
-            let address = std::mem::replace(&mut validator.api_address, address);
-            tokio::spawn(run_proxy(listener, address, link.clone()));
-        }
-        let client = (ClientGroup::new(&genesis).with_seed(1)).create_client(ClientOptions {
-            timeout: Duration::from_secs(300),
-            ..ClientOptions::default()
-        });
+        let client = connect_slowly(&mock, bytes_per_s, Duration::from_secs(300)).await;
         let started_at = Instant::now();
         assert_large_log(&mock, &client).await;
         let log_bytes: usize = (mock.ledger.lock().blocks.iter())

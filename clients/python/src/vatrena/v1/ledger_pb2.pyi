@@ -213,20 +213,22 @@ class Cursor(_message.Message):
     def __init__(self, height: _Optional[int] = ..., batch_index: _Optional[int] = ..., transaction_index: _Optional[int] = ...) -> None: ...
 
 class GetFeedRequest(_message.Message):
-    __slots__ = ("member", "account", "start", "minimum_height", "waits", "covers_results")
+    __slots__ = ("member", "account", "start", "minimum_height", "waits", "covers_results", "max_bytes")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     MINIMUM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
     COVERS_RESULTS_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     member: int
     account: str
     start: Cursor
     minimum_height: int
     waits: bool
     covers_results: bool
-    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., covers_results: _Optional[bool] = ...) -> None: ...
+    max_bytes: int
+    def __init__(self, member: _Optional[int] = ..., account: _Optional[str] = ..., start: _Optional[_Union[Cursor, _Mapping]] = ..., minimum_height: _Optional[int] = ..., waits: _Optional[bool] = ..., covers_results: _Optional[bool] = ..., max_bytes: _Optional[int] = ...) -> None: ...
 
 class GetFeedResponse(_message.Message):
     __slots__ = ("entries", "ranges")

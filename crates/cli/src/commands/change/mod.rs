@@ -159,15 +159,15 @@ impl Proposal {
         Ok(())
     }
 
-    /// Fails if `genesis` is past the proposal's epoch, or the proposal has expired or is unsafe.
-    fn check_open(&self, genesis: &Genesis) -> Result<()> {
+    /// Fails if `genesis` is past the proposal's epoch, or the proposal has expired at `time_ms` or is unsafe.
+    fn check_open(&self, genesis: &Genesis, time_ms: u64) -> Result<()> {
         let (epoch, expires_at_ms) = (self.change.epoch, self.change.expires_at_ms);
         ensure!(
             genesis.get_epoch() < epoch,
             "epoch {epoch} has already begun; see `vatrena change list`"
         );
         ensure!(
-            vatrena_node::get_unix_time_ms() < expires_at_ms,
+            time_ms < expires_at_ms,
             "the proposal expired at {}",
             format_timestamp(expires_at_ms)
         );
@@ -229,7 +229,7 @@ fn read_offline_config(path: &Path) -> Result<(ClientConfig, Genesis)> {
 fn approve_change(arguments: ApproveArguments) -> Result<()> {
     let (config, genesis) = read_offline_config(&arguments.proposal.config)?;
     let proposal = Proposal::read_file(&arguments.proposal.proposal, &genesis)?;
-    proposal.check_open(&genesis)?;
+    proposal.check_open(&genesis, vatrena_node::get_unix_time_ms())?;
     let (keys, current) = (KeyDirectory(config.key_directory), &proposal.current);
     let member = (arguments.member.or_else(|| keys.find_member(current)))
         .with_context(|| format!("{} has no key of a member bank", keys.0.display()))?;

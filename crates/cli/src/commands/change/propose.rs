@@ -220,7 +220,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     let mut change = Change {
         chain_id: session.chain_id,
         epoch: genesis.get_epoch() + 1,
-        expires_at_ms: vatrena_node::get_unix_time_ms() + arguments.valid_days * DAY_MS,
+        expires_at_ms: session.get_reader().get_ledger_time_ms() + arguments.valid_days * DAY_MS,
         actions,
     };
     if protects_names || change.iter_new_accounts().next().is_some() {

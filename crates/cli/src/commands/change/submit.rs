@@ -36,7 +36,7 @@ pub(super) async fn submit_change(arguments: Arguments) -> Result<Exit> {
             .is_some_and(|certified| certified.change == *change)
     };
     if !is_in_force() {
-        proposal.check_open(&session.genesis)?;
+        proposal.check_open(&session.genesis, session.get_reader().get_ledger_time_ms())?;
         let (approvals, quorum) = read_majority(&arguments.approvals, &proposal)?;
         check_own_credential(&session, &proposal)?;
         check_readiness(&session, &proposal).await?;

@@ -9,9 +9,9 @@ use vatrena_client::NodeIndex;
 use vatrena_client::proto::{Commit, Settlement};
 use vatrena_types::{
     Account, AccountId, AccountProof, Batch, BlockFields, BlockHeader, CommitProof, CommitVote,
-    Digest, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
+    Digest, FeedCursor, FinalizedBlock, Height, Outcome, ResultCertificate, ResultHeader, Role,
     SettlementProof, SettlementReceipt, StateHeader, Transaction, ValidatorIndex, VoteSetting,
-    encode, hash_batch_results, hash_result,
+    decode, encode, hash_batch_results, hash_result,
     merkle::MerkleTree,
     testing::{TestNetwork, derive_key, extend_block, get_euro, parse_account},
 };
@@ -234,6 +234,16 @@ impl MockLedger {
         self.settlements
             .get(&(parse_account(payer), sequence))
             .cloned()
+    }
+
+    /// Returns the settlements of all sequences, in log order.
+    pub fn list_feed_entries(&self) -> Vec<(FeedCursor, Settlement)> {
+        let mut entries = Vec::from_iter(self.settlements.values().map(|entry| {
+            let position = FeedCursor::from_proof(&decode(&entry.proof).unwrap());
+            (position, entry.clone())
+        }));
+        entries.sort_by_key(|(position, _)| *position);
+        entries
     }
 
     pub fn get_timestamp_ms(&self, height: u64) -> u64 {

@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status, Streaming};
 use vatrena_client::proto::{
     ledger_server::Ledger, read_log_response::Item, submit_response::Event, *,
 };
-use vatrena_types::{Assertion, Batch, Day, Height, Predicate, Transaction, encode};
+use vatrena_types::{Assertion, Batch, Day, FeedCursor, Height, Predicate, Transaction, encode};
 
 use super::{
     Behavior,
@@ -337,9 +337,44 @@ impl Ledger for MockValidator {
 
     async fn get_feed(
         &self,
-        _: Request<GetFeedRequest>,
+        request: Request<GetFeedRequest>,
     ) -> Result<Response<GetFeedResponse>, Status> {
-        Err(Status::unimplemented("feeds are tested against real nodes"))
+        let (request, ledger) = (request.into_inner(), self.ledger.lock());
+        let (start, height) = (
+            request.start.unwrap().into(),
+            Height(ledger.blocks.len() as u64),
+        );
+        let (mut positions, mut entries, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut end = FeedCursor::from_height(height + 1);
+        for (position, entry) in ledger.list_feed_entries() {
+            if (1..=size_bytes).contains(&request.max_bytes) {
+                end = position;
+                break;
+            }
+            if position >= start {
+                size_bytes += entry.transaction.len() as u32;
+                positions.push(position);
+                entries.push(entry);
+            }
+        }
+        let predicate = Predicate::FeedRange {
+            subject: request.parse_subject().unwrap(),
+            start,
+            end,
+            positions_digest: FeedCursor::hash_positions(&positions),
+        };
+        let proof = self.report_absence(&ledger, height.0, predicate);
+        let range = FeedRange {
+            end: Some(end.into()),
+            height: proof.height,
+            timestamp_ms: proof.timestamp_ms,
+            signatures: proof.signatures,
+            remaining_signatures: proof.remaining_signatures,
+        };
+        Ok(Response::new(GetFeedResponse {
+            entries,
+            ranges: vec![range],
+        }))
     }
 
     async fn get_head(
