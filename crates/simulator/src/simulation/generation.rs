@@ -22,6 +22,9 @@ const LONG_STALL_PERIOD: u64 = 8;
 const DEFAULT_SETTINGS_PERCENT: u64 = 60;
 const TWIN_SWITCH_PERCENT: u64 = 10;
 const DEFAULT_DELTA_MS: u64 = 50;
+/// Lower seeds never draw [`DelayProfile::NearByzantine`], so that regression seeds keep their scenarios.
+pub const FIRST_NEAR_BYZANTINE_SEED: u64 = 800_000_000;
+const NEAR_BYZANTINE_PERCENT: u64 = 25;
 
 impl Scenario {
     /// Returns a scenario with the default settings, a fast network, and neither faults nor attacks.
@@ -152,6 +155,7 @@ impl Scenario {
         Self::generate_focus(seed)
             .vary_stalls(random)
             .vary_strategies(random)
+            .vary_byzantine_distance(random)
     }
 
     /// Approves a change at a time within the period of faults.
@@ -168,6 +172,19 @@ impl Scenario {
             (self.leader_strategies).push(random.choose_item(&LeaderStrategy::SCRIPTED));
         } else if random.draw_percent(10) {
             (self.leader_strategies).push(random.choose_item(&LeaderStrategy::SCRIPTED));
+        }
+        self
+    }
+
+    fn vary_byzantine_distance(mut self, random: &mut Random) -> Self {
+        if self.seed >= FIRST_NEAR_BYZANTINE_SEED
+            && self.byzantine_count > 0
+            && random.draw_percent(NEAR_BYZANTINE_PERCENT)
+        {
+            self.delay_profile = DelayProfile::NearByzantine;
+            if random.draw_percent(50) {
+                self.behaviors.push(Behavior::WithholdAttestations);
+            }
         }
         self
     }

@@ -56,6 +56,7 @@ use self::{
 pub use self::{
     checker::RoundStatement,
     control::CpuModel,
+    generation::FIRST_NEAR_BYZANTINE_SEED,
     payments::{BatchCommit, PaymentDelays, PaymentStage},
     report::{Coverage, Failure, Mark, Report},
     scenario::{

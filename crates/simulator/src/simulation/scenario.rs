@@ -116,7 +116,7 @@ pub enum Behavior {
     /// Valid complaints are saved up, and sent to an honest leader all at once.
     ComplaintFlood,
     /// No poll of an honest validator is answered. It needs [`DelayProfile::NearByzantine`] to differ
-    /// from [`Self::Silent`], so generated scenarios lack it.
+    /// from [`Self::Silent`], so generated scenarios have it only with that profile.
     WithholdAttestations,
 }
 
