@@ -1,10 +1,26 @@
-# Two simulator seeds miss a time bound
+# Two simulator seeds missed a time bound
 
-**Found by** a campaign of 100,000 seeds. **Open; the causes are not established.** Neither seed forks or loses a payment. `crates/simulator/tests/known_issues.rs` keeps both as expected failures.
+**Found by** a campaign of 100,000 seeds. Neither forks or loses a payment. `crates/simulator/tests/time_bounds.rs` keeps both, and `crates/consensus/tests/cluster/time_bounds.rs` has the directed tests.
 
-| Seed | Failure | What its trace shows |
-|---|---|---|
-| 610026642 | A timely validator blames the timely leader of view 46 for a complaint | Of five validators, two are Byzantine and silent. The leader proposes round 0 at 5.76 s, but honest validator 3 never echoes it, so nothing is certified. Why it does not is the open question |
-| 610035222 | A batch misses its commit bound of 1.36 s | The Byzantine leader of view 23 is silent. The honest validators activate that view only at 6.21 s, when the third status is sent, and the view has not ended 1.3 s later |
+## 610035222: a slow sync extended the deadlines for good
 
-Another 7,000 seeds passed with the fixes of 0.5.0 to consensus and the lanes: 3,000 from 700000000, and 4,000 from 700010000.
+**Cause.** Every deadline includes four times the moving average of the own syncs, and only another sync updated it. One validator's disk took 1 s for a sync, and recovered as the view of a silent leader
+became active. That leader caused no further sync, so the validator's first deadline stayed at 1.9 s instead of 0.6 s, and its blame was needed. A sync of a minute would have given the leader a minute.
+
+**Fix.** The average counts only up to the longest sync of the last second, in which a correct leader causes one. The checker is unchanged.
+**Test.** `completed_slow_sync_does_not_delay_the_replacement_of_a_silent_leader`. **Cost.** None found; `persistently_slow_disks_replace_no_leader` guards the other direction.
+
+## 610026642: a corrected clock did not vote
+
+**Cause.** Validator 3 started with its clock 970 s behind, became the leader, and committed a block of that date with the two Byzantine validators. To it, the correction was a forward step of over ten minutes,
+which ledger time follows after 1/100 of its size. Until then it deferred every proposal as dated in the future, and every commit needed it. Only a finalized block could show it the time, and none could be finalized.
+
+**Fix.** A proposal that f + 1 peers have echoed proves its time as a finalized block does: a correct validator has accepted it. With an even n, as with 64, the correct peers always suffice.
+**Tests.** `corrected_clock_votes_once_f_plus_one_peers_have_echoed_a_block_of_that_time` (30 s before), and `a_step_of_the_wall_clock_is_followed_only_after_f_plus_one_echoes_of_that_time`. **Cost.** None.
+
+**Open: an odd n with f faulty validators,** as in this seed. Only f peers echo. The validator sees the same if those are Byzantine, and its own clock has stepped forward with a wrong time source;
+its silent peers are then the correct ones, which refuse the block. Following the step would date the log in the future and expire every payment, so it waits.
+`corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down` is expected to fail. A restart, followed by `vatrena member confirm-clock`, ends the wait.
+
+**So this seed passes through a change of the checker.** docs/protocol.md has always excepted a validator that "has restarted with a clock over ten minutes behind and knows no block of the last ten minutes".
+The checker tested the second half as "knows no block at all". It now tests the stated condition, and excuses the same time as before.

@@ -97,6 +97,7 @@ pub(crate) struct Peers {
     /// The leaders against which this instance has seen evidence.
     pub equivocators: ValidatorSet,
     quorum_round_trip: Duration,
+    longest_round_trip: Duration,
 }
 
 impl Peers {
@@ -110,6 +111,7 @@ impl Peers {
             passive: ValidatorSet::default(),
             equivocators: ValidatorSet::default(),
             quorum_round_trip: Duration::ZERO,
+            longest_round_trip: Duration::ZERO,
         };
         peers.update_quorum_round_trip();
         peers
@@ -210,6 +212,7 @@ impl Peers {
         self.get_peer(peer).round_trip = round_trip;
         set_membership(&mut self.timely, peer, round_trip.is_some());
         self.update_quorum_round_trip();
+        self.longest_round_trip = self.find_longest_round_trip(self.timely);
     }
 
     pub fn record_commit_vote(&mut self, peer: ValidatorIndex, height: Height) {
@@ -263,6 +266,11 @@ impl Peers {
     /// Returns the round trip within which a quorum answers; 2Δ without a timely quorum.
     pub fn get_quorum_round_trip(&self) -> Duration {
         self.quorum_round_trip
+    }
+
+    /// Returns the longest round trip to a timely peer.
+    pub fn get_longest_round_trip(&self) -> Duration {
+        self.longest_round_trip
     }
 
     /// Returns the longest round trip among the timely ones of `peers`.

@@ -43,14 +43,17 @@ impl Peak {
 /// The allowances for one message, each with its back-off.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct HopAllowances {
-    /// h, from the quorum round trip and the commit exchange. A Byzantine leader can raise it to Δ.
+    /// h, from the round trips to a quorum and to the leader, and the commit exchange. A Byzantine leader
+    /// can raise it to Δ.
     pub general: Duration,
     /// h in the leader's own waits. It doubles one step later, because the leader may have counted
     /// more replacements than the validators that time it.
     pub leader: Duration,
-    /// g, for ordering a batch. The commit exchange raises it only to Δ/3: with less, a validator near the
+    /// g, for ordering a batch. The leader raises it only to Δ/3: with less, a validator near the
     /// Byzantine ones blames a distant honest leader, and with more, a Byzantine leader can sustain 10Δ.
     pub ordering: Duration,
+    /// h in C. It also covers the slowest timely peer, so one Byzantine validator can raise it to Δ.
+    pub commit: Duration,
     /// h in a view's first deadline. It is Δ until a commit or a timeout has shown what the network needs.
     pub first: Duration,
 }
@@ -61,6 +64,7 @@ impl HopAllowances {
             general: delta,
             leader: delta,
             ordering: delta,
+            commit: delta,
             first: delta,
         }
     }
@@ -74,15 +78,22 @@ pub(crate) struct HopEstimator {
     /// and withhold their votes; this is what the slowest validator that is needed then takes.
     pub last_commit_exchange: Option<Duration>,
     commit_exchange: Peak,
+    /// Zero for the leader itself and in an election. Byzantine validators that are near this one keep
+    /// both other measurements below it. It has the limits of the commit exchange, since a Byzantine
+    /// leader can inflate either.
+    pub leader_round_trip: Duration,
+    /// To any timely peer. Byzantine validators can make a commit depend on that one at any time.
+    pub longest_round_trip: Duration,
     /// When all replacements that followed an own timeout will have been forgotten.
     forgotten_at: Duration,
 }
 
 impl HopEstimator {
-    pub fn record_replacement(&mut self, now: Duration) {
+    pub fn record_replacement(&mut self, fault_limit: usize, now: Duration) {
         self.last_commit_exchange.get_or_insert_default();
-        let max_count =
-            FIRST_DOUBLING_REPLACEMENTS + REPLACEMENTS_PER_DOUBLING * (MAX_DOUBLINGS - 1);
+        let max_count = fault_limit as u32
+            + FIRST_DOUBLING_REPLACEMENTS
+            + REPLACEMENTS_PER_DOUBLING * (MAX_DOUBLINGS - 1);
         self.forgotten_at = (self.forgotten_at.max(now) + BACK_OFF_DECAY_INTERVAL)
             .min(now + BACK_OFF_DECAY_INTERVAL * max_count);
     }
@@ -91,15 +102,17 @@ impl HopEstimator {
         &mut self,
         quorum_round_trip: Duration,
         delta: Duration,
+        fault_limit: usize,
         has_view_committed: bool,
         now: Duration,
     ) -> HopAllowances {
         let round_trip = self.round_trip.update_peak(quorum_round_trip, now);
         let exchange =
             (self.commit_exchange).update_peak(self.last_commit_exchange.unwrap_or_default(), now);
-        let [base, ordering_base] = [delta, delta / 3].map(|exchange_limit| {
+        let inflatable_hop = (exchange * 3 / 4).max(self.leader_round_trip);
+        let [base, ordering_base] = [delta, delta / 3].map(|inflation_limit| {
             round_trip
-                .max((exchange * 3 / 4).min(exchange_limit))
+                .max(inflatable_hop.min(inflation_limit))
                 .max(MIN_HOP_ALLOWANCE)
                 .min(delta)
         });
@@ -108,21 +121,29 @@ impl HopEstimator {
             true => base.max(2 * exchange),
             false => Duration::MAX,
         };
-        let factor = self.get_factor(now);
+        // Δ covers every control link, so only a slow disk or CPU needs more. The allowance exceeds it
+        // only after f further replacements, which Byzantine leaders in a row do not reach.
+        let [factor, delta_factor] = [0, fault_limit].map(|count| self.get_factor(count, now));
+        let leader_limit = limit.min(delta * delta_factor.div_ceil(2));
+        let limit = limit.min(delta * delta_factor);
         let general = (base * factor).min(limit);
         HopAllowances {
             general,
+            commit: general.max((self.longest_round_trip * 3 / 4).min(delta)),
             first: self.last_commit_exchange.map_or(delta, |_| general),
-            leader: (base * factor.div_ceil(2)).min(limit),
+            leader: (base * factor.div_ceil(2)).min(leader_limit),
             ordering: (ordering_base * factor).min(limit),
         }
     }
 
-    fn get_factor(&self, now: Duration) -> u32 {
+    /// Returns the back-off for the recent replacements beyond the first `ignored_count`.
+    fn get_factor(&self, ignored_count: usize, now: Duration) -> u32 {
         let remaining_s = self.forgotten_at.saturating_sub(now).as_secs();
         let count = remaining_s.div_ceil(BACK_OFF_DECAY_INTERVAL.as_secs()) as u32;
-        (count.checked_sub(FIRST_DOUBLING_REPLACEMENTS))
-            .map_or(1, |excess| 2 << (excess / REPLACEMENTS_PER_DOUBLING))
+        (count.checked_sub(ignored_count as u32 + FIRST_DOUBLING_REPLACEMENTS))
+            .map_or(1, |excess| {
+                1 << MAX_DOUBLINGS.min(1 + excess / REPLACEMENTS_PER_DOUBLING)
+            })
     }
 }
 
@@ -134,6 +155,7 @@ pub(crate) struct Timeouts {
     leader_hop: Duration,
     /// The allowance for ordering a batch.
     ordering_hop: Duration,
+    commit_hop: Duration,
     first_hop: Duration,
     delta: Duration,
     block_interval: Duration,
@@ -147,6 +169,7 @@ impl Timeouts {
             hop: hops.general,
             leader_hop: hops.leader,
             ordering_hop: hops.ordering,
+            commit_hop: hops.commit,
             first_hop: hops.first,
             delta: settings.delta,
             block_interval: settings.block_interval,
@@ -194,7 +217,7 @@ impl Timeouts {
 
     /// Returns C, from a leader signature to its commit: a proposal, a vote and a commit vote.
     pub fn get_commit_timeout(&self) -> Duration {
-        self.compute_commit_timeout(self.hop)
+        self.compute_commit_timeout(self.commit_hop)
     }
 
     fn compute_commit_timeout(&self, hop: Duration) -> Duration {
@@ -203,7 +226,8 @@ impl Timeouts {
 
     /// Returns P + C, from a view's activation to its first commit.
     pub fn get_first_timeout(&self) -> Duration {
-        self.compute_proposal_timeout(self.first_hop) + self.compute_commit_timeout(self.first_hop)
+        self.compute_proposal_timeout(self.first_hop)
+            + self.compute_commit_timeout(self.first_hop.max(self.commit_hop))
     }
 
     /// Returns L. It is what a view change costs, so replacing a leader sooner would gain nothing.
@@ -225,24 +249,37 @@ mod tests {
     fn allowance_doubles_only_after_a_long_run_of_replacements_and_returns_within_minutes() {
         let mut back_off = HopEstimator::default();
         let factors = [(); 20].map(|()| {
-            back_off.record_replacement(Duration::ZERO);
-            back_off.get_factor(Duration::ZERO)
+            back_off.record_replacement(0, Duration::ZERO);
+            back_off.get_factor(0, Duration::ZERO)
         });
         assert_eq!(factors[6..11], [1, 2, 2, 4, 4]);
         assert_eq!(factors[19], 64);
-        assert_eq!(back_off.get_factor(Duration::from_secs(330)), 1);
+        assert_eq!(back_off.get_factor(0, Duration::from_secs(330)), 1);
+    }
+
+    #[test]
+    fn allowance_exceeds_delta_only_after_f_further_replacements() {
+        let (mut estimator, delta) = (HopEstimator::default(), Duration::from_millis(100));
+        let hops_ms = [(); 50].map(|()| {
+            estimator.record_replacement(31, Duration::ZERO);
+            let hops = estimator.estimate_hops(delta / 5, delta, 31, false, Duration::ZERO);
+            hops.general.as_millis()
+        });
+        assert_eq!(hops_ms[6..12], [20, 40, 40, 80, 80, 100]);
+        assert_eq!(hops_ms[37..41], [100, 200, 200, 400]);
+        assert_eq!(hops_ms[49], 1_280);
     }
 
     #[test]
     fn leader_whose_blocks_commit_keeps_only_the_back_off_that_they_need() {
         let mut estimator = HopEstimator::default();
-        (0..20).for_each(|_| estimator.record_replacement(Duration::ZERO));
+        (0..20).for_each(|_| estimator.record_replacement(0, Duration::ZERO));
         let [round_trip, delta] = [20, 100].map(Duration::from_millis);
         for (exchange_ms, has_committed, expected_ms) in
             [(8, false, 1_280), (8, true, 20), (300, true, 600)]
         {
             estimator.last_commit_exchange = Some(Duration::from_millis(exchange_ms));
-            let hops = estimator.estimate_hops(round_trip, delta, has_committed, Duration::ZERO);
+            let hops = estimator.estimate_hops(round_trip, delta, 0, has_committed, Duration::ZERO);
             assert_eq!(hops.general.as_millis(), expected_ms);
         }
     }

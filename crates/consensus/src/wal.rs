@@ -1,13 +1,15 @@
 //! The records of the write-ahead log, and which of them are durable.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vatrena_types::{
     BlockHeader, Certificate, CommitCertificate, DecodeError, QuorumCertificate, decode, encode,
 };
 
-use crate::{BlameCertificate, FastVote, SyncToken, VoteCertificate, clock::Clock};
+use crate::{
+    BlameCertificate, FastVote, IDLE_BLOCK_INTERVAL, SyncToken, VoteCertificate, clock::Clock,
+};
 
 pub const WAL_VERSION: u8 = 4;
 /// Each version only adds kinds of record: 2 [`WalRecord::FastLock`], 3 those after it, and 4 [`WalRecord::Epoch`].
@@ -95,6 +97,8 @@ pub(crate) struct WalProgress {
     timed_sync: Option<(SyncToken, Duration)>,
     /// A moving average.
     sync_latency: Duration,
+    /// The end and the duration of each recent sync that took longer than all later ones; oldest first.
+    sync_peaks: VecDeque<(Duration, Duration)>,
 }
 
 impl WalProgress {
@@ -119,16 +123,25 @@ impl WalProgress {
         if let Some((_, start)) = self.timed_sync.take_if(|(timed, _)| *timed <= token) {
             // A stall in the average would extend every deadline until many more syncs have ended.
             let latency = (clock.now - start).saturating_sub(clock.get_stalled_time(start));
-            self.sync_latency = (3 * self.sync_latency + latency) / 4;
+            self.sync_latency = (3 * self.get_average_latency(start) + latency) / 4;
+            (self.sync_peaks)
+                .retain(|&(end, peak)| peak > latency && clock.now < end + IDLE_BLOCK_INTERVAL);
+            self.sync_peaks.push_back((clock.now, latency));
         }
+    }
+
+    /// Returns the moving average, limited to the longest sync that ended within [`IDLE_BLOCK_INTERVAL`]
+    /// before `time`. A correct leader causes a sync that often. Without the limit, a leader that causes
+    /// none would keep the deadlines of an earlier slow sync.
+    fn get_average_latency(&self, time: Duration) -> Duration {
+        let peak = (self.sync_peaks.iter()).find(|(end, _)| time < *end + IDLE_BLOCK_INTERVAL);
+        peak.map_or(Duration::ZERO, |&(_, peak)| peak.min(self.sync_latency))
     }
 
     /// Returns the usual duration of a sync, or what the average would gain from an open one.
     pub fn get_sync_latency(&self, now: Duration) -> Duration {
-        let age = self
-            .timed_sync
-            .map_or(Duration::ZERO, |(_, start)| now - start);
-        self.sync_latency.max(age / 4)
+        let start = self.timed_sync.map_or(now, |(_, start)| start);
+        self.get_average_latency(start).max((now - start) / 4)
     }
 
     pub fn is_synced(&self, token: SyncToken) -> bool {

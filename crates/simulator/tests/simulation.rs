@@ -156,7 +156,7 @@ fn alternating_long_stalls_fork_only_with_a_short_timeout_for_the_recovery() {
             ..scenario
         }
     };
-    assert_seeds_pass(0..20, &[Mark::StallOutlastedStartupTimeout], |seed| {
+    assert_seeds_pass(0..60, &[Mark::StallOutlastedStartupTimeout], |seed| {
         build(seed, &[])
     });
     assert!(finds_fork(|seed| build(seed, &[RemovedRule::StallTimeout])));

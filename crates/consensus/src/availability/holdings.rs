@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use vatrena_types::{BatchId, BlockHeader, Digest, ValidatorIndex};
+use vatrena_types::{BatchId, BlockHeader, Digest, ValidatorIndex, ValidatorSet};
 
 /// Beyond this, the lowest unordered batch of a lane is forgotten; a higher tip still orders it.
 const MAX_HELD_PER_LANE: usize = 16_384;
@@ -133,6 +133,24 @@ impl Acknowledgements {
     /// Forgets a peer's acknowledgements: it may return without its disk.
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.validators[peer] = Acknowledger::default();
+    }
+
+    /// Returns the greatest height that `quorum` validators have acknowledged, without those that
+    /// acknowledged `polled_height` but are not among its `attesters`.
+    pub fn find_credible_height(
+        &self,
+        quorum: usize,
+        polled_height: u64,
+        attesters: ValidatorSet,
+    ) -> Option<u64> {
+        let mut heights: Vec<_> = ValidatorIndex::enumerate(&self.validators)
+            .filter_map(|(validator, state)| {
+                let height = state.confirmed?.height;
+                (height < polled_height || attesters.contains(validator)).then_some(height)
+            })
+            .collect();
+        let index = heights.len().checked_sub(quorum)?;
+        Some(*heights.select_nth_unstable(index).1)
     }
 
     /// Returns the highest batch that `quorum` validators have acknowledged, directly or cumulatively.

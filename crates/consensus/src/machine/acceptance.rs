@@ -266,7 +266,8 @@ impl Consensus {
     /// Returns the next round's header and its parent, if every condition of C1 holds.
     fn find_acceptable_proposal(&mut self) -> Option<(BlockHeader, BlockHeader)> {
         let round = self.view.get_round_after(self.view.last_accepted);
-        let received = self.view.rounds.get(&round)?.received.as_ref()?;
+        let state = self.view.rounds.get(&round)?;
+        let (received, echo_count) = (state.received.as_ref()?, state.echoes.len());
         let header = received.header.clone();
         let min_timestamp_ms = (received.received_at_ledger_ms)
             .saturating_sub(self.settings.get_max_proposal_age_ms());
@@ -277,6 +278,10 @@ impl Consensus {
             return None;
         }
         let parent = self.require_header(header.parent, Some(self.view.leader))?;
+        // A correct validator has accepted this timestamp, which proves as much as a finalized block.
+        if echo_count > self.settings.fault_limit {
+            self.trust_block_time(header.timestamp_ms);
+        }
         let is_acceptable = header.extends_in_epoch(&parent)
             && self.has_justified_end(&header, &parent)
             && header.timestamp_ms >= min_timestamp_ms

@@ -96,13 +96,14 @@ impl Consensus {
         let finalized_height = self.finality.get_lane_height(self.index);
         let lane = &mut self.own_lane;
         let tip_height = lane.get_quorum_height();
-        if batch.height <= finalized_height || batch.height < tip_height {
+        if batch.height <= finalized_height {
             return;
         }
         lane.acknowledgements
             .record_acknowledgement(sender, batch, &self.holdings);
         // After a lost disk, the tip may move to another branch at the same height.
-        if lane.quorum_tip != Some(batch)
+        if batch.height >= tip_height
+            && lane.quorum_tip != Some(batch)
             && let Some(tip) = lane.acknowledgements.find_quorum_tip(self.settings.quorum)
             && tip.height >= tip_height
         {

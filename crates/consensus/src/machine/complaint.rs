@@ -34,6 +34,8 @@ struct MonitoredLane {
 struct OwnPoll {
     poll: Poll,
     sent_at: Duration,
+    /// Whether the polled batch was the latest announced tip.
+    is_for_latest_tip: bool,
     collector: SignatureCollector<Attestation>,
 }
 
@@ -92,9 +94,10 @@ impl Consensus {
         {
             return;
         }
+        let batch = self.select_polled_batch(awaited_tip);
         let poll = Poll {
             timestamp_ms: self.clock.wall_ms,
-            candidates: vec![self.select_polled_batch(awaited_tip)],
+            candidates: vec![batch],
         };
         let collector = SignatureCollector::new(Attestation::attest_all(&poll));
         let (sent_at, retention) = (self.clock.now, self.settings.get_poll_retention());
@@ -103,14 +106,15 @@ impl Consensus {
         own_polls.push(OwnPoll {
             poll: poll.clone(),
             sent_at,
+            is_for_latest_tip: self.view.own_lane.announced == Some(batch),
             collector,
         });
         self.complaints.polled_at = Some(self.clock.now);
         self.publish_message(Message::OwnerPoll(poll));
     }
 
-    /// Cycles, while polls fail, through the latest announced tip, `oldest_tip`, and batches at half
-    /// of the previous distance from the ordered height.
+    /// Cycles, while polls fail, through the latest announced tip, ever lower ones, `oldest_tip`, and
+    /// batches at half of the previous distance from the ordered height.
     ///
     /// False acknowledgements can make the latest tip unavailable, and a fork the oldest. Both can be
     /// beyond the holders' windows, which advance only when a lower batch is ordered.
@@ -122,7 +126,8 @@ impl Consensus {
             return latest_tip;
         };
         if failed != oldest_tip && failed.height >= oldest_tip.height {
-            return oldest_tip;
+            return (own_poll.and_then(|own_poll| self.find_lower_tip(own_poll, oldest_tip)))
+                .unwrap_or(oldest_tip);
         }
         let ordered_height =
             (progress.ordered_height).max(self.finality.get_lane_height(self.index));
@@ -130,6 +135,26 @@ impl Consensus {
             .filter(|height| *height > ordered_height)
             .and_then(|height| self.holdings.find_batch(self.index, height))
             .unwrap_or(latest_tip)
+    }
+
+    /// Returns a batch above `oldest_tip` that may have the quorum that `failed_poll` lacked. A complaint
+    /// for `oldest_tip` alone orders fewer batches than a busy lane seals meanwhile.
+    fn find_lower_tip(&self, failed_poll: &OwnPoll, oldest_tip: BatchId) -> Option<BatchId> {
+        let failed_height = failed_poll.poll.get_only_candidate()?.height;
+        let credible_height = self.own_lane.acknowledgements.find_credible_height(
+            self.settings.quorum,
+            failed_height,
+            failed_poll.collector.get_senders(),
+        )?;
+        // Byzantine validators can expose themselves one at a time, so later polls halve the distance.
+        let max_height = match failed_poll.is_for_latest_tip {
+            true => failed_height - 1,
+            false => failed_height.midpoint(oldest_tip.height),
+        };
+        Some(credible_height.min(max_height))
+            .filter(|height| *height > oldest_tip.height)
+            .and_then(|height| self.holdings.find_batch(self.index, height))
+            .filter(|batch| batch.height < failed_height)
     }
 
     pub(super) fn handle_owner_poll(&mut self, sender: ValidatorIndex, poll: &Poll) -> Verdict {

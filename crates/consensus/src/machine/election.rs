@@ -97,7 +97,7 @@ impl Consensus {
 
     /// Returns when the election of the current term must have ended.
     pub(super) fn get_election_deadline(&self) -> Duration {
-        let round_trip = self.peers.find_longest_round_trip(self.peers.get_timely());
+        let round_trip = self.peers.get_longest_round_trip();
         let timeout = self.timeouts.get_election_timeout(round_trip);
         self.get_deadline(self.view.term_entered_at, timeout)
     }

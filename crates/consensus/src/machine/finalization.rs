@@ -276,9 +276,13 @@ impl Consensus {
     }
 
     pub(super) fn trust_finalized_time(&mut self) {
+        self.trust_block_time(self.finality.tip.timestamp_ms);
+    }
+
+    /// Makes the time of a block credible that a correct validator has accepted.
+    pub(super) fn trust_block_time(&mut self, timestamp_ms: u64) {
         // The timestamp may be ahead by the skew. Taking it as it is would let each block add as much.
-        let proven_time_ms =
-            (self.finality.tip.timestamp_ms).saturating_sub(self.settings.max_clock_skew_ms);
+        let proven_time_ms = timestamp_ms.saturating_sub(self.settings.max_clock_skew_ms);
         self.ledger_clock
             .trust_time(self.clock.uptime, self.clock.wall_ms, proven_time_ms);
     }

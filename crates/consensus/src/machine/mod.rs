@@ -210,9 +210,14 @@ impl Consensus {
         if self.peers.has_timely_quorum() {
             self.timely_at = Some(self.clock.now);
         }
+        let leader = self.view.election.is_none().then_some(self.view.leader);
+        self.hop_estimator.leader_round_trip =
+            (self.peers).find_longest_round_trip(leader.into_iter().collect());
+        self.hop_estimator.longest_round_trip = self.peers.get_longest_round_trip();
         let hops = self.hop_estimator.estimate_hops(
             self.peers.get_quorum_round_trip(),
             self.settings.delta,
+            self.settings.fault_limit,
             self.finality.get_committed_block().view == self.view.number,
             self.clock.now,
         );

@@ -192,7 +192,8 @@ impl Consensus {
             BlameReason::NoProposal | BlameReason::NoProgress | BlameReason::Censorship(_),
         ) = self.view.blame_reason
         {
-            self.hop_estimator.record_replacement(now);
+            self.hop_estimator
+                .record_replacement(self.settings.fault_limit, now);
         }
         self.last_leader = self.view.election.is_none().then_some(self.view.leader);
         let mut next_view = View::new(

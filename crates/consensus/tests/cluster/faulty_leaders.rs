@@ -13,7 +13,7 @@ const LATENESS_BUDGET_MS: u64 = 232;
 /// Applies `filter` to the leader's messages. Expects a view change within `timeout` and progress
 /// after it, and returns the reasons of the blames.
 #[track_caller]
-fn replace_leader(
+pub fn replace_leader(
     timeout: Duration,
     mut filter: impl FnMut(&mut Message) -> Option<Duration> + 'static,
 ) -> Vec<BlameReason> {
@@ -159,7 +159,26 @@ fn a_leader_whose_proposals_are_persistently_late_is_replaced() {
         let is_proposal = matches!(message, Message::Proposal { .. });
         Some(milliseconds(200) * u32::from(is_proposal))
     });
-    assert!(!reasons.is_empty());
+    // The first delayed proposal also holds back the heartbeats behind it.
+    assert_eq!(reasons, [BlameReason::Silence; 4]);
+}
+
+/// The delay grows too slowly for a silence, to just above the sustained bound of 470 ms.
+#[test]
+fn a_leader_whose_proposals_become_gradually_late_is_replaced_for_its_lateness() {
+    let mut delay = Duration::ZERO;
+    let reasons = replace_leader(milliseconds(2_000), move |message| {
+        let is_proposal = matches!(message, Message::Proposal { .. });
+        delay = (delay + milliseconds(5) * u32::from(is_proposal)).min(milliseconds(500));
+        Some(delay * u32::from(is_proposal))
+    });
+    let is_lateness = |reason: &&BlameReason| {
+        matches!(reason, BlameReason::Censorship(_) | BlameReason::NoProgress)
+    };
+    assert!(
+        reasons.iter().filter(is_lateness).count() >= 3,
+        "{reasons:?}"
+    );
 }
 
 #[test]

@@ -195,7 +195,7 @@ fn count_blames_of_near_validator(far_delay: Duration) -> usize {
 
 #[test]
 fn validator_near_the_byzantine_ones_does_not_blame_a_distant_honest_leader() {
-    for delay_ms in [40, 85] {
+    for delay_ms in [40, 85, 95] {
         let blame_count = count_blames_of_near_validator(milliseconds(delay_ms));
         assert_eq!(blame_count, 0, "links of {delay_ms} ms");
     }

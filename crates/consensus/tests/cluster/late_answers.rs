@@ -6,7 +6,7 @@ use std::time::Duration;
 use vatrena_consensus::{Config, Message};
 use vatrena_types::{Parameters, ValidatorIndex};
 
-use crate::harness::{Cluster, milliseconds};
+use crate::harness::{Cluster, get_batch_id, milliseconds};
 
 fn start_idle_cluster(delta_ms: u64) -> Cluster {
     let mut cluster = Cluster::new(5);
@@ -77,4 +77,36 @@ fn censoring_leader_is_replaced_although_the_answers_to_the_owner_follow_its_nex
             !cluster.get_validator(owner).latencies.is_empty()
         });
     }
+}
+
+/// The Byzantine validators acknowledge each batch long before the honest ones hold it, so every poll
+/// for the announced tip fails. The lane seals ten times as many batches as its owner can poll for.
+#[test]
+fn complaints_keep_up_with_a_lane_whose_false_acknowledgers_do_not_attest() {
+    const BULK_DELAY_MS: u64 = 500;
+    /// The batches that the lane seals during the bulk delay, less one.
+    const LEAD_BATCH_COUNT: u64 = 24;
+    let mut cluster = start_idle_cluster(100);
+    let [leader, owner] = [0, 1].map(|offset| cluster.get_leader(offset));
+    let byzantine = [leader, cluster.get_leader(4)];
+    cluster.active_lanes = vec![leader, owner];
+    cluster.bulk_delay = milliseconds(BULK_DELAY_MS);
+    cluster.filter = Box::new(move |sender, target, message| {
+        match message {
+            Message::Acknowledge(batch) if byzantine.contains(&sender) && target == owner => {
+                *batch = get_batch_id(target, batch.height + LEAD_BATCH_COUNT);
+            }
+            Message::Attest { .. } if byzantine.contains(&sender) && target == owner => {
+                return None;
+            }
+            Message::Announce(_) | Message::AnnounceEarly(_) if target == leader => return None,
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    });
+    let view = cluster.get_view();
+    let latency = cluster.measure_latency(milliseconds(10_000));
+    assert_eq!(cluster.get_view(), view);
+    // The sustained bound of docs/protocol.md counts from the time at which all hold a batch.
+    assert!(latency < milliseconds(BULK_DELAY_MS + 600), "{latency:?}");
 }

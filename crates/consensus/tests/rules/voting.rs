@@ -563,3 +563,17 @@ fn commits_that_lag_behind_the_proposals_stop_acceptance_and_depose_the_leader()
     }
     assert!(has_blamed(&subject));
 }
+
+/// With f = 3 echoes, the proposal may come from Byzantine validators that exploit a wrong time source.
+#[test]
+fn a_step_of_the_wall_clock_is_followed_only_after_f_plus_one_echoes_of_that_time() {
+    for (echo_count, is_accepted) in [(3, false), (4, true)] {
+        let mut subject = Subject::start_in_view_one();
+        subject.wall_step_ms = 3_600_000;
+        subject.advance_time(1);
+        let block = subject.build_block(None, 1, 0);
+        subject.receive_proposal(&block);
+        subject.receive_echoes(echo_count, &block);
+        assert_eq!(subject.has_echoed(&block), is_accepted);
+    }
+}

@@ -20,6 +20,13 @@ impl World {
         (self.checker.chain.last()).is_some_and(|tip| self.is_change_approved(tip))
     }
 
+    /// Returns whether an honest validator cannot accept a boundary block yet, the exception to P4.
+    pub fn is_approval_unexecuted(&self) -> bool {
+        let mut processes = (self.honest.iter())
+            .filter_map(|validator| self.hosts[usize::from(validator)].process.as_ref());
+        self.is_epoch_ending() && processes.any(|process| !process.has_executed_approval)
+    }
+
     pub fn find_boundary_height(&self) -> Option<Height> {
         match self.checker.chain.last()?.child_setting {
             VoteSetting::EndOfEpoch { height, .. } => Some(height),
@@ -34,6 +41,7 @@ impl World {
             disk.blocks.sync_all();
             disk.results.sync_all();
         } else if self.is_change_approved(block) {
+            self.get_process(host).has_executed_approval = true;
             self.post_control_input(host, ControlInput::ChangeApproved(get_approved_digest()));
         }
     }

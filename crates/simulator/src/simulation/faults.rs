@@ -7,6 +7,7 @@ use vatrena_types::{Certificate, Height, ValidatorIndex, ValidatorSet};
 
 use super::{
     FaultKind, FaultModel, Mark, World,
+    clock::get_true_wall_ms,
     event::{Event, ProcessEvent},
     host::HostIndex,
     network::{MAX_SLOW_BULK_DELAY, Plane},
@@ -388,21 +389,26 @@ impl World {
         let slewed_ms = &mut self.checker.slewed_step_ms;
         *slewed_ms = (*slewed_ms).max(until.as_millis() as u64 / CLOCK_SLEW_DIVISOR + 1);
         self.review_clock_steps();
-        self.progress.excuse_blames(until);
+        self.progress.excuse_clock(until);
         self.progress.postpone_fault_end(until);
     }
 
-    /// To a process that started behind, the correction is a forward step. Before the network's first
-    /// block, it has no reference for one of more than ten minutes, and waits for 1/100 of it.
+    /// To a process that started behind, the correction is a forward step. If it knows no block
+    /// of the last ten minutes, it has no reference for one of more than that, and waits for 1/100 of it.
     pub fn end_clock_step(&mut self, host: HostIndex) {
+        let committed_height = self.checker.get_committed_height();
         let state = &mut self.hosts[host];
         state.clock.wall_step_ms = 0;
         let lag_ms = std::mem::take(&mut state.health.startup_lag_ms);
-        if lag_ms > ORDINARY_OUTAGE_MS
-            && (state.process.as_ref()).is_some_and(|process| process.status.finalized_height == 0)
-        {
+        let lacks_recent_block = state.process.as_ref().is_some_and(|process| {
+            // The checker learns of a commit only when the votes for it are written.
+            let height = process.status.finalized_height.min(committed_height);
+            let tip = &self.checker.chain[height.0 as usize];
+            tip.timestamp_ms + ORDINARY_OUTAGE_MS < get_true_wall_ms(self.now)
+        });
+        if lag_ms > ORDINARY_OUTAGE_MS && lacks_recent_block {
             let wait = Duration::from_millis(lag_ms / CLOCK_CONFIRMATION_FACTORS.start());
-            self.progress.excuse_blames(self.now + wait);
+            self.progress.excuse_clock(self.now + wait);
             self.progress.postpone_fault_end(self.now + wait);
         }
     }

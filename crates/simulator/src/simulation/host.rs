@@ -64,6 +64,8 @@ pub(super) struct Process {
     pub status: ConsensusStatus,
     /// Since when the validator waits for its peers' states after an interruption (S4).
     pub recovering_since: Option<Duration>,
+    /// Whether execution has reported the approved change to consensus (E2).
+    pub has_executed_approval: bool,
     /// The true time of the last finalization, or else of the start.
     pub finalized_at: Duration,
     pub bulk: BulkThread,
@@ -173,6 +175,7 @@ impl Host {
             status: plane.get_status(),
             control: Some(ControlThread::new(plane, scenario)),
             recovering_since: None,
+            has_executed_approval: false,
             finalized_at: true_time,
             bulk: BulkThread::recover(self, scenario, &chain.blocks),
             chain,

@@ -158,9 +158,12 @@ impl World {
         };
         // An exchange of commit votes can include the fetch of a header, and two syncs.
         let round_trip = round_trip + scenario.max_sync_latency;
-        let doublings = (term_count.checked_sub(FIRST_DOUBLING_TERMS))
-            .map_or(0, |excess| (1 + excess / 2).min(MAX_DOUBLINGS));
-        let hop = round_trip.max(MIN_HOP).min(delta) * (1 << doublings);
+        let get_factor = |ignored_count: usize| {
+            (term_count.checked_sub(ignored_count + FIRST_DOUBLING_TERMS))
+                .map_or(1, |excess| 1 << (1 + excess / 2).min(MAX_DOUBLINGS))
+        };
+        let hop = (round_trip.max(MIN_HOP) * get_factor(0))
+            .min(delta * get_factor(self.committee.get_fault_limit()));
         let interval = Duration::from_millis(scenario.parameters.block_interval_ms);
         let sync = scenario.max_sync_latency;
         let proposal = COMPLAINT_INTERVAL.max(4 * hop) + interval + 2 * hop;
@@ -172,10 +175,11 @@ impl World {
         [first, 5 * hop + 2 * delta + sync + first].map(|bound| bound + bound / 32)
     }
 
-    /// Returns the bound on the current term if the hop allowance may have doubled by now.
+    /// Returns the bound on the current term if the hop allowance may exceed Δ by now.
     pub fn get_backed_off_term_bound(&self) -> Option<Duration> {
         let term_count = self.payments.term_starts.len();
-        (term_count >= FIRST_DOUBLING_TERMS).then(|| self.get_term_bounds(term_count, false)[1])
+        (term_count >= FIRST_DOUBLING_TERMS + self.committee.get_fault_limit())
+            .then(|| self.get_term_bounds(term_count, false)[1])
     }
 
     /// Returns when `batch` must have reached `stage`.

@@ -33,6 +33,10 @@ pub(super) struct Progress {
     fault_end: Duration,
     /// The last time at which more than f validators were faulty, or a disk was slow.
     excused_until: Duration,
+    /// The last time at which the ledger time of an honest validator may have been wrong.
+    clock_excused_until: Duration,
+    /// Per validator, when its last recovery (S4) had ended at the latest.
+    recovery_ends: Vec<Duration>,
     /// Per term and validator, the first view in which the validator blamed the term.
     first_blamed_views: BTreeMap<(u64, ValidatorIndex), u64>,
     /// The end of the last fault so far.
@@ -54,6 +58,8 @@ impl Progress {
         Self {
             fault_end: fault_period,
             excused_until: Duration::ZERO,
+            clock_excused_until: Duration::ZERO,
+            recovery_ends: vec![Duration::ZERO; validator_count],
             first_blamed_views: BTreeMap::new(),
             disturbed_until: Duration::ZERO,
             catch_up_height: None,
@@ -81,6 +87,11 @@ impl Progress {
 
     pub fn excuse_blames(&mut self, until: Duration) {
         self.excused_until = self.excused_until.max(until);
+    }
+
+    pub fn excuse_clock(&mut self, until: Duration) {
+        self.clock_excused_until = self.clock_excused_until.max(until);
+        self.excuse_blames(until);
     }
 }
 
@@ -119,22 +130,46 @@ impl World {
         }
     }
 
+    /// S4: a validator is faulty for P4 and P9 until its recovery ends, which Theorem 5 bounds.
+    fn review_recoveries(&mut self) {
+        let (mut last_start, mut correct_count) = (None, 0);
+        for (index, host) in self.hosts.iter().enumerate() {
+            match (host.process.as_ref()).and_then(|process| process.recovering_since) {
+                None => {
+                    correct_count +=
+                        usize::from(!host.is_byzantine && host.health.timely_since.is_some());
+                }
+                since => {
+                    last_start = last_start.max(since);
+                    self.progress.recovery_ends[index] = self.now + self.delta;
+                }
+            }
+        }
+        let Some(since) = last_start else {
+            return;
+        };
+        // Honest peers answer once their own faults have ended. Byzantine ones need not.
+        let timeout = match correct_count > self.committee.get_fault_limit() {
+            _ if self.byzantine.is_empty() => Duration::ZERO,
+            true => self.scenario.get_startup_timeout() + 12 * self.delta,
+            false => self.scenario.get_startup_timeout() + self.scenario.max_stall,
+        };
+        if correct_count < self.committee.get_quorum() {
+            self.progress.excuse_blames(self.now);
+        }
+        self.progress.extend_disturbance(self.now);
+        (self.progress).postpone_fault_end(self.now.min(since + timeout * 17 / 16));
+    }
+
+    /// Returns since when `host` has been neither faulty nor recovering.
+    fn find_correct_since(&self, host: HostIndex) -> Option<Duration> {
+        let timely_since = self.hosts[host].health.timely_since?;
+        Some(timely_since.max(self.progress.recovery_ends[host]))
+    }
+
     /// Starts the payments' time bound once every honest validator is correct and has caught up.
     fn review_disturbance(&mut self) {
         let progress = &mut self.progress;
-        // A Byzantine validator can make the wait after a long stall last until its timeout.
-        let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
-        if let Some(since) = processes
-            .filter_map(|process| process.recovering_since)
-            .max()
-        {
-            // Honest peers answer once their own faults have ended.
-            let timeout = (self.scenario.max_stall + self.scenario.get_startup_timeout())
-                * u32::from(!self.byzantine.is_empty());
-            progress.excuse_blames(self.now);
-            progress.extend_disturbance(self.now);
-            progress.postpone_fault_end(self.now.min(since + timeout * 17 / 16));
-        }
         let mut honest_hosts = self.hosts.iter().filter(|host| !host.is_byzantine);
         if progress.catch_up_height.is_none() {
             self.payments.undisturbed_since = None;
@@ -175,9 +210,14 @@ impl World {
         self.queue.push_event(self.now + self.delta, Event::Review);
         self.review_fault_count();
         self.review_clock_steps();
+        if self.is_approval_unexecuted() {
+            self.progress.excuse_blames(self.now);
+            self.progress.extend_disturbance(self.now);
+        }
+        self.review_recoveries();
         self.review_disturbance();
         // The next epoch orders the remaining batches.
-        if !self.is_epoch_ending() {
+        if self.find_boundary_height().is_none() {
             self.check_payment_deadlines();
         }
         if self.now <= self.progress.fault_end {
@@ -243,16 +283,16 @@ impl World {
         })
     }
 
-    /// A validator that was faulty during the view change may have a lock that the leader never
-    /// learned, and then rejects round 0 even after it has recovered. So does everyone if the leader's
+    /// A validator that was faulty or recovering during the view change may have a lock that the leader
+    /// never learned, and then rejects round 0 even after it has recovered. So does everyone if the leader's
     /// ledger time was still behind.
     fn can_certify_round_zero(&self, view: u64) -> bool {
         let entered_at = self.checker.highest_view_entered_at;
         let voters = self.honest.iter().filter(|&validator| {
-            let timely_since = self.hosts[usize::from(validator)].health.timely_since;
-            timely_since.is_some_and(|time| time <= entered_at)
+            (self.find_correct_since(validator.into())).is_some_and(|time| time <= entered_at)
         });
-        (voters.count() >= self.committee.get_quorum() && self.progress.excused_until <= entered_at)
+        (voters.count() >= self.committee.get_quorum()
+            && self.progress.clock_excused_until <= entered_at)
             || (self.transcript.list_certified_blocks(view + 1, 1).iter())
                 .any(|block| block.view == view)
     }
@@ -288,8 +328,7 @@ impl World {
             return;
         }
         let is_settled = |time: Duration| time + self.get_max_term() <= self.now;
-        let is_timely =
-            |host: HostIndex| self.hosts[host].health.timely_since.is_some_and(is_settled);
+        let is_timely = |host: HostIndex| self.find_correct_since(host).is_some_and(is_settled);
         let may_follow_rejected_round =
             matches!(reason, BlameReason::NoProgress | BlameReason::Censorship(_));
         // A faulty validator can make an election fail if it has the lowest ticket.
@@ -298,7 +337,8 @@ impl World {
             false => self.honest.contains(leader),
         };
         if is_honest
-            && !self.is_epoch_ending()
+            && !self.is_approval_unexecuted()
+            && self.find_boundary_height().is_none()
             && self.scenario.leaves_time_to_handle_messages()
             && is_timely(leader.into())
             && is_timely(host)

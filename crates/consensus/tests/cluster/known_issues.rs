@@ -1,0 +1,132 @@
+//! Each test asserts the right behavior, and is expected to fail. The journal has the reasons.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use vatrena_consensus::{Blame, Input, Message};
+use vatrena_types::Digest;
+
+use crate::{
+    faulty_leaders::replace_leader,
+    harness::{Cluster, milliseconds},
+    time_bounds::{
+        measure_first_commit_after_clock_correction, silence_validators, start_settled_cluster,
+    },
+};
+
+const MAX_FINALITY: Duration = Duration::from_secs(1);
+
+#[track_caller]
+fn assert_subsecond_finality(latency: Duration) {
+    assert!(latency < MAX_FINALITY, "finality took {latency:?}");
+}
+
+#[test]
+#[should_panic(expected = "finality took")]
+fn finality_takes_under_a_second_with_two_silent_leaders_in_a_row() {
+    let mut cluster = start_settled_cluster(5);
+    let [first_leader, second_leader, owner] = [0, 1, 2].map(|offset| cluster.get_leader(offset));
+    cluster.active_lanes = vec![owner];
+    silence_validators(&mut cluster, vec![first_leader, second_leader]);
+    assert_subsecond_finality(cluster.measure_latency(milliseconds(5_000)));
+}
+
+#[test]
+#[should_panic(expected = "the condition did not hold within 2s")]
+fn a_leader_that_delays_all_messages_is_replaced() {
+    replace_leader(milliseconds(2_000), |_| Some(milliseconds(110)));
+}
+
+#[test]
+#[should_panic(expected = "the condition did not hold within 3s")]
+fn a_leader_that_delays_only_proposals_is_replaced() {
+    replace_leader(milliseconds(3_000), |message| {
+        Some(milliseconds(140) * u32::from(matches!(message, Message::Proposal { .. })))
+    });
+}
+
+/// S4: the peers that hang up may be correct ones that have committed a block and then stalled.
+#[test]
+#[should_panic(expected = "finality took")]
+fn finality_takes_under_a_second_after_a_stall_at_whose_end_f_peers_hang_up() {
+    let mut cluster = start_settled_cluster(5);
+    let stalled = cluster.get_leader(1);
+    cluster.apply_input(stalled, Input::InputInterrupted);
+    cluster.kill_validators(&cluster.list_last_leaders(2));
+    cluster.active_lanes.clear();
+    assert_subsecond_finality(cluster.wait_for_new_block(milliseconds(70_000)));
+}
+
+/// With an odd n, only f peers can echo.
+#[test]
+#[should_panic(expected = "finality took")]
+fn corrected_clock_votes_at_once_while_f_validators_of_an_odd_committee_are_down() {
+    assert_subsecond_finality(measure_first_commit_after_clock_correction(5));
+}
+
+#[track_caller]
+fn assert_leader_stays(cluster: &mut Cluster, view: u64) {
+    cluster.run_for(milliseconds(3_000));
+    assert_eq!(cluster.get_view(), view, "a correct leader was replaced");
+}
+
+#[test]
+#[should_panic(expected = "a correct leader was replaced")]
+fn byzantine_validators_cannot_use_the_blame_of_a_validator_that_has_reconnected() {
+    let mut cluster = start_settled_cluster(5);
+    let view = cluster.get_view();
+    let [leader, victim] = [0, 1].map(|offset| cluster.get_leader(offset));
+    cluster.disconnect_validators(leader, victim);
+    cluster.run_for(milliseconds(50));
+    cluster.connect_validators(leader, victim);
+    cluster.run_for(milliseconds(3_000));
+    assert_eq!(cluster.get_view(), view);
+    let last_view = cluster.committee.get_last_view(view);
+    for peer in cluster.list_last_leaders(2) {
+        let message = Message::Blame {
+            view: last_view,
+            signature: cluster.signers[peer].sign_statement(&Blame { view: last_view }),
+        };
+        cluster.apply_input(victim, Input::Message { peer, message });
+    }
+    assert_leader_stays(&mut cluster, view);
+}
+
+/// E2: only the leader has executed the approval, so no one else accepts its boundary block.
+#[test]
+#[should_panic(expected = "a correct leader was replaced")]
+fn execution_that_lags_at_a_change_replaces_no_leader() {
+    let mut cluster = start_settled_cluster(5);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader(0));
+    cluster.apply_input(leader, Input::ChangeApproved(Digest::ZERO));
+    assert_leader_stays(&mut cluster, view);
+}
+
+/// A5: each lane that only complains makes the leader send a certificate to everyone, ten times a second.
+#[test]
+#[should_panic(expected = "control messages of the leader")]
+fn byzantine_owners_at_most_double_the_control_traffic_of_a_leader_of_64() {
+    let mut cluster = start_settled_cluster(64);
+    let (leader, byzantine) = (cluster.get_leader(0), cluster.list_last_leaders(31));
+    cluster.active_lanes = byzantine.clone();
+    let [baseline_bytes, attack_bytes] = [false, true].map(|withholds_announcements| {
+        let sent_bytes = Rc::new(Cell::new(0));
+        let (counter, byzantine) = (sent_bytes.clone(), byzantine.clone());
+        cluster.filter = Box::new(move |sender, _, message| {
+            if sender == leader {
+                counter.set(counter.get() + message.encode_bounded(64).unwrap().len());
+            }
+            let is_withheld = withholds_announcements
+                && byzantine.contains(&sender)
+                && matches!(message, Message::Announce(_) | Message::AnnounceEarly(_));
+            (!is_withheld).then_some(Duration::ZERO)
+        });
+        cluster.run_for(milliseconds(200));
+        sent_bytes.set(0);
+        cluster.run_for(milliseconds(300));
+        sent_bytes.get()
+    });
+    assert!(
+        attack_bytes <= 2 * baseline_bytes,
+        "control messages of the leader grew from {baseline_bytes} to {attack_bytes} bytes"
+    );
+}
