@@ -29,7 +29,7 @@ for ever. Testers found five bugs in it: [a replay](bug-renamed-account-replay.m
 - The rule on credits compares the name with the present members and currencies at each transaction. It holds whenever the name was opened, and whether or not it is listed. It covers `Issue` and credit limits, which would fund a squatter as well as a payment.
 - A settlement account is substituted only while another member holds it, which is permanent. A row that names only an agent signs that agent, so it never settled at the old name, and resolving it to the substitute repeats nothing.
 - Clients derive the substitutes from the certified change, without reading an account.
-- A stored log has no such action, and replays unchanged.
+- The action needs [an operation that no stored log has](bug-upgrade-reexecutes-rejected-approval.md), so those replay unchanged.
 
 **Tests.** `crates/ledger/tests/ledger/changes/names.rs`, `crates/cli/tests/change_guards/names.rs` and `test_client_derives_the_substitutes_of_taken_names`.
 

@@ -13,6 +13,7 @@ import pytest
 
 from vatrena import (
     ApproveChange,
+    ApproveExtendedChange,
     Client,
     Genesis,
     SecretKey,
@@ -141,7 +142,9 @@ def test_client_pays_while_every_validator_is_replaced(binary: str, devnet: Path
         approval_count = 0
         for block in client.follow_log():
             operations = (transaction.body.operation for transaction, _ in block.results)
-            approval_count += sum(isinstance(entry, ApproveChange) for entry in operations)
+            approval_count += sum(
+                isinstance(entry, ApproveChange | ApproveExtendedChange) for entry in operations
+            )
             if block.height > genesis.first_height:
                 break
         assert approval_count >= 8

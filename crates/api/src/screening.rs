@@ -171,6 +171,7 @@ impl Screener {
                 (&mut self.revocation_limiters[member], 1)
             }
             Operation::ApproveChange
+            | Operation::ApproveExtendedChange
             | Operation::SetFrozen { .. }
             | Operation::RotateKey { .. } => (
                 &mut self.administration_limiters[member],

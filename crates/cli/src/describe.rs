@@ -65,7 +65,9 @@ pub fn describe_operation(genesis: &Genesis, body: &TransactionBody) -> String {
         Operation::Redeem { account, amount } => {
             format!("redeems {} from {account}", format_money(amount))
         }
-        Operation::ApproveChange => "approves a change".to_owned(),
+        Operation::ApproveChange | Operation::ApproveExtendedChange => {
+            "approves a change".to_owned()
+        }
         Operation::ApproveDirectory => "approves a directory".to_owned(),
         Operation::ReserveId => "reserves an id".to_owned(),
         Operation::RevokeCredential { serial } => format!("revokes credential {serial}"),
@@ -87,10 +89,12 @@ pub fn describe_transaction(genesis: &Genesis, transaction: &Transaction) -> Str
             ),
             Err(_) => format!("{} approves a malformed directory", body.payer),
         },
-        (Operation::ApproveChange, bytes) => match decode::<Change>(bytes) {
-            Ok(change) => format!("{} approves change {}", body.payer, change.compute_digest()),
-            Err(_) => format!("{} approves a malformed change", body.payer),
-        },
+        (Operation::ApproveChange | Operation::ApproveExtendedChange, bytes) => {
+            match decode::<Change>(bytes) {
+                Ok(change) => format!("{} approves change {}", body.payer, change.compute_digest()),
+                Err(_) => format!("{} approves a malformed change", body.payer),
+            }
+        }
         (_, []) => describe_operation(genesis, body),
         // Debug formatting escapes terminal control sequences.
         (_, bytes) => format!(
@@ -140,7 +144,7 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
             let directory = decode::<Directory>(transaction.get_remittance()).ok();
             json!({ "operation": "approve_directory", "directory": directory })
         }
-        Operation::ApproveChange => {
+        Operation::ApproveChange | Operation::ApproveExtendedChange => {
             let change = decode::<Change>(transaction.get_remittance()).ok();
             json!({ "operation": "approve_change", "change": change })
         }
@@ -171,7 +175,9 @@ pub fn convert_transaction_to_json(genesis: &Genesis, transaction: &Transaction)
             .then_some(body.sequence)
     );
     object["remittance"] = json!(match body.operation {
-        Operation::ApproveDirectory | Operation::ApproveChange => "".into(),
+        Operation::ApproveDirectory
+        | Operation::ApproveChange
+        | Operation::ApproveExtendedChange => "".into(),
         _ => String::from_utf8_lossy(transaction.get_remittance()),
     });
     object

@@ -114,7 +114,8 @@ pub(crate) fn approve_change(
         decode(transaction.get_remittance()).map_err(|_| Outcome::InvalidChange)?;
     let genesis = (ledger.network.genesis.clone()).ok_or(Outcome::InvalidChange)?;
     check_condition(
-        change.epoch == genesis.get_epoch() + 1
+        transaction.get_body().operation == change.select_operation()
+            && change.epoch == genesis.get_epoch() + 1
             && transaction.get_body().expires_at_ms <= change.expires_at_ms,
         Outcome::InvalidChange,
     )?;

@@ -110,7 +110,7 @@ pub(crate) fn apply_operation(
             }
             Ok(())
         }
-        Operation::ApproveChange => {
+        Operation::ApproveChange | Operation::ApproveExtendedChange => {
             let member = get_signing_member(ledger, signer)?;
             changes::approve_change(ledger, member, transaction)
         }

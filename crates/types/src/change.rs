@@ -143,6 +143,17 @@ impl Change {
         Digest::hash_value("vatrena/4/change", self)
     }
 
+    /// Returns the only operation that can approve this change.
+    ///
+    /// A stored log may have an approval with any remittance, which its version has rejected, but no
+    /// operation that its version cannot decode. So each release that adds an action adds an operation.
+    pub fn select_operation(&self) -> crate::Operation {
+        match self.protects_names() {
+            true => crate::Operation::ApproveExtendedChange,
+            false => crate::Operation::ApproveChange,
+        }
+    }
+
     pub fn protects_names(&self) -> bool {
         (self.actions.iter()).any(|action| matches!(action, ChangeAction::ProtectNames { .. }))
     }

@@ -126,6 +126,9 @@ pub enum Operation {
     /// Signed by a member bank. The remittance is an encoded [`Change`](crate::Change), which ends
     /// the epoch when a quorum of members has approved it.
     ApproveChange,
+    /// Like [`Self::ApproveChange`], for a change with an action that version 0.4.0 cannot decode; see
+    /// [`Change::select_operation`](crate::Change::select_operation).
+    ApproveExtendedChange,
 }
 
 impl Operation {
@@ -142,6 +145,7 @@ impl Operation {
             | Self::Redeem { account, .. } => Some(account),
             Self::ApproveDirectory
             | Self::ApproveChange
+            | Self::ApproveExtendedChange
             | Self::ReserveId
             | Self::RevokeCredential { .. }
             | Self::SetSecondKey { .. } => None,

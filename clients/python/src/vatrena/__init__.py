@@ -33,6 +33,7 @@ from .receipt import (
 from .transaction import (
     ApproveChange,
     ApproveDirectory,
+    ApproveExtendedChange,
     Issue,
     OpenAccount,
     Operation,
@@ -54,6 +55,7 @@ __all__ = [
     "AccountProof",
     "ApproveChange",
     "ApproveDirectory",
+    "ApproveExtendedChange",
     "Attribute",
     "Block",
     "Client",

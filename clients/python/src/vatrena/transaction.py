@@ -122,6 +122,11 @@ class ApproveChange:
     """Signed by a member bank. The remittance is an encoded `Change`."""
 
 
+@dataclass(frozen=True)
+class ApproveExtendedChange:
+    """Takes the role of `ApproveChange` for a change with the action `ProtectNames`."""
+
+
 # The order of the members defines the encoded tags.
 Operation = (
     Pay
@@ -136,6 +141,7 @@ Operation = (
     | RevokeCredential
     | SetSecondKey
     | ApproveChange
+    | ApproveExtendedChange
 )
 
 

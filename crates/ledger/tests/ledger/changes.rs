@@ -41,11 +41,21 @@ impl Network {
     }
 
     fn approve_change(&mut self, payer: &str, change: &Change, expires_at_ms: u64) -> Outcome {
+        self.sign_approval(payer, change.select_operation(), change, expires_at_ms)
+    }
+
+    fn sign_approval(
+        &mut self,
+        payer: &str,
+        operation: Operation,
+        change: &Change,
+        expires_at_ms: u64,
+    ) -> Outcome {
         self.next_sequence += 1;
         let body = TransactionBody {
             key: derive_key(payer).get_public_key(),
             expires_at_ms,
-            ..create_body(payer, self.next_sequence, Operation::ApproveChange)
+            ..create_body(payer, self.next_sequence, operation)
         };
         let transaction = Transaction::sign_body(body, &encode(change), &SIGNING_KEY).unwrap();
         (self

@@ -11,8 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vatrena_keys::SigningKey;
 use vatrena_types::{
-    AccountId, Change, Genesis, Operation, ParameterName, Transaction, TransactionBody, decode,
-    encode,
+    AccountId, Change, Genesis, ParameterName, Transaction, TransactionBody, decode, encode,
 };
 
 use self::describe::{describe_actions, describe_change, describe_committee, describe_exposure};
@@ -256,7 +255,7 @@ fn approve_change(arguments: ApproveArguments) -> Result<()> {
         payer: member,
         sequence: derive_first_sequence(rand::random()),
         expires_at_ms: proposal.change.expires_at_ms,
-        operation: Operation::ApproveChange,
+        operation: proposal.change.select_operation(),
     };
     let remittance = encode(&proposal.change);
     let approval = Transaction::sign_with_nonce(body, None, rand::random(), &remittance, &key)?;
@@ -277,7 +276,7 @@ fn read_approval(path: &Path, change: &Change) -> Result<Transaction> {
         let approval = Transaction::decode(hex::decode(digits)?.into())?;
         approval.verify_signature(change.chain_id)?;
         ensure!(
-            approval.get_body().operation == Operation::ApproveChange
+            approval.get_body().operation == change.select_operation()
                 && approval.get_remittance() == encode(change),
             "it approves something other than change {}",
             change.compute_digest()

@@ -246,3 +246,17 @@ fn change_of_a_stored_log_protects_nothing() {
         [Outcome::Settled; 3]
     );
 }
+
+/// Version 0.4.0 cannot decode the action, so its logs have this outcome.
+#[test]
+fn approval_of_a_stored_log_with_the_new_action_stays_invalid() {
+    let mut network = Network::new();
+    let change = network.create_protected_admission(&[]);
+    for member in ["member-0", "member-1", "member-2"] {
+        let outcome = network.sign_approval(member, Operation::ApproveChange, &change, 1_000);
+        assert_eq!(outcome, Outcome::InvalidChange);
+    }
+    let accounts = network.ledger.get_accounts().iter();
+    let approvals = accounts.filter_map(|account| account.status.get_member_record()?.approval);
+    assert_eq!(approvals.count(), 0);
+}
