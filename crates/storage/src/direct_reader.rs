@@ -84,6 +84,12 @@ impl DirectReader {
         if let Some(record) = unflushed.and_then(|location| self.read_record(records, location)) {
             return Some(record);
         }
+        // Otherwise each record of a lost segment would cost new windows.
+        if (unflushed.or(stored))
+            .is_some_and(|location| !records.has_segment(location.position.segment))
+        {
+            return None;
+        }
         // A window may predate the entry or the record.
         self.clear_windows();
         let Some(location) = unflushed.or_else(|| self.read_entry(index, key)) else {

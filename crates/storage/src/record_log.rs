@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::archive_timeout::call_with_timeout;
 use crate::error::{FailureLatch, IoContext, Result, StorageError};
 use crate::file_cache::FileCache;
 use crate::files::{DirectoryLock, discard_cached_pages, evict_file, sync_directory};
@@ -328,6 +329,12 @@ impl RecordReader {
             log_scan.damage.push(Damage::report_range(&path, range));
         }
         Ok(log_scan.damage)
+    }
+
+    /// Returns false if the file is missing, or in an archive that is not mounted or does not answer.
+    pub(crate) fn has_segment(&self, number: u32) -> bool {
+        let path = self.files.get_path(number);
+        call_with_timeout(&path.clone(), move || path.exists()).unwrap_or(false)
     }
 
     fn is_archived(&self, number: u32) -> bool {

@@ -18,6 +18,7 @@ const MAX_UNREPAIRED_COUNT: usize = 4_096;
 /// After this long without a repair it continues, and requests further repairs without tracking them.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A round of checks ends after this many records that are still damaged.
 const RECHECK_COUNT: usize = 128;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,8 +195,10 @@ impl LogScan<'_> {
             return;
         }
         let context = self.context;
-        let count = self.rechecks.len().min(RECHECK_COUNT);
-        for (height, record) in self.rechecks.drain(..count).collect::<Vec<_>>() {
+        let mut damaged = Vec::new();
+        while damaged.len() < RECHECK_COUNT
+            && let Some((height, record)) = self.rechecks.pop_front()
+        {
             let is_repaired = match record {
                 Record::Header => {
                     let block = context.log.get_block(height).ok().flatten();
@@ -214,9 +217,10 @@ impl LogScan<'_> {
                 self.progressed_at = Instant::now();
                 context.record_repair(record.get_kind(), 1);
             } else {
-                self.rechecks.push_back((height, record));
+                damaged.push((height, record));
             }
         }
+        self.rechecks.extend(damaged);
         self.rechecked_at = Instant::now();
     }
 }

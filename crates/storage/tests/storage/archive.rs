@@ -3,8 +3,8 @@
 use std::{fs, os::unix::fs::symlink};
 
 use vatrena_storage::{
-    HeightStore, NodeDirectory, SEGMENT_DIRECTORY, SealedSegment, archive_readable_segments,
-    archive_segment, list_sealed_segments, list_unavailable_archives,
+    DirectReader, HeightStore, NodeDirectory, SEGMENT_DIRECTORY, SealedSegment,
+    archive_readable_segments, archive_segment, list_sealed_segments, list_unavailable_archives,
 };
 use vatrena_types::Height;
 
@@ -158,6 +158,35 @@ fn a_segment_with_a_bad_sector_does_not_stop_the_later_ones() {
         [&segments[0].path]
     );
     assert!(segments[1].path.is_symlink());
+}
+
+#[test]
+fn the_scan_of_a_lost_segment_is_charged_little_more_than_its_size() {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    };
+
+    let root = tempfile::tempdir().unwrap();
+    let store = HeightStore::open_with_segment_bytes(root.path(), 1 << 16).unwrap();
+    let heights = || Height::iter_range(Height(1)..=Height(HEIGHT_COUNT));
+    heights().for_each(|height| store.put_record(height, &create_value(height)).unwrap());
+    store.sync_records().unwrap();
+    fs::remove_file(crate::get_segment_path(
+        &root.path().join(SEGMENT_DIRECTORY),
+        0,
+    ))
+    .unwrap();
+    let charged_bytes = Arc::<AtomicU64>::default();
+    let counter = charged_bytes.clone();
+    let mut reader =
+        DirectReader::new(move |size_bytes| _ = counter.fetch_add(size_bytes, Relaxed));
+    let damaged_count = heights()
+        .filter(|&height| !store.verify_record(&mut reader, height))
+        .count();
+    assert!(damaged_count > 700, "{damaged_count}");
+    assert_eq!(store.get_corrupt_heights().len(), damaged_count);
+    assert!(charged_bytes.load(Relaxed) < 1 << 20, "{charged_bytes:?}");
 }
 
 /// Every read at a low offset of `/proc/self/mem` fails with `EIO`, as after a timeout of a soft mount.
