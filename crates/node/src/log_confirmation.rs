@@ -62,6 +62,11 @@ impl LogEnd {
         let (mut genesis, mut next_genesis) = (&known, None);
         while let Some(previous) = genesis.get_previous_epoch() {
             let first = BlockHeader::create_genesis(&genesis.build_committee());
+            ensure!(
+                !store.is_archive_unavailable(first.height),
+                "block {} is archived, and cannot be read; mount the archive",
+                first.height
+            );
             let stored = store.get_block(first.height)?;
             if first.height < height && stored.is_some_and(|block| block.header == first) {
                 break;

@@ -1,12 +1,12 @@
 //! The evidence of a fork, and the recovery of "A fork" in `docs/monitoring.md`.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 
 use vatrena_node::evidence_file::{Evidence, EvidenceFile};
 use vatrena_node::setup::PortBlock;
 use vatrena_storage::BlockStore;
-use vatrena_types::{Batch, Digest, testing::TestNetwork};
+use vatrena_types::{Batch, Digest, Height, testing::TestNetwork};
 
 use super::harness::{PORTS_PER_NODE, reserve_ports, run_command, wait_until};
 use super::*;
@@ -292,6 +292,46 @@ fn log_that_only_a_follower_has_continues_after_a_majority_has_lost_its_disks() 
         copy_directory(&get_data_path(source), &get_data_path(destination));
     }
     recover_network(&mut cluster, 0, &balance);
+}
+
+#[test]
+fn boundary_in_an_unmounted_archive_is_not_taken_for_unreached() {
+    let mut cluster = start_cluster(3);
+    apply_change(&cluster, "--quota member-0=10");
+    wait_for_voter(&cluster, SURVIVOR, 1);
+    let report = cluster.wait_for_report(SURVIVOR, "its height", |_| true);
+    let height = report.finalized.height;
+    cluster.wait_for_report(SURVIVOR, "later blocks", |report| {
+        report.certified_height > height + 1
+    });
+    stop_nodes(&mut cluster);
+    let hash = read_last_hash(&cluster, SURVIVOR);
+
+    // In the copy, the number of a block's segment is its height.
+    let [path, copy_path] =
+        ["data/blocks", "copy"].map(|name| cluster.get_path(SURVIVOR).join(name));
+    let store = BlockStore::open(&path).unwrap();
+    let copy = BlockStore::open_with_segment_bytes(&copy_path, 1).unwrap();
+    for block in (1..).map_while(|height| store.get_block(Height(height)).unwrap()) {
+        copy.put_block(&block).unwrap();
+    }
+    fs::write(copy_path.join("checkpoint"), "damaged").unwrap();
+    assert!(copy.repair_checkpoint().unwrap());
+    drop((store, copy));
+    copy_directory(&copy_path, &path);
+    let mounted_path = cluster.get_path("archive");
+    for number in 1..=height.0 {
+        let name = format!("{number:010}.segment");
+        let link = path.join("segments").join(&name);
+        fs::remove_file(&link).unwrap();
+        symlink(mounted_path.join(name), link).unwrap();
+    }
+
+    let arguments = format!("{hash} --discard-changes");
+    (confirm_log(&cluster, SURVIVOR, &arguments).assert_exit(1))
+        .assert_contains("mount the archive");
+    symlink(copy_path.join("segments"), mounted_path).unwrap();
+    confirm_log(&cluster, SURVIVOR, &hash).assert_exit(0);
 }
 
 /// Only root can give the node to another user; for any other caller the owner is the caller.
