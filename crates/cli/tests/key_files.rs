@@ -209,6 +209,39 @@ fn command_that_fails_before_submission_deletes_its_key() {
 }
 
 #[test]
+fn credential_is_signed_by_no_pending_key() {
+    let mut devnet = Devnet::start(1);
+    devnet.require_credentials();
+    let issue_credential = |name: &str| {
+        (devnet.run_command(&format!("credential issue {name} --scope read-all"))).assert_exit(0);
+        devnet.write_file(
+            &format!("{name}.toml"),
+            format!("credential = '{name}.pem'"),
+        );
+    };
+    let read_balance = |name| devnet.run_command(&format!("balance alice --config {name}.toml"));
+    (devnet.run_command("key generate keys/member-0.key.next")).assert_exit(0);
+    let key_paths = ["keys/member-0.key", "keys/member-0.key.next"];
+    let (key, key_texts) = (
+        show_key(&devnet, "member-0.key.next"),
+        key_paths.map(|path| devnet.read_file(path)),
+    );
+    issue_credential("before");
+    read_balance("before").assert_exit(0);
+    (devnet.run_command(&format!("account rotate-key member-0 --public-key {key}"))).assert_exit(0);
+    read_balance("before").assert_exit(1);
+
+    // A rotation whose outcome was unknown leaves these files.
+    for (path, text) in key_paths.into_iter().zip(key_texts) {
+        fs::write(devnet.get_directory().join(path), text).unwrap();
+        let permissions = fs::Permissions::from_mode(0o600);
+        fs::set_permissions(devnet.get_directory().join(path), permissions).unwrap();
+    }
+    issue_credential("after");
+    read_balance("after").assert_exit(0);
+}
+
+#[test]
 fn settled_rotation_of_a_member_supersedes_its_pending_keys() {
     let devnet = Devnet::start(1);
     (devnet.run_command("key generate keys/member-0.key.next")).assert_exit(0);

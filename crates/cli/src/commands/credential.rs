@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vatrena_client::{Credential, CredentialCertificate, Grant, Scope, compute_revocation_delay};
+use vatrena_keys::SigningKey;
 use vatrena_node::key_file::write_private_file;
 use vatrena_storage::read_bounded_text;
 use vatrena_types::{AccountId, Operation};
@@ -75,7 +76,7 @@ pub struct RevokeArguments {
 
 pub async fn run_command(command: Command) -> Result<Exit> {
     match command {
-        Command::Issue(arguments) => issue_credential(arguments)?,
+        Command::Issue(arguments) => issue_credential(arguments).await?,
         Command::Revoke(arguments) => return revoke_credential(arguments).await,
         Command::List(connection) => list_credentials(&Session::open_config(&connection)?.keys)?,
         Command::Show { file } => print_line(describe_grant(&read_grant(&file)?))?,
@@ -83,10 +84,25 @@ pub async fn run_command(command: Command) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn issue_credential(arguments: IssueArguments) -> Result<()> {
+/// A signature of a pending key would let the credential survive the rotation to that key.
+async fn load_admin_key(session: &Session, member: AccountId) -> Result<SigningKey> {
+    let mut keys = session.keys.load_candidate_keys(member)?;
+    if keys.len() > 1 {
+        match session.read_account(member).await {
+            Ok(proof) => return session.keys.load_key(member, proof.account.key),
+            Err(error) => print_diagnostic(format_args!(
+                "warning: cannot read which key of {member} is in force, so {} signs: {error:#}",
+                keys[0].get_public_key()
+            )),
+        }
+    }
+    Ok(keys.swap_remove(0))
+}
+
+async fn issue_credential(arguments: IssueArguments) -> Result<()> {
     let session = Session::open_config(&arguments.connection)?;
     let member = session.select_member(arguments.member)?;
-    let admin_keys = session.keys.load_candidate_keys(member)?;
+    let admin_key = load_admin_key(&session, member).await?;
     let mut scopes = arguments.scope;
     scopes.sort_unstable();
     scopes.dedup();
@@ -103,7 +119,7 @@ fn issue_credential(arguments: IssueArguments) -> Result<()> {
         "a credential named {name} was issued before, as {} records; choose another name",
         record_path.display()
     );
-    let text = Credential::try_issue_pem(grant.clone(), &admin_keys)?;
+    let text = Credential::try_issue_pem(grant.clone(), &[admin_key])?;
     let (certificate, _) = text
         .split_once(PRIVATE_KEY_MARKER)
         .expect("the key follows the certificate");
