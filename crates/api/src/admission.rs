@@ -171,7 +171,7 @@ impl AdmissionController {
             bulk_round_trip: load.bulk_round_trip,
         };
         *api.admission.limits.write() = Limits {
-            refusal: load.find_refusal(&api.context.genesis.parameters),
+            refusal: load.find_refusal(&api.context.timing),
             windows: self.window.update_limits(self.origin.elapsed(), &lane),
         };
     }

@@ -69,7 +69,7 @@ pub(crate) fn run_commit_thread(api: &ApiState) -> Result<()> {
     let own_lane = api.context.role.get_validator_index();
     // Every own batch that a block up to this height orders has been answered.
     let mut answered_height = api.recent_blocks.get_head_height();
-    let mut admission_controller = AdmissionController::new(&api.context.genesis.parameters);
+    let mut admission_controller = AdmissionController::new(&api.context.timing);
     while !api.context.supervisor.is_stopping() {
         let queue = &api.context.finalized_blocks;
         let has_gap = own_lane.is_some() && answered_height < api.recent_blocks.get_head_height();

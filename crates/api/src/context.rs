@@ -10,7 +10,7 @@ use vatrena_runtime::{
     watch::{BulkRoundTripMicros, ConnectedValidatorCount, ExecutedHeight, FinalizedHeight},
 };
 use vatrena_storage::FinalizedLog;
-use vatrena_types::{Committee, FinalizedBlock, Genesis, SecretKey};
+use vatrena_types::{Committee, FinalizedBlock, Genesis, Parameters, SecretKey};
 
 use crate::{ApiMetrics, OwnLane, SocketBudget};
 
@@ -35,6 +35,8 @@ pub struct ApiContext {
     pub config: ApiConfig,
     pub genesis: Arc<Genesis>,
     pub committee: Arc<Committee>,
+    /// The parameters of `genesis` with the node's lower bounds on Δ and the clock skew.
+    pub timing: Parameters,
     pub transport_key: SecretKey,
     pub role: Role,
     pub enter_epoch: vatrena_execution::EnterEpoch,

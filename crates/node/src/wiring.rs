@@ -256,6 +256,7 @@ pub(crate) fn start_subsystems(
         },
         genesis: genesis.clone(),
         committee: committee.clone(),
+        timing: identity.timing,
         transport_key: transport_key.clone(),
         role: role.clone(),
         log: log.clone(),

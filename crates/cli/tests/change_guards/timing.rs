@@ -111,3 +111,17 @@ fn network_that_cannot_meet_delta_recovers_with_a_lower_bound() {
     cluster.run_command(PAY).assert_exit(0);
     cluster.assert_passes_audit("validator-0");
 }
+
+/// The follower's clock is ahead of the log, as a validator's is if the leader has a slower one.
+#[test]
+fn node_with_a_fast_clock_is_current_under_a_lower_bound_on_the_skew() {
+    let mut cluster = Cluster::create_stopped(1);
+    upstreams::create_follower(&cluster, "follower", 0);
+    cluster.edit_config("follower", |config| config.min_clock_skew_ms = Some(40_000));
+    cluster.start_validators();
+    fs::write(cluster.get_path("clock-offset"), "30").unwrap();
+    cluster.start_node("follower");
+    cluster.wait_for_report("follower", "that it is current", |report| {
+        report.has_finalized && report.api.read_refusal.is_none()
+    });
+}

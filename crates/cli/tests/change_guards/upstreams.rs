@@ -5,7 +5,7 @@ use std::fs;
 use super::*;
 
 /// Creates a follower of `validator-INDEX`, which admits it from its next start.
-fn create_follower(cluster: &Cluster, name: &str, index: usize) {
+pub(super) fn create_follower(cluster: &Cluster, name: &str, index: usize) {
     let port = reserve_ports(PORTS_PER_NODE);
     let init = format!(
         "follower init --dir {name} --genesis genesis.toml --base-port {port} --upstream member-{index}"
